@@ -73,14 +73,38 @@ def test_change_cannot_take_the_key_of_a_meter_that_has_signed_with_it():
     assert district.list_reasons(district.sign_approvals(join)) == [Reason.INVALID_CHANGE] * 3
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a reading proves who holds a meter's key, but not where it is installed"
-)
-def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs():
+@pytest.mark.parametrize("number", [CHECK_METER, 2])
+def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs(number):
+    district = start_district()
+    exchange_meter(district, number, JOIN.card.meter.key)
+    district.install_meter(FOUNDER_COUNT)
+    approvals = district.sign_approvals(JOIN)
+    assert district.list_reasons([district.sign_with(approvals[0].payload, "meter", FOUNDER_COUNT)]) == []
+    assert district.list_reasons(approvals[:-1]) == []
+    assert len(district.members.sites) == FOUNDER_COUNT
+    assert district.list_reasons(approvals[-1:]) == []
+    keys = [card.key for card in district.members.list_meters()]
+    assert keys == [meter.card.key for meter in district.state.accounts.metering.meters]
+    assert [index for index, key in enumerate(keys) if key == JOIN.card.meter.key] == [FOUNDER_COUNT]
+    assert JOIN.card.meter.key not in get_own_keys(get_key("owner", 2), district.members)
+
+
+def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed():
     district = start_district()
     exchange_meter(district, CHECK_METER, JOIN.card.meter.key)
     district.install_meter(FOUNDER_COUNT)
+    exchange_meter(district, CHECK_METER, get_key("meter", "other"))
     assert district.list_reasons(district.sign_approvals(JOIN)) == []
+    assert district.members.sites[-1] == JOIN.card
+
+
+def test_meter_approves_only_a_change_that_takes_its_exchanged_key():
+    district = start_district()
+    exchange_meter(district, 2, get_key("meter", "new"))
+    founder_join = SiteJoin(create_site_card(3, meter=create_meter_card(1)))
+    for change, name in ((JOIN, "new"), (founder_join, 1)):
+        approval = district.sign_with(district.sign_approvals(change)[0].payload, "meter", name)
+        assert district.list_reasons([approval]) == [Reason.WRONG_KEY]
 
 
 @pytest.mark.parametrize("serial", ["m0", "M1", "a\nHeight 9: site mill leaves", "=1+1", ""])

@@ -25,7 +25,10 @@ _APPROVAL_CAUSES: Final = {
     "WRONG_KEY": "an approval needs a validator's owner key",
     "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
     "RATE_LIMITED": "this owner has approved too many proposals that are still open",
-    "INVALID_CHANGE": "the change has been applied, no longer fits the members, or reuses a meter's key",
+    "INVALID_CHANGE": (
+        "the change has been applied, no longer fits the members, or reuses a meter's key; if a meter "
+        "exchange has claimed the joining meter's key, first approve with that key"
+    ),
 }
 _SERVICE_CAUSES: Final = {
     "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",

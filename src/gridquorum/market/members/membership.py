@@ -7,14 +7,13 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import is_quorum
 from gridquorum.market.members.grid_replacement import transfer_connection
 from gridquorum.market.members.growth import add_feeder, add_site
-from gridquorum.market.members.proposals import OpenProposal
+from gridquorum.market.members.proposals import OpenProposal, is_proposal_valid
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.metering.meter_table import LINK_COUNT
 from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.market.state import State
-from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import (
     AppliedChange,
     Change,
@@ -53,14 +52,12 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
         if findings.handover or not _is_approved(state, item) or block.time_ms < _get_start_ms(change):
             if block.time_ms < item.proposal.expiry_ms:
                 remaining[digest] = item
-        elif _is_valid(state, change):
+        elif _is_valid(state, item):
             state = _apply_change(state, change, block)
             findings.handover = change if isinstance(change, Handover) else None
     members = state.roster.members
     if members.changes and members.changes[-1].height == block.height:
-        remaining = {
-            digest: item for digest, item in remaining.items() if _is_valid(state, item.proposal.change)
-        }
+        remaining = {digest: item for digest, item in remaining.items() if _is_valid(state, item)}
     return replace(state, accounts=replace(state.accounts, proposals=remaining))
 
 
@@ -74,8 +71,8 @@ def _is_approved(state: State, item: OpenProposal) -> bool:
     return item.has_had_quorum or is_quorum(state.roster.topology, item.supporters)
 
 
-def _is_valid(state: State, change: ProposedChange) -> bool:
-    return find_change_error(state.roster.members, change, state.accounts.unproven_keys) is None
+def _is_valid(state: State, item: OpenProposal) -> bool:
+    return is_proposal_valid(state.roster.members, item, state.accounts.unproven_keys)
 
 
 def _get_start_ms(change: ProposedChange) -> int:
@@ -142,7 +139,7 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
 def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
     """A meter that only claimed one of `keys` stays silent until its next exchange."""
     accounts = state.accounts
-    if not (released_keys := set(keys).intersection(accounts.unproven_keys)):
+    if not (released_keys := state.roster.members.exchanged_keys.intersection(keys)):
         return state
     meters = tuple(
         replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))

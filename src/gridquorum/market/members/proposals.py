@@ -1,4 +1,8 @@
-"""Collects validator owners' approvals of membership proposals."""
+"""Collects validator owners' approvals of membership proposals.
+
+A meter exchange needs no quorum, so it can claim the key of a meter that is about to join, whose readings
+then arrive for the wrong meter. Only the key's holder can tell, so it may approve the change that takes it.
+"""
 
 from collections.abc import Collection
 from typing import Final
@@ -9,12 +13,14 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Digest, PublicKey, Record
+from gridquorum.protocol.members import Members, list_new_keys
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import DAY_MS
 
 MAX_PROPOSAL_DAYS: Final = 30
 # Bounds the state, and lets no owner crowd out another's proposals.
 MAX_OPEN_APPROVALS_PER_OWNER: Final = 64
+MAX_OPEN_APPROVALS_PER_METER: Final = 2
 
 
 class OpenProposal(Record, frozen=True):
@@ -35,15 +41,33 @@ def approve_proposal(
     proposal: Proposal,
     time_ms: int,
 ) -> OpenProposals | Reason:
-    if signer not in topology.validator_owner_keys:
+    members, is_owner = topology.members, signer in topology.validator_owner_keys
+    if not (is_owner or (signer in members.exchanged_keys and signer in list_new_keys(proposal.change))):
         return Reason.WRONG_KEY
     if not time_ms < proposal.expiry_ms <= time_ms + MAX_PROPOSAL_DAYS * DAY_MS:
         return Reason.OUT_OF_BOUNDS
     pending = proposals.get(proposal.digest, OpenProposal(proposal, ()))
     if signer in pending.supporters:
         return Reason.DUPLICATE
-    if sum(signer in item.supporters for item in proposals.values()) >= MAX_OPEN_APPROVALS_PER_OWNER:
+    max_count = MAX_OPEN_APPROVALS_PER_OWNER if is_owner else MAX_OPEN_APPROVALS_PER_METER
+    if sum(signer in item.supporters for item in proposals.values()) >= max_count:
         return Reason.RATE_LIMITED
-    if find_change_error(topology.members, proposal.change, unproven_keys) is not None:
+    pending = replace(pending, supporters=(*pending.supporters, signer))
+    if not is_proposal_valid(members, pending, unproven_keys):
         return Reason.INVALID_CHANGE
-    return {**proposals, proposal.digest: replace(pending, supporters=(*pending.supporters, signer))}
+    return {**proposals, proposal.digest: pending}
+
+
+def is_proposal_valid(members: Members, item: OpenProposal, unproven_keys: Collection[PublicKey]) -> bool:
+    change = item.proposal.change
+    released_keys = [
+        key
+        for key in members.exchanged_keys.intersection(list_new_keys(change))
+        if key in item.supporters or _is_former_check_meter(members, key)
+    ]
+    return find_change_error(members, change, (*unproven_keys, *released_keys)) is None
+
+
+def _is_former_check_meter(members: Members, key: PublicKey) -> bool:
+    """Its holder can no longer connect to approve, and no member loses anything with that key."""
+    return key not in members.client_keys and not any(key in signers for signers in members.site_signers)
