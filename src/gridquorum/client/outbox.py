@@ -75,6 +75,15 @@ def verify_receipt(receipt: Receipt, header: Header, entry: Entry) -> SubmitResu
     return SubmitResult(height, index, rejection.reason, next_sequence, rejection.first_height, is_bid_copy)
 
 
+def _lacks_details(result: SubmitResult, header: Header, entry: Entry) -> bool:
+    """Whether the block has packed the rejection, and so omitted a `next_sequence` or a `first_height`."""
+    if isinstance(entry.payload, Bid) or result.rejection not in (Reason.REPLAY, Reason.DUPLICATE):
+        return False
+    if isinstance(entry.payload, Reading) and result.rejection == Reason.DUPLICATE:
+        return False
+    return all(item.entry_index != result.entry_index for item in header.outcome.listed_rejections)
+
+
 @dataclass(slots=True, eq=False)
 class _Submission:
     entry: Entry
@@ -165,6 +174,9 @@ class Outbox:
         }
         keys: dict[PublicKey, None] = {}
         for digest, result in results.items():
+            # The entry is resent at its timeout, and gets the same verdict.
+            if _lacks_details(result, header, self._awaited[digest].entry):
+                continue
             self._remove_submission(submission := self._awaited.pop(digest))
             keys[submission.entry.public_key] = None
             if not submission.result.cancelled():

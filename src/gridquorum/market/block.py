@@ -53,7 +53,7 @@ class Findings:
         self.rejections += map(Rejection, entry_indexes, sites, repeat(reason))
 
     def pack_rejections(
-        self, flags: Iterable[Flag]
+        self, flags: Iterable[Flag], height: int
     ) -> tuple[tuple[Rejection, ...], tuple[tuple[Reason, IndexSet], ...]]:
         """Return the outcome's listed and packed rejections. Those of a site in `flags` are its evidence."""
         flagged_sites = {flag.site for flag in flags} - {None}
@@ -65,9 +65,23 @@ class Findings:
         for reason, rejections in sorted(by_reason.items()):
             if len(rejections) <= MAX_LISTED_REJECTION_COUNT:
                 listed += rejections
-            else:
-                packed.append((reason, pack_indexes([item.entry_index for item in rejections])))
+                continue
+            detailed = _select_detailed(rejections, height)
+            listed += detailed.values()
+            if indexes := [item.entry_index for item in rejections if item.entry_index not in detailed]:
+                packed.append((reason, pack_indexes(indexes)))
         return tuple(sorted(listed, key=attrgetter("entry_index"))), tuple(packed)
 
     def flag(self, site: int, reason: Reason) -> None:
         self.flags.append(Flag(site, reason.name.lower()))
+
+
+def _select_detailed(rejections: list[Rejection], height: int) -> dict[int, Rejection]:
+    """Return by index those to list of the `rejections` that have a `next_sequence` or a `first_height`.
+
+    The others' clients send them again. The selection rotates, so that no position in a block is left out.
+    """
+    detailed = [item for item in rejections if (item.next_sequence, item.first_height) != (None, None)]
+    start = height * MAX_LISTED_REJECTION_COUNT % max(len(detailed), 1)
+    selected = (detailed[start:] + detailed[:start])[:MAX_LISTED_REJECTION_COUNT]
+    return {item.entry_index: item for item in selected}

@@ -262,7 +262,7 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         prices = get_starting_prices(state.roster.parameters)
     case_flags, closed_cases = list_changes(parent_cases, state.accounts.cases)
     flags = (*findings.flags, *case_flags)
-    listed_rejections, packed_rejections = findings.pack_rejections(flags)
+    listed_rejections, packed_rejections = findings.pack_rejections(flags, height)
     # A block that ends a solve settles nothing, so `findings` has at most one document.
     document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
     kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
