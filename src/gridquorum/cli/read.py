@@ -21,7 +21,7 @@ from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
-    from gridquorum.client import Verified
+    from gridquorum.client import Reader, Verified
     from gridquorum.protocol.members import Members
 
 
@@ -62,8 +62,7 @@ def run_read(
 
     async def read_subject() -> "Verified[Any]":
         try:
-            # From any validator, since the answer brings the handovers that lead to a successor.
-            await reader.read_members()
+            await _read_members(reader, validator)
             read_table = reader.read_schedule_summary if subject == "prices" else reader.read_schedule
             result = await methods.get(subject, read_table)(height, validator)
         except ValueError as error:
@@ -87,6 +86,18 @@ def run_read(
         raise ServiceError(f"no schedule has been published up to height {result.height}")
     else:
         write_csv(sys.stdout, _create_table(subject, reader.members, result, feeder_name))
+
+
+async def _read_members(reader: "Reader", validator: int | None) -> None:
+    """If `validator` fails, it may be a successor, to which only another one's handovers lead."""
+    from gridquorum.client import ReadError
+
+    try:
+        await reader.read_members(None, validator)
+    except ReadError:
+        if validator is None:
+            raise
+        await reader.read_members()
 
 
 def _create_table(

@@ -20,7 +20,6 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.units import INTERVAL_MS
 
 TICK_S: Final = 0.25
-STATUS_TIMEOUT_S: Final = 2.0
 MIN_POLL_INTERVAL_MS: Final = 5000
 # Each poll costs a validator a TLS handshake. This keeps all sites together at 20 polls a second.
 POLL_INTERVAL_MS_PER_SITE: Final = 50
@@ -93,7 +92,7 @@ class DistrictMonitor:
         """Call once before the time is first used, in case this machine has started on a wrong clock."""
         self._poll_count += 1
         size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
-        with closing(Reader(self.verifier, self._key, STATUS_TIMEOUT_S)) as reader:
+        with closing(Reader(self.verifier, self._key)) as reader:
             sample = await self._read_sample(reader, random.randrange(size))
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
             is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
@@ -106,8 +105,10 @@ class DistrictMonitor:
         return self._local.get_time_ms() - self.get_monotonic_ms()
 
     async def _read_sample(self, reader: Reader, validator: int) -> _Sample | None:
-        start_ms = self.get_monotonic_ms()
         try:
+            # The handshake's round trips would shift the estimate of the validator's clock.
+            await reader.open_connection(validator)
+            start_ms = self.get_monotonic_ms()
             report = await reader.read_status(validator)
         except ReadError:
             return None

@@ -31,6 +31,8 @@ READ_LIMITS: Final = ConnectionLimits(
     max_send_buffer_size=1 << 20,
 )
 READ_TIMEOUT_S: Final = 5.0
+# For each round trip of a status request, of which the handshake takes four.
+STATUS_TIMEOUT_S: Final = 2.0
 MAX_STATUS_BYTES: Final = 256 << 10
 # Holds the longest proof and all handovers, or the documents of a few thousand sites.
 MAX_BASE_ANSWER_BYTES: Final = 16 << 20
@@ -58,10 +60,25 @@ class Reader(VerifyingReader):
         self._key, self._timeout_s = key, timeout_s
         self._sessions: defaultdict[int, ReadSession] = defaultdict(ReadSession)
 
+    async def open_connection(self, validator: int) -> None:
+        """Do nothing if it is open. A paused validator times out soon, and a distant one does not."""
+
+        def restart_timeout() -> None:
+            if not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time() + STATUS_TIMEOUT_S)
+
+        try:
+            async with asyncio.timeout(STATUS_TIMEOUT_S) as timeout:
+                await self._open_session(validator, restart_timeout)
+        except (HandshakeError, OSError) as error:
+            raise ReadError(str(error) or "timed out") from error
+
     async def read_status(self, validator: int) -> StatusReport:
         """Read what a validator claims about itself. One that is catching up admits no clients."""
+        await self.open_connection(validator)
         try:
-            return await self._ask(validator, StatusRequest, StatusReport, MAX_STATUS_BYTES)
+            async with asyncio.timeout(STATUS_TIMEOUT_S):
+                return await self._ask(validator, StatusRequest, StatusReport, MAX_STATUS_BYTES)
         except (DecodeError, HandshakeError, OSError) as error:
             raise ReadError(str(error) or "timed out") from error
 
@@ -83,20 +100,26 @@ class Reader(VerifyingReader):
         answer_type: type[AnswerT],
         max_answer_bytes: int,
     ) -> AnswerT:
-        genesis, session = self._verifier.genesis, self._sessions[validator]
         async with asyncio.timeout(self._timeout_s):
-            async with session.connect_lock:
-                card = self._verifier.committee.cards[validator]
-                # A replaced validator may still run.
-                if session.connection is not None and session.connection.remote_key != card.tls_key:
-                    session.close()
-                    session = self._sessions[validator] = ReadSession()
-                if session.connection is None:
-                    await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
+            session = await self._open_session(validator)
             answer = await session.request(create_request, max_answer_bytes)
         if not isinstance(answer, answer_type):
             raise DecodeError(f"it answered with a {type(answer).__name__}, expected {answer_type.__name__}")
         return answer
+
+    async def _open_session(
+        self, validator: int, on_round_trip: Callable[[], object] = bool
+    ) -> "ReadSession":
+        district, session = self._verifier.genesis.fingerprint, self._sessions[validator]
+        async with session.connect_lock:
+            card = self._verifier.committee.cards[validator]
+            # A replaced validator may still run.
+            if session.connection is not None and session.connection.remote_key != card.tls_key:
+                session.close()
+                session = self._sessions[validator] = ReadSession()
+            if session.connection is None:
+                await connect(card, self._key, district, READ_LIMITS, session, on_round_trip)
+        return session
 
 
 class ReadSession:

@@ -14,7 +14,6 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.validator.hosting.health import MAX_HEALTHY_LAG_BLOCK_COUNT
 
 POLL_INTERVAL_S: Final = 1.0
-STATUS_TIMEOUT_S: Final = 2.0
 
 
 class Condition(StrEnum):
@@ -87,13 +86,11 @@ class HealthMonitor:
         while True:
             height = self._get_height()
             try:
-                # Python 3.11's `wait_for` drops a cancellation that coincides with the result.
-                async with asyncio.timeout(STATUS_TIMEOUT_S):
-                    report = await reader.read_status(validator)
-            except (ReadError, TimeoutError) as error:
+                report = await reader.read_status(validator)
+            except ReadError as error:
                 if has_run_ended():
                     return
-                health = ValidatorHealth(Condition.UNREACHABLE, error=str(error) or "timed out")
+                health = ValidatorHealth(Condition.UNREACHABLE, error=str(error))
             else:
                 health = ValidatorHealth(assess_report(report, height, self._committee.quorum), report)
             self.validators[validator] = health

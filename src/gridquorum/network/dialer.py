@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections.abc import Callable
 from typing import Final
 
 from gridquorum.network.connection import ReceiveBudget, TlsConnection
@@ -39,6 +40,7 @@ class DialedConnection(TlsConnection):
         self._card, self._key, self._district = card, key, district
         self._limits, self._final_handler = limits, handler
         self._has_responded = False
+        self.on_round_trip: Callable[[], object] = bool
         self.mismatch: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()
         self.closed = asyncio.Event()
@@ -49,6 +51,7 @@ class DialedConnection(TlsConnection):
         super().connection_lost(exc)
 
     def handle_connect(self, connection: Connection) -> None:
+        self.on_round_trip()
         if (server_key := get_server_key(self.session)) != self._card.tls_key:
             actual = server_key.hex() if server_key else "not an Ed25519 key"
             self._reject(HandshakeError(f"its TLS key is {actual}, expected {self._card.tls_key.hex()}"))
@@ -56,6 +59,7 @@ class DialedConnection(TlsConnection):
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if not self._has_responded:
             self._has_responded = True
+            self.on_round_trip()
             try:
                 self.send(answer_challenge(frame, self._key, self._district, self._card.tls_key))
             except HandshakeError as error:
@@ -75,15 +79,25 @@ class DialedConnection(TlsConnection):
 
 
 async def connect(
-    card: ValidatorCard, key: SigningKey, district: Digest, limits: ConnectionLimits, handler: Handler
+    card: ValidatorCard,
+    key: SigningKey,
+    district: Digest,
+    limits: ConnectionLimits,
+    handler: Handler,
+    on_round_trip: Callable[[], object] = bool,
 ) -> DialedConnection:
-    """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
+    """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError.
+
+    It takes four round trips, and calls `on_round_trip` after each but the last.
+    """
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
         transport = await open_transport(card.host, card.port)
     except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
         raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
     connection = DialedConnection(card, key, district, limits, handler)
+    connection.on_round_trip = on_round_trip
+    on_round_trip()
     transport.set_protocol(connection)
     connection.connection_made(transport)
     try:

@@ -1,0 +1,65 @@
+"""A distant validator is not taken for one that is down, and a paused one delays no read of another."""
+
+import asyncio
+from contextlib import closing
+
+import pytest
+
+from gridquorum.cli.read import _read_members
+from gridquorum.client import Reader, ReadError, Verifier
+from gridquorum.client.monitor import DistrictMonitor
+from gridquorum.client.reader import STATUS_TIMEOUT_S
+from gridquorum.network import SystemClock
+from gridquorum.network.connection import TlsConnection
+from gridquorum.protocol.client_messages import LedgerStatus, StatusReport, StatusRequest
+from gridquorum.protocol.encoding import decode, encode
+from tests.client.test_reads import AUDITOR_KEY, start_cluster
+from tests.network.support import run_in_loop
+
+# Each round trip has most of the timeout to spare, and the four that follow TCP's exceed it.
+ROUND_TRIP_S = 0.3 * STATUS_TIMEOUT_S
+
+
+@run_in_loop
+async def test_distant_validators_are_a_quorum(monkeypatch, tmp_path):
+    cluster, receive, clock = await start_cluster(), TlsConnection.data_received, SystemClock()
+
+    def delay_data(connection, data):
+        if connection.session.server_side or not data:
+            return receive(connection, data)
+        return asyncio.get_running_loop().call_later(ROUND_TRIP_S, receive, connection, data)
+
+    def send_report(connection, frame):
+        request_id = decode(frame, StatusRequest).request_id
+        ledger = LedgerStatus(time_ms := clock.get_time_ms())
+        connection.send(
+            encode(StatusReport(request_id, 3, 4, 0, True, 3, 0, {}, 0, 0, 0, 0, time_ms, ledger, ()))
+        )
+
+    monkeypatch.setattr(TlsConnection, "data_received", delay_data)
+    for validator in cluster.validators:
+        validator.handle_frame = send_report
+    monkeypatch.setattr(DistrictMonitor, "_is_expected", lambda *_: False)
+    monitor = DistrictMonitor(Verifier(cluster.genesis), AUDITOR_KEY, clock, tmp_path / "clock")
+    await monitor.poll_validators()
+    assert "no_quorum" not in [problem.code for problem in monitor.list_problems()]
+
+
+@run_in_loop
+async def test_status_of_a_validator_that_answers_no_handshake_times_out(monkeypatch):
+    cluster = await start_cluster()
+    monkeypatch.setattr("gridquorum.client.reader.STATUS_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(TlsConnection, "data_received", lambda *_: None)
+    with pytest.raises(ReadError, match="timed out"):
+        await Reader(Verifier(cluster.genesis), AUDITOR_KEY).read_status(0)
+
+
+@pytest.mark.parametrize("chosen", range(4))
+@run_in_loop
+async def test_read_command_asks_other_validators_only_if_the_chosen_one_fails(chosen):
+    cluster = await start_cluster()
+    with closing(Reader(Verifier(cluster.genesis), AUDITOR_KEY)) as reader:
+        await _read_members(reader, chosen)
+        assert [bool(item.connections) for item in cluster.validators] == [i == chosen for i in range(4)]
+        cluster.validators[chosen].handle_frame = lambda connection, _: connection.close()
+        await _read_members(reader, chosen)
