@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The tester's script with that step. The suite has no test of it.
+**Test.** `tests/deployment/test_live_loss.py` follows that step on real processes.
