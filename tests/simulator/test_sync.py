@@ -12,6 +12,7 @@ from gridquorum.protocol.errors import DecodeError, SafetyError, VerificationErr
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.storage.offload import move_segments
 from gridquorum.storage.store import StoreLimits
+from gridquorum.validator.catch_up import sync
 from gridquorum.validator.messages import BlockProposal, HistoryResponse, SyncRequest, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.lying_peer import LyingPeer
@@ -210,21 +211,40 @@ def test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum(cr
     wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)
 
 
-@pytest.mark.xfail(strict=True, reason="a snapshot travels in one frame, whose progress the node cannot see")
-def test_snapshot_on_a_slow_link_is_sent_once(create_cluster):
-    cluster = create_cluster(checkpoint_block_count=8)
-    host, senders = cluster.hosts[3], []
+def start_slow_transfers(cluster, get_duration_ms, size_bytes):
+    """Let a laggard fetch its first snapshot, of `size_bytes`. Return the laggard and the transfers."""
+    host, scheduler, transfers = cluster.hosts[3], cluster.scheduler, []
     host.crash(restart_delay_ms=FOREVER_MS)
     run_to_height(cluster, 40)
 
     def delay_snapshot(sender, _, message):
-        if type(message) is not SyncResponse or not message.snapshot:
+        if type(message) is not SyncResponse or not message.snapshot or host.node.chain.height:
             return 0.0
-        senders.append(sender)
-        return 30_000.0
+        transfers.append((sender.index, scheduler.now_ms, get_duration_ms(len(transfers))))
+        return transfers[-1][2]
+
+    def get_partial_bytes(peer):
+        shares = [(scheduler.now_ms - start_ms) / ms for index, start_ms, ms in transfers if index == peer]
+        return int(size_bytes * shares[0]) if shares and shares[0] < 1 else 0
 
     cluster.network.conditions.append(delay_snapshot)
     host.boot()
+    host.node.catch_up.get_partial_bytes = get_partial_bytes
     cluster.network.connect_all()
+    return host, transfers
+
+
+def test_snapshot_on_a_slow_link_is_sent_once(create_cluster, monkeypatch):
+    """That of 40,000 sites, at 33 Mbit/s."""
+    cluster = create_cluster(checkpoint_block_count=8)
+    monkeypatch.setattr(sync, "AWAITED_BYTES_PER_SITE", sync.AWAITED_BYTES_PER_SITE * 40_000 // 3)
+    host, transfers = start_slow_transfers(cluster, lambda _: 30_000.0, 124_000_000)
     wait_until(cluster, "the snapshot", 120_000, lambda: host.node.chain.height)
-    assert len(senders) == 1
+    assert len(transfers) == 1
+
+
+@pytest.mark.parametrize("bytes_per_ms", [100, 500, 5000])
+def test_peer_that_sends_an_endless_snapshot_delays_catching_up_by_seconds(create_cluster, bytes_per_ms):
+    cluster = create_cluster(checkpoint_block_count=8)
+    host, _ = start_slow_transfers(cluster, lambda count: 1.0 if count else 1e6, bytes_per_ms * 10**6)
+    wait_until(cluster, "the snapshot", 6000, lambda: host.node.chain.height)

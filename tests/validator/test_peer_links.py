@@ -73,3 +73,13 @@ def test_error_in_a_job_that_follows_a_frame_is_fatal(process):
     process.node._outbox.start_job(JobKind.EXECUTION, Mock(side_effect=IndexError), Mock())
     with pytest.raises(RuntimeError, match="an effect of the node failed"):
         process.receive_from_peer(1, encode(messages.Acknowledgement(())))
+
+
+@run_in_loop
+async def test_node_sees_how_much_of_a_peers_frame_has_arrived(process):
+    limits, handler = process.peer_links.authorize(1)
+    _, card = await start_server(handler, limits)
+    connection = await connect(card, MEMBER_KEY, DISTRICT, LIMITS, RecordingHandler())
+    connection._write((1 << 20).to_bytes(4) + bytes(100_000))
+    await wait_until(lambda: process.node.catch_up.get_partial_bytes(1) == 100_004)
+    assert process.node.catch_up.get_partial_bytes(2) == 0

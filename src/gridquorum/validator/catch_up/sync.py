@@ -30,6 +30,14 @@ from gridquorum.validator.timer import Timer
 
 MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
 MAX_FAR_BEHIND_DELAY_MS: Final = 25.0
+# A snapshot is awaited while it arrives at 4 Mbit/s, up to over twice its usual size. That bounds the time
+# for which a peer can stall. Each further transfer under way halves the rate, down to a sixteenth.
+MIN_SNAPSHOT_BYTES_PER_MS: Final = 500
+MAX_RATE_HALVING_COUNT: Final = 4
+AWAITED_BYTES_PER_SITE: Final = 8 << 10
+AWAITED_BASE_BYTES: Final = 2 << 20
+# A smaller incomplete frame may be any message.
+MIN_TRANSFER_BYTES: Final = 4 << 10
 
 
 class CatchUp:
@@ -47,6 +55,8 @@ class CatchUp:
         outbox: Outbox,
         commit: Callable[[Certificate], None],
     ) -> None:
+        # Set by the host. It returns how much of a peer's incomplete frame has arrived.
+        self.get_partial_bytes: Callable[[int], int] = lambda peer: 0
         self._simplex = simplex
         self._chain = chain
         self._store = store
@@ -63,6 +73,8 @@ class CatchUp:
         self._asked_peers: set[int] = set()
         # Peers that were asked, and so may forward certificates, until they forward an invalid one.
         self._forwarding_peers: set[int] = set()
+        # Of the asked peers' incomplete frames, at the latest request.
+        self._initial_partial_bytes = 0
         self._failure_count = 0
         self._was_useful = self._was_page_full = False
         # By peer, where its next page of certificates begins.
@@ -78,15 +90,9 @@ class CatchUp:
 
     def get_max_response_bytes(self) -> int:
         """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
-        max_faulty = self._simplex.committee.max_faulty
-        ahead = self._peers.list_ahead(self._chain.height + MAX_SYNC_DIGEST_COUNT)
-        if len(ahead) <= max_faulty:
+        if (site_count := self._find_site_count_ahead(MAX_SYNC_DIGEST_COUNT)) is None:
             return (MAX_SYNC_DIGEST_COUNT + 2) * self._limits.max_block_bytes
-        # Sites may have joined meanwhile. One of the f + 1 highest claims is honest.
-        statuses = (self._peers.by_index[peer].status for peer in ahead)
-        site_counts = sorted(status.site_count if status else 0 for status in statuses)
-        own_count = len(self._chain.tip.state.roster.sites)
-        return compute_max_peer_frame_bytes(max(site_counts[-1 - max_faulty], own_count))
+        return compute_max_peer_frame_bytes(site_count)
 
     def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
         if self._chain.is_replay_deferred:
@@ -105,9 +111,12 @@ class CatchUp:
             self._was_useful = False
             return
         if self._response_deadline_ms is not None:
+            transfer_ms = self._compute_transfer_time_ms()
             # A large response on a slow link looks like silence, so that ends only the first f requests.
             is_down = self._rotation.peer in down_peers and self._failure_count < simplex.committee.max_faulty
-            if not (is_down or timer.has_passed(self._response_deadline_ms)):
+            if not (
+                (is_down and not transfer_ms) or timer.has_passed(self._response_deadline_ms + transfer_ms)
+            ):
                 return
             self._record_response(is_useful=False)
         if self._lacking_since_ms is None:
@@ -136,6 +145,7 @@ class CatchUp:
             )
             timer.request_wake(self._response_deadline_ms)
             self._asked_peers.add(peer)
+            self._initial_partial_bytes = sum(self._list_transfer_sizes())
             self._forwarding_peers.add(peer)
             first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
             self._outbox.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
@@ -162,6 +172,30 @@ class CatchUp:
     def receive_certificate(self, peer: int, certificate: Certificate) -> None:
         if peer in self._forwarding_peers and not self._simplex.add_certificate(certificate):
             self._forwarding_peers.remove(peer)
+
+    def _find_site_count_ahead(self, lag_block_count: int) -> int | None:
+        """Return None unless f + 1 peers are further ahead than that. Sites may have joined meanwhile."""
+        max_faulty = self._simplex.committee.max_faulty
+        ahead = self._peers.list_ahead(self._chain.height + lag_block_count)
+        if len(ahead) <= max_faulty:
+            return None
+        # One of the f + 1 highest claims is honest.
+        statuses = (self._peers.by_index[peer].status for peer in ahead)
+        site_counts = sorted(status.site_count if status else 0 for status in statuses)
+        return max(site_counts[-1 - max_faulty], len(self._chain.tip.state.roster.sites))
+
+    def _list_transfer_sizes(self) -> list[int]:
+        return [size for size in map(self.get_partial_bytes, self._asked_peers) if size >= MIN_TRANSFER_BYTES]
+
+    def _compute_transfer_time_ms(self) -> float:
+        """Return how much longer to wait for a snapshot, since each further one would share the link."""
+        snapshot_lag = self._chain.tip.state.roster.parameters.checkpoint_block_count
+        sizes, site_count = self._list_transfer_sizes(), self._find_site_count_ahead(snapshot_lag)
+        if not sizes or site_count is None:
+            return 0.0
+        max_bytes = AWAITED_BASE_BYTES + AWAITED_BYTES_PER_SITE * site_count
+        received_bytes = min(max(sum(sizes) - self._initial_partial_bytes, 0), max_bytes)
+        return (received_bytes << min(len(sizes) - 1, MAX_RATE_HALVING_COUNT)) / MIN_SNAPSHOT_BYTES_PER_MS
 
     def _apply(self, response: SyncResponse) -> None:
         blocks = response.finalized_blocks

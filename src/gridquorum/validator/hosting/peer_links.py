@@ -76,6 +76,7 @@ class PeerLinks:
         self._compressor = DeltaCompressor(split_batch_prefix)
         self._buffer_limit = BufferLimit()
         self._owed_response_counts: Counter[int] = Counter()
+        node.catch_up.get_partial_bytes = self._get_partial_bytes
         cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
         self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
         self._limits = network.ConnectionLimits(
@@ -184,6 +185,10 @@ class PeerLinks:
             # Executing the blocks that this validator asked for is not the peer's cost.
             if not is_owing or position == self._get_progress():
                 self._throttles[peer].charge(connection, frame, measure_cpu_s(node) - start_cpu_s)
+
+    def _get_partial_bytes(self, peer: int) -> int:
+        connection = self.connections.get(peer)
+        return connection.get_buffered_size() - connection.get_unsent_size() if connection else 0
 
     def _get_progress(self) -> tuple[int, ...]:
         return (self._node.chain.height, *self._node.store.gaps.boundaries)
