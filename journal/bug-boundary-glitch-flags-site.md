@@ -1,15 +1,19 @@
-# One high reading at an interval's end opens a case (open)
+# One high reading at an interval's end opened a case
 
 **Found by** the bills tester, a model.
 
-**How it shows.** An exact meter's reading at a boundary is 100 kWh high, within its rating. A `feeder_gap` case
-opens, and the site pays 36.00 for two prices and two fees.
+**How it showed.** An exact meter's reading at a boundary was 100 kWh high, within its rating. A `feeder_gap` case opened, and the site paid 36.00 for two prices and two fees.
 
-**Cause.** The reading is taken back only two readings later, as a negative span in the next interval. Its own
-interval has been checked and billed by then, and the ledger keeps no terms of a measured interval.
+**Cause.** The reading was taken back only two readings later, as a negative span in the next interval. Its own interval had been checked and billed by then.
 
-**Why it is open.** No fix was tried, for lack of time. One needs the terms of every meter's last interval in
-the state, and an alarm that waits for the readings after the boundary, which delays the detection of theft.
+**Fix.** If the span that ends an interval has a much higher power than the one before it in that interval, it is held until the next believed reading. The interval waits for it as for a missing reading. If a refused reading has undone the jump, the two spans meet at that reading instead.
 
-**Test.** `test_high_reading_at_a_boundary_has_no_lasting_effect` in `tests/market/test_late_readings.py` is
-expected to fail.
+**Failed attempt.** Without an allowance for the resolution, registers that count 10 kWh had a jump at many boundaries.
+
+**Not chosen.** Correcting a measured interval needs every meter's terms in the state, and a later alarm for every theft.
+
+**Cost.** After a real jump, the bills wait for the meter's next reading, which the service signs after 4 s. If that takes over 120 s, the span is estimated, and corrected by the next bill.
+
+**Limits.** A meter that signs only at boundaries has no earlier span to compare with. A high value that begins before an interval's last span and lasts beyond the boundary still moves its energy into that interval.
+
+**Tests.** `tests/market/test_late_readings.py`: `test_high_reading_at_a_boundary_has_no_lasting_effect`, `test_high_reading_of_a_gateway_at_a_boundary_changes_no_total` and `test_jump_in_a_meters_last_reading_is_billed`.

@@ -6,10 +6,10 @@
 
 **Cause.** A first reading had to be from the last settled interval or later, as a guard against a clock that is behind.
 
-**Fix.** A first reading may be as old as the meter's membership. A clock that is behind keeps its delay, whereas a queue's delay falls. The ledger records the first delay. It refuses readings that have the same, and drops a first base that the second reading exposes in that way.
+**Fix.** A first reading may be as old as the meter's membership. [A later fix](bug-slow-clock-passes-as-backlog.md) tells such a queue from a clock that is behind.
 
 **Failed attempt.** With the membership as the only bound, a meter that started late with a clock that was behind replaced its estimates by too little energy.
 
-**Cost.** The first reading of such a clock is accepted, although it is never billed. If the clock is corrected before the second, the two look like an outage, and the energy between them is spread over the offset.
+**Cost.** See that fix.
 
 **Test.** `tests/market/test_metering.py`, `test_queue_from_before_the_first_saved_reading_is_billed` and `test_clock_that_is_behind_from_the_founding_stays_refused_in_settled_intervals`.

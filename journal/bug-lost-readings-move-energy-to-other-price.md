@@ -15,8 +15,7 @@ interpolated interval also counts towards the site's `silent_premium`.
 **Not chosen.** Spreading the net difference from the estimates evenly would bill a site for its schedule's
 peak although its register had not moved.
 
-**Limits.** The spread is still even in intervals that were not settled before the span arrived, as after a
-halt, apart from the first of them if the span also corrects earlier ones. It is also even if an estimate covers
+**Limits.** The spread is still even if an estimate covers
 several intervals, as a migrated one can.
 
 **Cost.** Each long span is divided in Python integers, once. The promise checker has the same rule.

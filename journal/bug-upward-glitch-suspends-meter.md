@@ -10,6 +10,6 @@
 
 **Failed attempt.** The first version accepted any refused reading at or above the previous base. A rollback of three steps then passed once the register had climbed back, so only the first refused reading counts.
 
-**Cost.** A rollback by less than one reading's step passes if the load changes with it; a meter that stands still gains as much, and the gap checks see both. A high value that lasts for several believed readings still looks like a rollback.
+**Cost.** A rollback by less than one reading's step passes if the load changes with it; a meter that stands still gains as much, and the gap checks see both. [A later fix](bug-lasting-high-value-suspends-meter.md) covers a high value in several readings.
 
 **Test.** `tests/market/test_honest_meters.py`, `test_one_high_reading_within_the_rating_has_no_lasting_effect` and `test_rollback_is_flagged`.

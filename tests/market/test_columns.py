@@ -82,7 +82,7 @@ def test_quick_prediction_of_a_change_agrees_with_the_judgement():
             digest = entries[-1].digest
             for entry in (entries[-1], generator.choice(entries)):
                 row, columns = table[0].copy(), EntryTable.from_entries([entry]).read_readings()
-                judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
+                judge_readings(table, np.zeros(1, np.int64), columns, time_ms, 1)
                 predictions[prediction := predict_change(row, entry)] += 1
                 assert prediction in (None, (table[0] != row).any())
     assert min(predictions[True], predictions[False]) > 100

@@ -135,12 +135,34 @@ def test_rollback_is_flagged(seed):
     assert district.list_rules() == ["meter_rollback"]
 
 
-@pytest.mark.xfail(strict=True, reason="only the last believed reading can be taken back")
 def test_high_value_in_several_believed_readings_has_no_lasting_effect():
     samples = [
         (MINUTE_MS * index, 5_000_001 + 500 * index + 2_000 * (5 <= index < 10), 0) for index in range(30)
     ]
     check_honest(SingleMeter(), samples, 500 * 29)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("column", [1, 2], ids=["active register", "idle register"])
+def test_high_values_for_up_to_an_hour_have_no_lasting_effect(seed, column):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 200, max_share=0.2)
+    index, glitch_wh = generator.randrange(2, 20), int(generator.uniform(0.45, 0.75) * district.rating_w / 60)
+    for sample in samples[index : index + generator.randrange(2, 60)]:
+        sample[column] += glitch_wh
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
+@pytest.mark.parametrize(
+    "falls_wh", [{10: 4_000}, {100: 2_000}, {10: 2_000, 20: 2_000}], ids=["larger", "later", "twice"]
+)
+def test_spike_excuses_only_one_recent_fall_of_its_size(falls_wh):
+    district, samples, register_wh = SingleMeter(), [], 5_000_001
+    for index in range(130):
+        register_wh += 500 + 2_000 * (index == 5) - falls_wh.get(index, 0)
+        samples.append((MINUTE_MS * index, register_wh, 0))
+    district.submit(samples)
+    assert district.list_rules() == ["meter_rollback"]
 
 
 @pytest.mark.parametrize("rollback_wh", [0, 2_000_000])

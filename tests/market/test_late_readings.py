@@ -18,6 +18,7 @@ from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_honest_meters import SingleMeter
 
 SITE_COUNT, GRID, CHECK_METER = 3, 3, 4
 INTERVAL_COUNT = 24
@@ -33,6 +34,8 @@ GAP_KINDS = (LineKind.FEEDER_LOSS, LineKind.SILENT_PREMIUM, LineKind.HELD)
 
 class ExactDistrict(MeteredDistrict):
     """A lossless feeder whose schedules, prices and true energies are random. Readings wait in `queues`."""
+
+    expected_reasons = frozenset()
 
     def __init__(
         self, seed, deviating_sites=range(SITE_COUNT), resolution_wh=1, scale_w=400_000, **parameters
@@ -71,7 +74,8 @@ class ExactDistrict(MeteredDistrict):
         """`counts` limits the number of readings by meter."""
         for index, queue in enumerate(self.queues):
             count = (counts or {}).get(index, len(queue))
-            assert self.commit(queue[:count], max(time_ms, self.time_ms)) == []
+            reasons = self.commit(queue[:count], max(time_ms, self.time_ms))
+            assert set(reasons) <= self.expected_reasons
             del queue[:count]
 
     def run_interval(self, counts=None, dead_meters=(), offsets_ms=(5 * MINUTE_MS,), end_offset_ms=0):
@@ -326,6 +330,22 @@ def test_lost_readings_of_a_district_on_schedule_change_no_total(seed, meters):
     lost.check_no_gap()
 
 
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("meters", [[0], [CHECK_METER], [0, GRID, CHECK_METER]], ids=str)
+def test_halt_does_not_change_the_division_of_a_long_span(seed, meters):
+    timely, halted = ExactDistrict(seed), ExactDistrict(seed)
+    for index in range(10):
+        dead_meters = meters * (1 < index < 7)
+        timely.run_interval(dead_meters=dead_meters)
+        halted.sign_readings(5 * MINUTE_MS, dead_meters)
+        halted.index += 1
+        halted.sign_readings(0, dead_meters)
+    halted.deliver(timely.time_ms)
+    while len(halted.bills) < 10:
+        halted.commit()
+    assert halted.list_totals() == timely.list_totals()
+
+
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("late_count", [0, 10])
 def test_refund_that_lost_readings_move_to_other_prices_is_no_feeder_loss(seed, late_count):
@@ -354,11 +374,9 @@ def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, la
     assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a reading is taken back only after its interval is checked and billed"
-)
 def test_high_reading_at_a_boundary_has_no_lasting_effect():
     district = ExactDistrict(0, deviating_sites=())
+    district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     for index in range(10):
         district.sign_readings(5 * MINUTE_MS)
         district.sign_readings(10 * MINUTE_MS)
@@ -366,11 +384,12 @@ def test_high_reading_at_a_boundary_has_no_lasting_effect():
         district.true_wh[0, index] += glitch_wh
         district.run_interval(offsets_ms=())
         district.true_wh[0, index] -= glitch_wh
-    assert district.sum_lines(0, LineKind.DEVIATION_ADDER) == 0
+    # The true value at the boundary is lost, so rounding moves 1 Wh between the two intervals.
+    adder_micros_per_kwh = district.topology.parameters.deviation_adder_micros_per_kwh
+    assert district.sum_lines(0, LineKind.DEVIATION_ADDER) <= 2 * adder_micros_per_kwh // 1000
     district.check_no_gap()
 
 
-@pytest.mark.xfail(strict=True, reason="a service record that keeps the key forgets the meter's base at once")
 def test_backlog_from_before_a_service_record_with_the_same_card_is_billed():
     district = ExactDistrict(0)
     for _ in range(4):
@@ -378,6 +397,62 @@ def test_backlog_from_before_a_service_record_with_the_same_card_is_billed():
     record = MeterService(0, 0, 0, district.topology.meter_cards[0], district.start_ms + 4 * INTERVAL_MS)
     district.commit([district.sign(record, keys.owner) for keys in district.keys.validators[:3]])
     assert district.commit(district.queues[0]) == []
+    district.queues[0].clear()
+    district.run_interval()
+    # The time between the last reading before the record and the new base stays estimated.
+    unmeasured_wh = district.bills[3][0].metered_wh[0] - district.true_wh[0, 3]
+    expected_wh = district.true_wh[0, :5].sum() + unmeasured_wh * 2 / 3
+    assert district.sum_billed_wh(0) == pytest.approx(expected_wh, abs=2)
+
+
+def test_service_record_with_the_same_card_covers_a_rollback_in_the_backlog():
+    district = SingleMeter()
+    assert district.submit([(0, 5_000_000, 0), (MINUTE_MS, 5_000_500, 0)]) == []
+    record = MeterService(0, 0, 0, district.topology.meter_cards[0], district.start_ms + 8 * MINUTE_MS)
+    entries = [district.sign(record, keys.owner) for keys in district.keys.validators[:3]]
+    assert district.commit(entries, record.time_ms) == []
+    reasons = district.submit(
+        [(index * MINUTE_MS, 4_000_000 - 1000 * min(index, 8), 0) for index in range(2, 12)]
+    )
+    assert reasons == [Reason.IMPLAUSIBLE_REGISTER] * 3 + [Reason.METER_SUSPENDED] * 3
+    assert district.flags == []
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("meter", [0, GRID, CHECK_METER])
+@pytest.mark.parametrize("is_late", [False, True], ids=["within the timeout", "after the timeout"])
+def test_high_reading_of_a_gateway_at_a_boundary_changes_no_total(seed, meter, is_late):
+    exact, glitched = ExactDistrict(seed), ExactDistrict(seed)
+    glitched.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    for district in (exact, glitched):
+        for index in range(8):
+            district.sign_readings(10 * MINUTE_MS)
+            district.sign_readings(12 * MINUTE_MS)
+            district.index += 1
+            glitch_wh = 30_000 * (index == 5 and district is glitched)
+            district.true_wh[meter, index] += glitch_wh
+            district.sign_readings(0)
+            district.true_wh[meter, index] -= glitch_wh
+            district.deliver(end_ms := district.start_ms + district.index * INTERVAL_MS)
+            district.commit(time_ms=end_ms + READING_TIMEOUT_MS * is_late)
+            for offset_ms in (1, MINUTE_MS):
+                district.sign_readings(offset_ms)
+                district.deliver(end_ms + offset_ms)
+    assert glitched.list_totals(*OWN_KINDS) == pytest.approx(exact.list_totals(*OWN_KINDS), abs=2_000)
+    assert glitched.bills[5][0].is_estimated == (is_late and meter == 0)
+    glitched.check_no_gap()
+
+
+def test_jump_in_a_meters_last_reading_is_billed():
+    district = ExactDistrict(0)
+    district.sign_readings(5 * MINUTE_MS)
+    district.true_wh[0, 0] += 30_000
+    district.run_interval(offsets_ms=())
+    assert district.bills[0][0].is_estimated
+    district.run_interval(dead_meters=[0])
+    assert (
+        district.bills[0][0].metered_wh[0] + district.bills[1][0].correction_wh[0] == district.true_wh[0, 0]
+    )
 
 
 def test_check_meter_does_not_follow_a_migrated_estimate_that_is_longer_than_its_own():

@@ -15,7 +15,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
-from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
+from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
@@ -211,7 +211,6 @@ def test_clock_that_is_behind_from_the_founding_stays_refused_in_settled_interva
     assert bench.get_billed_wh() == 6 * 50_000 + 2 * 60_000
 
 
-@pytest.mark.xfail(strict=True, reason="the two readings look like those around an outage")
 def test_single_first_reading_of_a_clock_that_is_behind_replaces_no_estimate():
     bench = Bench()
     for index in range(1, 6):
@@ -220,6 +219,45 @@ def test_single_first_reading_of_a_clock_that_is_behind_replaces_no_estimate():
     bench.read(5, CLEAN_WH[0], clock_offset_ms=-4 * INTERVAL_MS)
     bench.read_all(CLEAN_WH[1:3], 6)
     assert bench.get_billed_wh() >= 6 * 50_000 + 60_000
+
+
+@pytest.mark.parametrize("offset_count", [2, 4])
+@pytest.mark.parametrize("queued_count", [1, 2, 10])
+@pytest.mark.parametrize("slow_count", [3, 20, 75])
+@pytest.mark.parametrize("is_exchanged", [False, True])
+def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, slow_count, is_exchanged):
+    """The first `queued_count` readings arrive together, and the first `slow_count` have the slow clock."""
+    bench, reasons, queue = Bench(), [], []
+    if is_exchanged:
+        bench.service(0, NEW_KEY, bench.owners)
+        bench.meter = SimulatedMeter(NEW_KEY, bench.genesis.fingerprint)
+    for minute in range(12 * 15 + 3):
+        time_ms, index = bench.start_ms + MINUTE_MS * minute, minute - 5 * 15
+        if index >= 0:
+            reading_ms = time_ms - offset_count * INTERVAL_MS * (index < slow_count)
+            queue.append(bench.meter.sign_reading(reading_ms, (CLEAN_WH[0] + 4000 * index, 0, 0, 0)))
+        entries, queue = (queue, []) if index + 1 >= queued_count else ([], queue)
+        reasons += bench.commit(entries, time_ms)
+    measured_count = 7 * 15 - slow_count
+    expected_wh = 4000 * measured_count + 50_000 * (12 * 15 - measured_count) / 15
+    assert bench.get_billed_wh() == pytest.approx(expected_wh, abs=1)
+    assert set(reasons) == ({Reason.STALE_READING} if slow_count > 15 else set())
+    assert bench.accounts.metering.holds == {}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
+    bench, generator = Bench(), np.random.default_rng(seed)
+    minutes = [minute for minute in range(8 * 15 + 1) if not 20 < minute < 70]
+    queue = []
+    for minute in range(8 * 15 + 3):
+        time_ms = bench.start_ms + MINUTE_MS * minute
+        if minute in minutes:
+            queue.append(bench.meter.sign_reading(time_ms, (CLEAN_WH[0] + 4000 * minute, 0, 0, 0)))
+        count = len(queue) if minute > 105 else generator.choice([0, 0, 3]) * (minute > 75)
+        bench.commit(queue[:count], time_ms)
+        del queue[:count]
+    assert bench.get_billed_wh() == 480_000
 
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():

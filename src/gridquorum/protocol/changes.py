@@ -38,6 +38,13 @@ class MeterExchange(Record, frozen=True, tag=4):
     service_height: Counter
 
 
+class TimedMeterExchange(MeterExchange, frozen=True, tag=12):
+    """Takes the place of MeterExchange from rules version 3 on."""
+
+    # As in MeterService.
+    time_ms: Counter
+
+
 class SeatReplacement(Record, frozen=True, tag=5):
     """Ends the epoch. The card has new signing and TLS keys, and the seat's owner key or a new one."""
 
@@ -103,7 +110,7 @@ ProposedChange = (
     | ConnectionIncrease
     | GridReplacement
 )
-Change = ProposedChange | MeterExchange
+Change = ProposedChange | MeterExchange | TimedMeterExchange
 
 
 class Proposal(Record, frozen=True, tag=23):

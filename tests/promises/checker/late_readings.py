@@ -10,7 +10,6 @@ from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 # `fees_micros` is by market. `rent_micros` is negative before the missed rows' cover limits it.
 Charges = namedtuple("Charges", "fees_micros rent_micros corrected_rent_micros")
 MAX_REVISABLE_TRADE_COUNT = 8
-MAX_EVEN_SPAN_MS = 18 * 60_000
 
 
 @dataclass
@@ -52,21 +51,19 @@ def iterate_charges(district, signed, positions, documents, site):
         row_w, position = np.array(document.bills[site].scheduled_w), positions.get(document.interval)
         expected = {item.document.interval: (item.estimated_wh, item.uncovered_ms) for item in estimated}
         expected[document.interval] = row_w // 4, INTERVAL_MS
-        for span in signed.list_spans(site, document.height):
-            if span.end_ms not in known_ends_ms and span.end_ms - span.start_ms > MAX_EVEN_SPAN_MS:
+        for span in signed.list_spans(site, document):
+            if span.end_ms not in known_ends_ms and span.is_long:
                 _add_shifts(shifts_wh, span, expected)
             known_ends_ms.add(span.end_ms)
         fees_micros, corrected_rent_micros = np.zeros(2, np.int64), 0
         for earlier in estimated:
             old_fees_micros, old_rent_micros = earlier.compute_charges()
-            measured_wh, covered_ms = signed.measure_interval(
-                site, earlier.document.interval, document.height
-            )
+            measured_wh, covered_ms = signed.measure_interval(site, earlier.document.interval, document)
             earlier.apply_readings(measured_wh + shifts_wh[earlier.document.interval], covered_ms)
             new_fees_micros, new_rent_micros = earlier.compute_charges()
             fees_micros += new_fees_micros - old_fees_micros
             corrected_rent_micros += max(new_rent_micros, 0) - max(old_rent_micros, 0)
-        measured_wh, covered_ms = signed.measure_interval(site, document.interval, document.height)
+        measured_wh, covered_ms = signed.measure_interval(site, document.interval, document)
         current = BilledInterval(
             document,
             row_w,

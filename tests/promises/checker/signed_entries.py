@@ -8,11 +8,34 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 
+MAX_OVERHANG_MS, MAX_EVEN_SPAN_MS = 3 * 60_000, 18 * 60_000
+
 
 class Span(NamedTuple):
     start_ms: int
     end_ms: int
     steps_wh: np.ndarray
+
+    @property
+    def is_long(self):
+        boundaries_ms = range(self.start_ms + MAX_OVERHANG_MS + 1, self.end_ms - MAX_OVERHANG_MS)
+        has_inner_boundary = -boundaries_ms.start % wire.INTERVAL_MS < len(boundaries_ms)
+        return has_inner_boundary or self.end_ms - self.start_ms > MAX_EVEN_SPAN_MS
+
+    def is_jump(self, previous, registers_by_time):
+        """Whether it ends an interval at a much higher power than `previous`, in the same interval, has."""
+        interval, length_ms = self.start_ms // wire.INTERVAL_MS, self.end_ms - self.start_ms
+        rounding_wh = np.gcd.reduce([previous.steps_wh, self.steps_wh, registers_by_time[self.end_ms]]).clip(
+            max=10**6
+        )
+        limits_wh = (
+            (previous.steps_wh + rounding_wh) * (length_ms + 18_000) // (self.start_ms - previous.start_ms)
+        )
+        return (
+            previous.start_ms // wire.INTERVAL_MS == interval < self.end_ms // wire.INTERVAL_MS
+            and length_ms <= MAX_EVEN_SPAN_MS
+            and (self.steps_wh > limits_wh + rounding_wh + 1_000).any()
+        )
 
     def cut_interval(self, interval):
         """Return the interval's part of the steps in an even spread, and its part of the time."""
@@ -37,6 +60,7 @@ class SignedEntries:
         self._registers_wh = {}
         # By meter key: each reading's height, time and registers.
         self._readings = {}
+        self._times_ms = {height: block.header.time_ms for height, block in ledger.blocks.items()}
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
@@ -112,21 +136,26 @@ class SignedEntries:
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
-    def list_spans(self, site, max_height):
-        """Return the times of each two adjacent readings up to `max_height`, and their registers' steps."""
-        samples = {}
+    def list_spans(self, site, document):
+        """Return the spans between adjacent readings that the bills up to `document` have used."""
+        samples, is_confirmed, start_ms = {}, False, document.interval * wire.INTERVAL_MS
         for height, time_ms, registers_wh in self._readings.get(self._district.sites[site].meter_key, ()):
-            if height <= max_height:
+            if height <= document.height:
                 samples.setdefault(time_ms, registers_wh)
-        return [
-            Span(start_ms, end_ms, (samples[end_ms] - samples[start_ms]) % wire.REGISTER_MODULUS)
-            for start_ms, end_ms in pairwise(sorted(samples))
+                is_confirmed |= self._times_ms[height] - time_ms <= wire.INTERVAL_MS
+        spans = [
+            Span(earlier_ms, later_ms, (samples[later_ms] - samples[earlier_ms]) % wire.REGISTER_MODULUS)
+            for earlier_ms, later_ms in pairwise(sorted(samples) if is_confirmed else ())
         ]
+        if len(spans) > 1 and spans[-1].start_ms >= start_ms and spans[-1].is_jump(spans[-2], samples):
+            spans.pop()
+        latest_ms = start_ms + wire.INTERVAL_MS + MAX_OVERHANG_MS
+        return [span for span in spans if not span.is_long or span.end_ms <= latest_ms]
 
-    def measure_interval(self, site, interval, max_height):
-        """Return the net energy by market in the readings up to `max_height`, and their covered time."""
+    def measure_interval(self, site, interval, document):
+        """Return the net energy by market in the spans up to `document`, and their covered time."""
         energy_wh, covered_ms = np.zeros(4, np.int64), 0
-        for span in self.list_spans(site, max_height):
+        for span in self.list_spans(site, document):
             steps_wh, overlap_ms = span.cut_interval(interval)
             energy_wh, covered_ms = energy_wh + steps_wh, covered_ms + overlap_ms
         return energy_wh[::2] - energy_wh[1::2], covered_ms

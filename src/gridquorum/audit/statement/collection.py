@@ -1,6 +1,6 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
@@ -9,32 +9,43 @@ from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.gap_checks import RULE_DISTRICT_GAP
 from gridquorum.market.metering.retired_meters import compute_last_interval
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
-from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.changes import MeterExchange
+from gridquorum.protocol.blocks import Context, Header
+from gridquorum.protocol.changes import MeterExchange, TimedMeterExchange
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import Flag, Reason, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 _CASE_KINDS: Final = (LineKind.HELD, LineKind.PENALTY, LineKind.RESTITUTION)
+_JUDGED_REASONS: Final = (None, Reason.IMPLAUSIBLE_REGISTER, Reason.METER_SUSPENDED)
 
 
-class AcceptedReading(NamedTuple):
-    # Its key, and the number of service records for that key before it. Only within one series are registers
-    # comparable.
-    series: tuple[PublicKey, int]
+class JudgedReading(NamedTuple):
+    """A reading that the ledger has added to its meter's chain, believed or not."""
+
+    key: PublicKey
+    # Of the service records for `key` before it. Only between two of them are registers comparable.
+    service_count: int
     reading: Reading
+    rejection: Reason | None
+    height: int
+    # The block's time, or that of the record which has retired `key`.
+    arrival_ms: int
+
+    @property
+    def is_believed(self) -> bool:
+        return self.rejection is None
 
 
 class BilledInterval(NamedTuple):
     height: int
     summary: BillsSummary
     bill: Bill
-    # Accepted since the previous bill. Of an interval that was measured exactly, only those at its end.
-    readings: list[AcceptedReading]
+    # Since the previous bill. Of an interval that was measured exactly, usually only those at its end.
+    readings: list[JudgedReading]
 
 
 class Trade(NamedTuple):
@@ -80,6 +91,7 @@ class Collector:
     """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done.
 
     With `is_cross_checked` no validator can omit a reading, at the cost of asking several for each block.
+    Of `complete_intervals` it reads all readings, even if they were measured exactly.
     """
 
     def __init__(
@@ -89,7 +101,9 @@ class Collector:
         site: int,
         on_progress: Callable[[float], None],
         is_cross_checked: bool = False,
+        complete_intervals: Collection[int] = (),
     ) -> None:
+        self._complete_intervals = complete_intervals
         self._reader, self._site, self._on_progress = reader, site, on_progress
         self._members, self._card = members, members.sites[site]
         self._read_entries = reader.collect_own_entries if is_cross_checked else reader.read_own_entries
@@ -253,6 +267,7 @@ class Collector:
             end_ms = (interval.bill.interval + 1) * INTERVAL_MS
             # Registers are cumulative, so the readings at both ends give an exact interval's energy.
             is_exact = self._is_final(interval.bill, interval.height) and interval.summary.previous_height > 0
+            is_exact &= interval.bill.interval not in self._complete_intervals
             skipped_heights = range(0)
             if is_exact:
                 skipped_heights = range(
@@ -260,15 +275,15 @@ class Collector:
                 )
                 height = skipped_heights.stop
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
-                for accepted in await self._read_accepted_readings(height):
-                    interval.readings.append(accepted)
-                    last_time_ms = max(last_time_ms, accepted.reading.time_ms)
+                for judged in await self._read_judged_readings(height):
+                    interval.readings.append(judged)
+                    last_time_ms = max(last_time_ms, judged.reading.time_ms * judged.is_believed)
                 height += 1
             # Without a reading at the end itself, the ledger has interpolated from the one before.
             for skipped_height in reversed(skipped_heights):
-                if interval.readings and interval.readings[0].reading.time_ms <= end_ms:
+                if any(item.is_believed and item.reading.time_ms <= end_ms for item in interval.readings):
                     break
-                interval.readings[:0] = await self._read_accepted_readings(skipped_height)
+                interval.readings[:0] = await self._read_judged_readings(skipped_height)
             self._on_progress((index + 1) / len(intervals))
 
     async def _skip_blocks(self, first_height: int, last_height: int, time_ms: int) -> int:
@@ -288,18 +303,30 @@ class Collector:
             for exchange, last_interval in self._exchanges
         )
 
-    def _count_services(self, key: PublicKey, height: int) -> int:
-        return sum(item.card.key == key and item.service_height <= height for item, _ in self._exchanges)
+    def _describe_reading(
+        self, key: PublicKey, reading: Reading, rejection: Reason | None, context: Context
+    ) -> JudgedReading:
+        service_count, arrival_ms = 0, context.time_ms
+        exchanges = [item for item, _ in self._exchanges if item.service_height <= context.height]
+        for exchange in exchanges:
+            time_ms = exchange.time_ms if isinstance(exchange, TimedMeterExchange) else 0
+            if exchange.card.key == key:
+                service_count += time_ms <= reading.time_ms
+                arrival_ms = context.time_ms
+            elif arrival_ms == context.time_ms:
+                arrival_ms = min(arrival_ms, time_ms)
+        return JudgedReading(key, service_count, reading, rejection, context.height, arrival_ms)
 
-    async def _read_accepted_readings(self, height: int) -> list[AcceptedReading]:
+    async def _read_judged_readings(self, height: int) -> list[JudgedReading]:
         result = await self._read_entries(height)
-        rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
+        header = result.proof.header
+        reasons = {rejection.entry_index: rejection.reason for rejection in header.outcome.rejections}
         readings = [
-            AcceptedReading((entry.public_key, self._count_services(entry.public_key, height)), entry.payload)
+            self._describe_reading(entry.public_key, entry.payload, reasons.get(index), header.context)
             for index, entry in result.value.items()
-            if isinstance(entry.payload, Reading) and index not in rejected_indexes
+            if isinstance(entry.payload, Reading) and reasons.get(index) in _JUDGED_REASONS
         ]
-        return sorted(readings, key=lambda item: (item.series, item.reading.sequence))
+        return sorted(readings, key=lambda item: (item.key, item.reading.sequence))
 
 
 def _shows_case(bill: Bill) -> bool:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records
+from gridquorum.audit.statement.meter_replay import MeterReplay
 from gridquorum.audit.statement.trades import iterate_positions
 from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
@@ -22,11 +23,7 @@ from gridquorum.market.settlement.bills import (
 )
 from gridquorum.market.settlement.deviations import record_terms
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
-from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.payloads import Reading
-from gridquorum.protocol.registers import compute_steps_wh, is_unset_base
 from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
@@ -50,24 +47,28 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     positions, is_member = iterate_positions(members, site, topology, records), not topology.grid_sites
     feeder = Topology(members, quorum=1).site_feeders[site]
     usage = create_usage(1, 0)
-    base_by_series: dict[tuple[PublicKey, int], Reading] = {}
+    replay = MeterReplay()
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
         counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
         if change_counts != (change_counts := counts):
             topology = _isolate_site(rewind_parameters(members.rewind(height), bill.interval), site)
         if index == 0:
             usage = create_usage(1, bill.interval)
-        for series, reading in readings:
-            if reading.time_ms > (base := base_by_series.setdefault(series, reading)).time_ms:
-                usage = add_spans(usage, _list_spans(topology.meter_cards[0], base, reading))
-                base_by_series[series] = reading
+        # Such a bill is exact, although its first reading was not read.
+        is_partial = (
+            index == 0 and summary.previous_height > 0 and members.has_leaf(site, summary.previous_height)
+        )
+        for judged in readings:
+            is_confirmed = is_partial or judged.height <= records.earlier_rules_height
+            usage = add_spans(usage, replay.add_reading(topology.meter_cards[0], judged, is_confirmed))
+        # An exact bill shows that a later reading, which was not read, has supported a jump.
+        usage = add_spans(usage, replay.release_spans(bill.interval + (not bill.is_estimated)))
         position = next(positions)
         departed_count = max(1 + bill.interval - members.unmetered_intervals.get(site, bill.interval + 1), 0)
         prices = np.array([position.prices_micros_per_kwh], np.int64)
         expected_w = position.power_w * (bill.interval >= members.takeover_intervals.get(site, 0))
         usage, deliveries = settle_usage(usage, bill.interval, expected_w, np.array([departed_count]))
-        if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
-            # This bill is exact, although its first reading was not read.
+        if is_partial:
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
         adder, has_row = (
             topology.parameters.deviation_adder_micros_per_kwh,
@@ -126,15 +127,3 @@ def _compute_shares(
         for market, rate in enumerate(summary.loss_rates_micros_per_kwh[feeder][:MARKET_COUNT]):
             rates[LineKind.FEEDER_LOSS, market] = rate
     return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
-
-
-def _list_spans(card: MeterCard, base: Reading, reading: Reading) -> Int64Array:
-    """Return the span between two accepted readings, or none if `reading` has replaced a base of zeros."""
-    elapsed_ms, pairs = (
-        reading.time_ms - base.time_ms,
-        zip(base.registers_wh, reading.registers_wh, strict=True),
-    )
-    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh, max(card.rating_w), elapsed_ms)
-    spans = np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)
-    is_rebased = any(is_unset_base(*pair, card.rating_w[i // 2], elapsed_ms) for i, pair in enumerate(pairs))
-    return spans[:0] if is_rebased else spans

@@ -46,6 +46,7 @@ class Statement:
     # Recorded payments, less payouts.
     paid_micros: int = 0
     differing_row_count: int = 0
+    differing_intervals: set[int] = field(default_factory=set)
     last_bill: Bill | None = None
     # The intervals with amounts that need an earlier release, or trades that the site cannot read.
     partly_recomputed_count: int = 0
@@ -54,14 +55,15 @@ class Statement:
 async def read_statement(
     reader: VerifyingReader, members: Members, site: int, period: range, on_progress: Callable[[float], None]
 ) -> tuple[Records, Statement]:
-    """One validator can omit readings, so a difference counts only after others have been asked too."""
+    """A difference counts only once all readings of its time are read, from several validators."""
+    intervals: set[int] = set()
     for is_cross_checked in (False, True):
-        records = await Collector(reader, members, site, on_progress, is_cross_checked).collect_records(
-            period
-        )
+        collector = Collector(reader, members, site, on_progress, is_cross_checked, intervals)
+        records = await collector.collect_records(period)
         statement = create_statement(members, site, records, period)
         if not statement.differing_row_count:
             break
+        intervals = {interval + offset for interval in statement.differing_intervals for offset in (-1, 0, 1)}
     return records, statement
 
 
@@ -83,7 +85,9 @@ def create_statement(members: Members, site: int, records: Records, period: rang
             for row in _create_rows(interval, recomputed, kinds, members.genesis.parameters.account_unit):
                 statement.rows.append({"site_id": site_id, **row})
                 is_energy_equal = row.get("recomputed_metered_kwh") in (None, row.get("metered_kwh"))
-                statement.differing_row_count += Decimal(row.get("difference", 0)) != 0 or not is_energy_equal
+                if Decimal(row.get("difference", 0)) != 0 or not is_energy_equal:
+                    statement.differing_row_count += 1
+                    statement.differing_intervals.add(interval.bill.interval)
     return statement
 
 

@@ -45,10 +45,11 @@ def _insert_meter(state: State, index: int, start_ms: int) -> State:
     metering.table[index] = create_rows((meter,), start_ms)
     metering.usage.covered_until_ms[index] = state.accounts.unsettled_interval * INTERVAL_MS
     estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))
-    for rows in (estimates, *batches):
+    holds = {key: replace(hold, spans=hold.spans.copy()) for key, hold in metering.holds.items()}
+    for rows in (estimates, *batches, *(hold.spans for hold in holds.values())):
         rows[:, METER] += rows[:, METER] >= index
     metering = replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index:]))
     metering = replace(
-        metering, usage=replace(metering.usage, span_batches=tuple(batches), estimates=estimates)
+        metering, holds=holds, usage=replace(metering.usage, span_batches=tuple(batches), estimates=estimates)
     )
     return replace(state, accounts=replace(state.accounts, metering=metering))

@@ -23,11 +23,11 @@ from gridquorum.protocol.changes import (
     GridReplacement,
     Handover,
     KeyReplacement,
-    MeterExchange,
     ProposedChange,
     SeatReplacement,
     SiteExit,
     SiteJoin,
+    TimedMeterExchange,
     Upgrade,
 )
 from gridquorum.protocol.encoding import PublicKey
@@ -87,7 +87,9 @@ def _record_meter_exchanges(state: State, block: BlockInput) -> State:
             meter = accounts.metering.meters[members.get_meter_index(number)]
             if meter.service_count != members.service_counts.get(number, 0):
                 keys += () if meter.card.key in members.used_keys else (meter.card.key,)
-                exchange = MeterExchange(number, meter.card, meter.service_count, meter.service_height)
+                exchange = TimedMeterExchange(
+                    number, meter.card, meter.service_count, meter.service_height, meter.service_time_ms
+                )
                 state = _extend_roster(state, exchange, block)
     keys = tuple(key for key in keys if not _has_signed_reading(accounts, key))
     return (

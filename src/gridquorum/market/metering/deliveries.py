@@ -12,7 +12,7 @@ import numpy as np
 from gridquorum.market.arrays import Mask
 from gridquorum.market.metering import estimates as estimate_rules
 from gridquorum.market.metering.estimates import Corrections, Feeders
-from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS
+from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, find_long_spans
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
@@ -76,9 +76,14 @@ def settle_usage(
     """
     start_ms, end_ms, count = interval * INTERVAL_MS, (interval + 1) * INTERVAL_MS, len(departed_counts)
     spans, is_present = merge_spans(usage.span_batches), departed_counts == 0
-    # A span that has reached beyond the previous interval is still here, but has been applied.
-    is_applied = (spans[:, END_MS] > start_ms) & (usage.covered_until_ms[spans[:, METER]] >= start_ms)
     is_reporting = np.isin(np.arange(count), spans[:, METER])
+    # A span that has reached beyond the previous interval is still here, but has been applied.
+    is_applied = (spans[:, START_MS] < start_ms) & (spans[:, END_MS] > start_ms)
+    is_applied &= usage.covered_until_ms[spans[:, METER]] >= start_ms
+    # Without a halt, these would arrive after this bill. They need the estimates of all their intervals.
+    is_deferred = find_long_spans(spans) & (spans[:, END_MS] > end_ms + MAX_OVERHANG_MS)
+    is_deferred &= is_present[spans[:, METER]] & ~is_applied
+    deferred_spans, spans, is_applied = spans[is_deferred], spans[~is_deferred], is_applied[~is_deferred]
     _, covered_until_ms = _measure_coverage(spans, usage.covered_until_ms, end_ms)
     is_expired = departed_counts > DEPARTED_BACKLOG_INTERVAL_COUNT
     late_spans = spans[(spans[:, START_MS] < start_ms) & ~is_applied]
@@ -153,7 +158,7 @@ def settle_usage(
     added[:, estimate_rules.IS_INTERPOLATED] = is_interpolated[meters]
     added[:, estimate_rules.ESTIMATED_WH] = estimated_wh[meters]
     return Usage(
-        (spans[spans[:, END_MS] > end_ms],),
+        (np.vstack((deferred_spans, spans[spans[:, END_MS] > end_ms])),),
         estimate_rules.append_estimates(estimates, added, count),
         covered_until_ms,
         (usage.incomplete_counts + 1) * ~is_complete,

@@ -13,7 +13,7 @@ import numpy as np
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
-from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS, MAX_OVERHANG_MS, divide_steps
+from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, divide_steps, find_long_spans
 from gridquorum.market.metering.usage import (
     END_MS,
     METER,
@@ -107,7 +107,7 @@ def apply_spans(
     starts_ms, ends_ms = estimates[rows, START_MS], estimates[rows, END_MS]
     steps_wh = cut_spans(spans.repeat(counts, 0), starts_ms, ends_ms)
     shifts_wh, offsets = np.zeros((len(current), steps_wh.shape[1]), np.int64), counts.cumsum() - counts
-    for index in np.flatnonzero((counts > 0) & (spans[:, END_MS] - spans[:, START_MS] > MAX_EVEN_SPAN_MS)):
+    for index in np.flatnonzero((counts > 0) & find_long_spans(spans)):
         parts, meter = slice(offsets[index], offsets[index] + counts[index]), spans[index, METER]
         changes_wh = _compute_shifts_wh(spans[index], np.vstack((estimates[rows[parts]], current[meter])))
         steps_wh[parts] += changes_wh[:-1]

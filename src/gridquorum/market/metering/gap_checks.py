@@ -16,7 +16,7 @@ from gridquorum.market.metering import gaps, suspects
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
-from gridquorum.market.metering.readings import compute_rounding_wh
+from gridquorum.market.metering.register_checks import compute_rounding_wh
 from gridquorum.market.metering.suspects import Evidence
 from gridquorum.market.metering.usage import sum_rows
 from gridquorum.protocol.encoding import Record

@@ -8,12 +8,24 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.market.arrays import Mask
+from gridquorum.market.metering.usage import END_MS, START_MS
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, Int64Array
 
 # A span that reaches further beyond an interval could move energy to another price.
 MAX_OVERHANG_MS: Final = 3 * MINUTE_MS
 # A meter that signs once per interval has no longer span.
 MAX_EVEN_SPAN_MS: Final = INTERVAL_MS + MAX_OVERHANG_MS
+
+
+def find_long_spans(spans: Int64Array) -> Mask:
+    """Return the spans that are longer than an interval, or have no reading near a boundary within them."""
+    starts_ms, ends_ms = spans[:, START_MS], spans[:, END_MS]
+    lacks_boundary = (starts_ms + MAX_OVERHANG_MS) // INTERVAL_MS < (
+        ends_ms - MAX_OVERHANG_MS - 1
+    ) // INTERVAL_MS
+    is_long: Mask = lacks_boundary | (ends_ms - starts_ms > MAX_EVEN_SPAN_MS)
+    return is_long
 
 
 def divide_steps(steps_wh: Int64Array, expected_wh: Int64Array, overlaps_ms: Int64Array) -> Int64Array:

@@ -4,6 +4,7 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT
 from gridquorum.protocol.encoding import DIGEST_SIZE, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.payloads import REMEMBERED_READING_COUNT
@@ -27,18 +28,26 @@ IS_SERVICED, IS_SUSPENDED, LAST_TIME_MS, LINK_COUNT = range(MARKET_COUNT, MARKET
 # A glitch is the refused readings since the base: the time of the first, and in how many consecutive ones up
 # to the last a register fell.
 GLITCH_START_MS, GLITCH_FALL_COUNT = LINK_COUNT + 1, LINK_COUNT + 2
-# Before a meter's first span or glitch, the column holds the delay of a late first reading, or 0.
-FIRST_DELAY_MS: Final = GLITCH_START_MS
 # Three samples, and then the latest correctly signed readings, believed or not, from the oldest on.
 BASE, PREVIOUS_BASE, LAST_REFUSED, LINKS = (GLITCH_FALL_COUNT + 1 + index * SAMPLE_SIZE for index in range(4))
 LINKS_END: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE
 # By register: the greatest common divisor of its first believed value and its steps, which is 0 while they
 # are; and by how much its steps have lately exceeded the rating, as those of a coarse register do.
 RESOLUTIONS_WH, EXCESSES_WH = LINKS_END, LINKS_END + REGISTER_COUNT
-_EXCESSES_END: Final = EXCESSES_WH + REGISTER_COUNT
+# By register: its latest step's excess over the power before it; the largest recent excess over the powers on
+# both sides; and the time of that spike.
+RISES_WH, SPIKES_WH, SPIKE_TIMES_MS = (EXCESSES_WH + index * REGISTER_COUNT for index in range(1, 4))
+# The span that ends at the base, or zeros.
+LAST_SPAN: Final = SPIKE_TIMES_MS + REGISTER_COUNT
+# The time of a service record that keeps the key, until a reading has reached it; otherwise 0.
+REBASE_MS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
+# For `clock_checks.py`. LAST_DELAY_MS is of the last reading whose registers were judged.
+IS_CLOCK_CONFIRMED, BASE_ARRIVAL_MS, LAST_DELAY_MS = range(REBASE_MS + 1, REBASE_MS + 4)
+# The time and the delay of the first reading that had about the latest one's delay.
+DELAY_START_MS, DELAY_MS = LAST_DELAY_MS + 1, LAST_DELAY_MS + 2
 # The lowest sequence number that is not used up, the number of verdicts, and a ring of the latest. Each has
 # 56 bits of a reading's digest, and 8 for the verdict.
-NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(_EXCESSES_END, _EXCESSES_END + 3)
+NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(DELAY_MS + 1, DELAY_MS + 4)
 COLUMN_COUNT: Final = VERDICTS + REMEMBERED_READING_COUNT
 
 
@@ -50,6 +59,8 @@ class Meter(Record, frozen=True):
     service_height: int = 0
     # From its first accepted reading, whose signature other members cannot read. It salts the bills.
     secret: bytes = b""
+    # The time in its latest service record.
+    service_time_ms: int = 0
 
 
 def create_rows(meters: tuple[Meter, ...], last_time_ms: int = 0) -> Int64Array:
@@ -59,3 +70,22 @@ def create_rows(meters: tuple[Meter, ...], last_time_ms: int = 0) -> Int64Array:
     rows[:, LAST_TIME_MS] = last_time_ms
     rows[:, :IS_SUSPENDED] = [(*meter.card.rating_w, meter.service_count > 0) for meter in meters]
     return rows
+
+
+def rebase_meter(meter: Int64Array, time_ms: int) -> None:
+    """Forget the registers and the chain, as a service record with `time_ms` and the same key does."""
+    last_time_ms = max(meter[LAST_TIME_MS], time_ms)
+    for column in range(IS_SUSPENDED, IS_CLOCK_CONFIRMED):
+        meter[column] = 0
+    for sample in range(BASE, LINKS, SAMPLE_SIZE):
+        meter[sample + TIME_MS] = NO_SAMPLE_MS
+    meter[LAST_TIME_MS] = last_time_ms
+
+
+def has_sample(meter: Int64Array, column: int) -> bool:
+    return bool(meter[column + TIME_MS] != NO_SAMPLE_MS)
+
+
+def copy_columns(source: Int64Array, target: Int64Array, count: int) -> None:
+    for column in range(count):
+        target[column] = source[column]

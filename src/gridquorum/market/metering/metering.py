@@ -17,6 +17,7 @@ from gridquorum.market.metering.deliveries import Deliveries, create_usage, sett
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
 from gridquorum.market.metering.estimates import Feeders
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
+from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.metering.meter_table import (
     BASE,
@@ -24,13 +25,16 @@ from gridquorum.market.metering.meter_table import (
     LAST_TIME_MS,
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
+    RATINGS_W,
+    REBASE_MS,
     TIME_MS,
     Meter,
     create_rows,
+    rebase_meter,
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
-from gridquorum.market.metering.usage import METER, Usage, add_spans
+from gridquorum.market.metering.usage import METER, START_MS, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry
@@ -57,6 +61,7 @@ class Metering(Record, frozen=True, dict=True):
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
     last_interval: tuple[Int64Array, Mask] | None = None
     retired_meters: RetiredMeters = field(default_factory=dict)
+    holds: Holds = field(default_factory=dict)
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
@@ -92,18 +97,19 @@ def apply_readings(
     meters: Int64Array,
     positions: Positions,
     flagged_sites: Collection[int],
-    unsettled_interval: int,
     time_ms: int,
     height: int,
 ) -> tuple[Metering, list[Rejection], list[Flag]]:
     """Apply the `readings` among a block's `entries`, which the keys of `meters` have signed."""
     table, drift, usage = metering.table.copy(), metering.drift, metering.usage
-    reasons, spans, violations = judge_readings(
-        table, meters, readings, unsettled_interval, time_ms, height, topology.genesis.first_interval
-    )
+    verdicts = judge_readings(table, meters, readings, time_ms, height, topology.genesis.first_interval)
+    reasons, spans, violations = verdicts.reasons, verdicts.spans, verdicts.violations
     rejections = _list_rejections(topology, readings, meters, reasons, table[meters, NEXT_SEQUENCE])
-    if len(spans):
-        usage = add_spans(usage, spans)
+    held_meters = [metering.meter_by_key[key] for key in metering.holds if key in metering.meter_by_key]
+    holds, billed_spans = pass_advances(
+        metering.holds, verdicts.advances, held_meters, lambda meter: metering.meters[meter].card.key
+    )
+    usage = add_spans(usage, billed_spans)
     if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
         drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
     # A meter's first accepted reading gives it a base.
@@ -111,7 +117,8 @@ def apply_readings(
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
     installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
-    return replace(metering, meters=installed, table=table, usage=usage, drift=drift), rejections, flags
+    metering = replace(metering, meters=installed, table=table, usage=usage, drift=drift, holds=holds)
+    return metering, rejections, flags
 
 
 def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> bool:
@@ -124,30 +131,33 @@ def apply_backlog(
     metering: Metering,
     key: PublicKey,
     readings: ReadingColumns,
-    unsettled_interval: int,
     time_ms: int,
     height: int,
 ) -> tuple[Metering, list[Rejection]]:
     """Apply `readings` of the retired meter with `key`, for which `is_backlog_reading` holds."""
     retired, rows = metering.retired_meters[key], np.zeros(len(readings.indexes), np.int64)
     table, index = retired.table.copy(), topology.members.get_meter_index(retired.number)
-    reasons, spans, _ = judge_readings(
-        table, rows, readings, unsettled_interval, time_ms, height, topology.genesis.first_interval
+    # Its queue has caught up once it reaches the service record.
+    time_ms = min(time_ms, retired.end_ms)
+    reasons, advances, _ = judge_readings(
+        table, rows, readings, time_ms, height, topology.genesis.first_interval
     )
-    spans[:, METER] = index
+    advances[:, METER] = index
+    holds, spans = pass_advances(metering.holds, advances, [index], lambda _: key)
     return replace(
         metering,
         usage=add_spans(metering.usage, spans),
+        holds=holds,
         retired_meters={**metering.retired_meters, key: replace(retired, table=table)},
     ), _list_rejections(topology, readings, rows + index, reasons, table[rows, NEXT_SEQUENCE])
 
 
-def is_reading_pending(row: Int64Array, entry: Entry, unsettled_interval: int, time_ms: int) -> bool:
+def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
     """`row` is that of the meter which has signed `entry`."""
     if (is_changed := predict_change(row, entry)) is not None:
         return is_changed
     table, reading = row[None].copy(), EntryTable.from_entries([entry]).read_readings()
-    judge_readings(table, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
+    judge_readings(table, np.zeros(1, np.int64), reading, time_ms, 0)
     return bool((table != row).any())
 
 
@@ -156,11 +166,16 @@ def apply_service(
 ) -> Metering:
     """Forget the base and the chain, but no verdict. The time between the two bases stays estimated."""
     old, table = metering.meters[index], metering.table.copy()
-    meter = Meter(service.card, old.service_count + 1, height, old.secret)
-    table[index] = create_rows((meter,), max(service.time_ms, table[index, LAST_TIME_MS]))
-    if meter.card.key == old.card.key:
-        # Replays have no remembered verdict, so they stay rejected only while their numbers stay used up.
-        table[index, NEXT_SEQUENCE:] = metering.table[index, NEXT_SEQUENCE:]
+    meter, row = Meter(service.card, old.service_count + 1, height, old.secret, service.time_ms), table[index]
+    (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
+    if meter.card.key != old.card.key:
+        row[:] = new_row
+    else:
+        row[RATINGS_W:IS_SUSPENDED] = new_row[RATINGS_W:IS_SUSPENDED]
+        if row[IS_SUSPENDED] or row[REBASE_MS] or row[LAST_TIME_MS] >= service.time_ms:
+            rebase_meter(row, new_row[LAST_TIME_MS])
+        else:  # Queued readings from before the record still continue the base.
+            row[REBASE_MS] = service.time_ms
     return replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,
@@ -179,7 +194,12 @@ def replace_meters(metering: Metering, meters: tuple[Meter, ...]) -> Metering:
 
 
 def has_all_readings(topology: Topology, metering: Metering, interval: int) -> bool:
-    awaited = np.flatnonzero(metering.reported_until_ms < (interval + 1) * INTERVAL_MS)
+    end_ms = (interval + 1) * INTERVAL_MS
+    is_awaited = metering.reported_until_ms < end_ms
+    for key, hold in metering.holds.items():
+        if (meter := metering.meter_by_key.get(key)) is not None and not metering.table[meter, IS_SUSPENDED]:
+            is_awaited[meter] |= hold.spans[0, START_MS] < end_ms
+    awaited = np.flatnonzero(is_awaited)
     departed_sites = topology.get_departed_sites(interval)
     return len(awaited) <= len(departed_sites) and departed_sites.issuperset(awaited.tolist())
 
@@ -200,7 +220,10 @@ def measure_interval(
     # A correction may trade to a successor the energy that the former grid connection's meter still measures.
     for site, first_interval in topology.members.takeover_intervals.items():
         power_w[site] *= interval >= first_interval
-    usage, deliveries = settle_usage(metering.usage, interval, power_w, departed_counts, feeders)
+    holds, spans = expire_holds(metering.holds, interval, {*metering.meter_by_key, *metering.retired_meters})
+    usage, deliveries = settle_usage(
+        add_spans(metering.usage, spans), interval, power_w, departed_counts, feeders
+    )
     if departed_counts.any():
         metering = replace(metering, table=metering.table.copy())
         metering.table[(departed_counts > 0) & ~deliveries.is_awaited, IS_SUSPENDED] = True
@@ -215,6 +238,7 @@ def measure_interval(
         metering,
         usage=usage,
         drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
+        holds=holds,
         gap_checks=checks,
         flow_errors_w=errors_w,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),

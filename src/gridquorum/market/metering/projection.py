@@ -18,7 +18,8 @@ from gridquorum.market.metering.limit_flows import (
     sum_by_limit,
 )
 from gridquorum.market.metering.metering import NEVER_MS, Metering
-from gridquorum.market.metering.readings import ROUNDING_ALLOWANCE_WH, list_last_spans
+from gridquorum.market.metering.readings import list_last_spans
+from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,

@@ -11,7 +11,9 @@ from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # A span is a row: the meter, the times of two readings, and the steps of the four registers between them.
 METER, START_MS, END_MS, STEPS_WH = 0, 1, 2, slice(3, None)
-SPAN_COLUMN_COUNT: Final = 3 + 2 * MARKET_COUNT
+FIRST_STEP_WH: Final = 3
+SPAN_COLUMN_COUNT: Final = FIRST_STEP_WH + 2 * MARKET_COUNT
+NO_SPANS: Final = np.zeros((0, SPAN_COLUMN_COUNT), np.int64)
 MAX_SPAN_BATCH_COUNT: Final = 32
 # A reading this close to a boundary measures it; interpolation then errs by 0.14% of a step at most.
 BOUNDARY_TOLERANCE_MS: Final = 5_000
@@ -32,6 +34,8 @@ class Usage(Record, frozen=True):
 
 
 def add_spans(usage: Usage, spans: Int64Array) -> Usage:
+    if not len(spans):
+        return usage
     batches = (*usage.span_batches, spans)
     if len(batches) > MAX_SPAN_BATCH_COUNT:
         batches = (merge_spans(batches),)
@@ -40,7 +44,7 @@ def add_spans(usage: Usage, spans: Int64Array) -> Usage:
 
 def list_spans(usage: Usage, meters: list[int]) -> Int64Array:
     """Return the unsettled spans of `meters`."""
-    spans = np.concatenate((np.zeros((0, SPAN_COLUMN_COUNT), np.int64), *usage.span_batches))
+    spans = np.concatenate((NO_SPANS, *usage.span_batches))
     return spans[np.isin(spans[:, METER], meters)]
 
 
@@ -65,7 +69,7 @@ def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Ar
 
 def merge_spans(batches: tuple[Int64Array, ...]) -> Int64Array:
     """Join a meter's adjacent spans within one interval, so that the rate of readings costs no memory."""
-    spans = np.concatenate((np.zeros((0, SPAN_COLUMN_COUNT), np.int64), *batches))
+    spans = np.concatenate((NO_SPANS, *batches))
     spans = spans[np.argsort(spans[:, METER], kind="stable")]
     earlier, later = spans[:-1], spans[1:]
     is_first = np.ones(len(spans), np.bool_)

@@ -40,6 +40,8 @@ def add_reading_verdicts(old_table: Int64Array) -> Int64Array:
     table = np.zeros((len(old_table), meter_table.COLUMN_COUNT), np.int64)
     table[:, : old_table.shape[1]] = old_table
     for meter in table:
+        # The earlier rules have billed its spans.
+        meter[meter_table.IS_CLOCK_CONFIRMED] = meter_table.has_sample(meter, meter_table.BASE)
         links = meter[meter_table.LINKS : meter_table.LINKS_END].reshape(-1, meter_table.LINK_SIZE)
         for link in links[: meter[meter_table.LINK_COUNT]]:
             meter[meter_table.NEXT_SEQUENCE] = link[meter_table.SEQUENCE] + 1

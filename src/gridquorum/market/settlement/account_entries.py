@@ -93,7 +93,7 @@ def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entr
             return _is_forgery(topology, accounts.cases, key, payload.time_ms, time_ms) and (
                 _flag_forgery(topology, accounts.cases, key, 0, 0) is not accounts.cases
             )
-        return metering_rules.is_reading_pending(row, entry, accounts.unsettled_interval, time_ms)
+        return metering_rules.is_reading_pending(row, entry, time_ms)
     apply_account_entries(topology, accounts, [(0, entry)], findings := Findings(), time_ms, 0)
     return not findings.rejections
 
@@ -118,7 +118,7 @@ def apply_readings(
         for key, rows in backlog_rows.items():
             backlog = readings.select(np.isin(np.arange(len(keys)), rows))
             metering, refusals = metering_rules.apply_backlog(
-                topology, metering, key, backlog, accounts.unsettled_interval, block.time_ms, block.height
+                topology, metering, key, backlog, block.time_ms, block.height
             )
             rejections += refusals
         readings, meters = readings.select(meters >= 0), meters[meters >= 0]
@@ -130,7 +130,6 @@ def apply_readings(
         meters,
         accounts.positions,
         case_rules.get_flagged_sites(cases),
-        accounts.unsettled_interval,
         block.time_ms,
         block.height,
     )

@@ -1,0 +1,69 @@
+"""Turns a site's readings into spans by the ledger's own functions, under the ledger's verdicts."""
+
+import numpy as np
+
+from gridquorum.audit.statement.collection import JudgedReading
+from gridquorum.market.metering.advances import ADVANCE_COLUMN_COUNT, advance_meter, advance_suspended_meter
+from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
+from gridquorum.market.metering.meter_table import (
+    IS_CLOCK_CONFIRMED,
+    IS_SERVICED,
+    LAST_REFUSED,
+    NEXT_SEQUENCE,
+    RATINGS_W,
+    SAMPLE_SIZE,
+    Meter,
+    create_rows,
+    rebase_meter,
+)
+from gridquorum.market.metering.register_checks import BELIEVED
+from gridquorum.market.metering.usage import NO_SPANS
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import Int64Array
+
+
+class MeterReplay:
+    """The readings may begin at any time, and may lack those within an interval that was measured exactly."""
+
+    def __init__(self) -> None:
+        self._rows: dict[PublicKey, Int64Array] = {}
+        self._service_counts: dict[PublicKey, int] = {}
+        self._holds: Holds = {}
+
+    def add_reading(self, card: MeterCard, judged: JudgedReading, is_clock_confirmed: bool) -> Int64Array:
+        """Return the spans to bill. With `is_clock_confirmed`, an earlier reading may have been timely."""
+        key, reading = judged.key, judged.reading
+        if key not in self._rows:
+            self._rows[key] = create_rows((Meter(card),))[0]
+        row = self._rows[key]
+        # A copy of a rejected reading has the same verdict, and no effect.
+        if reading.sequence < row[NEXT_SEQUENCE] and not judged.is_believed:
+            return NO_SPANS
+        row[NEXT_SEQUENCE] = reading.sequence + 1
+        if key == card.key:
+            row[RATINGS_W:IS_SERVICED] = card.rating_w
+        if self._service_counts.get(key) != judged.service_count:
+            self._service_counts[key] = judged.service_count
+            rebase_meter(row, 0)
+        row[IS_CLOCK_CONFIRMED] |= is_clock_confirmed
+        advances = np.zeros((1, ADVANCE_COLUMN_COUNT), np.int64)
+        if judged.rejection == Reason.METER_SUSPENDED:
+            advance_suspended_meter(row, reading.time_ms, judged.arrival_ms, advances[0])
+        else:
+            sample, new_row = np.array([reading.time_ms, 0, *reading.registers_wh], np.int64), row.copy()
+            result = advance_meter(new_row, sample, judged.arrival_ms, judged.is_believed, advances[0])
+            if (result == BELIEVED) == judged.is_believed:
+                row[:] = new_row
+            else:
+                row[LAST_REFUSED : LAST_REFUSED + SAMPLE_SIZE] = sample
+            if not judged.is_believed:
+                return NO_SPANS
+        self._holds, spans = pass_advances(self._holds, advances, [0], lambda _: key)
+        return spans
+
+    def release_spans(self, interval: int) -> Int64Array:
+        """Return the held jumps that began before `interval`."""
+        self._holds, spans = expire_holds(self._holds, interval, self._rows)
+        return spans

@@ -1,0 +1,94 @@
+"""What a believed reading adds to its meter's energy. Kernels and `statement` call these functions."""
+
+from typing import Final
+
+from gridquorum.market.metering.clock_checks import confirm_clock, detect_clock_step
+from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS
+from gridquorum.market.metering.meter_table import (
+    BASE,
+    BASE_ARRIVAL_MS,
+    LAST_REFUSED,
+    LAST_SPAN,
+    NO_SAMPLE_MS,
+    REGISTER_COUNT,
+    REGISTERS_WH,
+    TIME_MS,
+    copy_columns,
+    has_sample,
+)
+from gridquorum.market.metering.register_checks import (
+    BELIEVED,
+    compute_divisor,
+    continue_base,
+    judge_registers,
+    replace_base,
+    write_span,
+)
+from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, METER, SPAN_COLUMN_COUNT, START_MS
+from gridquorum.protocol.registers import MAX_RESOLUTION_WH
+from gridquorum.protocol.units import (
+    INTERVAL_MS,
+    Int64Array,
+)
+
+# An advance is a row. It begins with the span from the base, and then has the one from the last refused
+# reading; the end of either is 0 if there is none. IS_NEW_BASE says that no span leads to the reading.
+TAIL: Final = SPAN_COLUMN_COUNT
+HOLD, IS_NEW_BASE, ADVANCE_COLUMN_COUNT = range(2 * SPAN_COLUMN_COUNT, 2 * SPAN_COLUMN_COUNT + 3)
+# Why its span is not billed yet; see `held_spans.py`.
+NO_HOLD, CLOCK_HOLD, BOUNDARY_HOLD = range(3)
+# A step is a jump if it exceeds the previous power's by this energy and by 2% of an interval's.
+MIN_JUMP_WH: Final = 1_000
+MIN_JUMP_MS: Final = INTERVAL_MS // 50
+
+
+def advance_meter(
+    meter: Int64Array, sample: Int64Array, block_ms: int, is_believed: bool, advance: Int64Array
+) -> int:
+    """Return the result of `judge_registers`, and write `advance` if that is BELIEVED.
+
+    `is_believed` imposes the ledger's verdict on a `meter` that lacks earlier readings.
+    """
+    if detect_clock_step(meter, sample, block_ms):
+        meter[BASE + TIME_MS] = meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
+    if has_sample(meter, LAST_REFUSED):
+        write_span(meter, meter[LAST_REFUSED:], sample, advance[TAIL:])
+    base_ms, result = meter[BASE + TIME_MS], judge_registers(meter, sample, advance)
+    if result != BELIEVED:
+        if not is_believed:
+            return result
+        continue_base(meter, sample, advance)
+        replace_base(meter, sample)
+    meter[BASE_ARRIVAL_MS] = block_ms
+    advance[IS_NEW_BASE] = advance[END_MS] == 0 and sample[TIME_MS] != base_ms
+    if not confirm_clock(meter, sample[TIME_MS], block_ms):
+        advance[HOLD] = CLOCK_HOLD
+    elif _is_boundary_jump(meter[LAST_SPAN:], advance, sample):
+        advance[HOLD] = BOUNDARY_HOLD
+    if advance[END_MS]:
+        copy_columns(advance, meter[LAST_SPAN:], SPAN_COLUMN_COUNT)
+        meter[LAST_SPAN + METER] = 0  # A join changes the indexes.
+    return BELIEVED
+
+
+def advance_suspended_meter(meter: Int64Array, time_ms: int, block_ms: int, advance: Int64Array) -> None:
+    """Its readings have no span, but may release those from before the suspension."""
+    advance[HOLD] = NO_HOLD if confirm_clock(meter, time_ms, block_ms) else CLOCK_HOLD
+
+
+def _is_boundary_jump(last: Int64Array, span: Int64Array, sample: Int64Array) -> bool:
+    """Whether `span` ends its interval at a much higher power than `last`, which is in that interval."""
+    start_ms, length_ms = span[START_MS] // INTERVAL_MS * INTERVAL_MS, span[END_MS] - span[START_MS]
+    if span[END_MS] < start_ms + INTERVAL_MS or length_ms > MAX_EVEN_SPAN_MS:
+        return False
+    if not start_ms <= last[START_MS] < last[END_MS] == span[START_MS]:
+        return False
+    for register in range(REGISTER_COUNT):
+        last_wh, step_wh = max(last[FIRST_STEP_WH + register], 0), max(span[FIRST_STEP_WH + register], 0)
+        # Unlike the meter's resolution, `statement` can compute this from three readings.
+        rounding_wh = compute_divisor(compute_divisor(last_wh, step_wh), sample[REGISTERS_WH + register])
+        rounding_wh = min(rounding_wh, MAX_RESOLUTION_WH)
+        limit_wh = (last_wh + rounding_wh) * (length_ms + MIN_JUMP_MS) // (last[END_MS] - last[START_MS])
+        if step_wh > limit_wh + rounding_wh + MIN_JUMP_WH:
+            return True
+    return False

@@ -1,0 +1,85 @@
+"""Tells a meter's first queue from a clock that is behind. Kernels call these functions.
+
+Both deliver old readings, but only a queue catches up. A meter's spans therefore wait until a timely reading
+*confirms* its clock. Before that, a constant delay is refused, and a step of the clock discards the spans.
+"""
+
+from typing import Final
+
+from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS
+from gridquorum.market.metering.meter_table import (
+    BASE,
+    BASE_ARRIVAL_MS,
+    DELAY_MS,
+    DELAY_START_MS,
+    IS_CLOCK_CONFIRMED,
+    IS_SERVICED,
+    LAST_DELAY_MS,
+    LAST_SPAN,
+    LAST_TIME_MS,
+    REGISTER_COUNT,
+    REGISTERS_WH,
+    TIME_MS,
+    has_sample,
+)
+from gridquorum.market.metering.register_checks import get_rating_w
+from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, START_MS
+from gridquorum.protocol.registers import (
+    is_within_rating,
+)
+from gridquorum.protocol.units import (
+    HOUR_MS,
+    INTERVAL_MS,
+    MINUTE_MS,
+    Int64Array,
+)
+
+# A meter that signs once per interval and sends batches has no longer delay.
+MAX_TIMELY_DELAY_MS: Final = INTERVAL_MS
+# A delay is constant if it stays within this tolerance for this long. A queue's falls by the whole time.
+DELAY_TOLERANCE_MS, CONSTANT_DELAY_MS = 5 * MINUTE_MS, 10 * MINUTE_MS
+# Between two readings of a queue, which may arrive together.
+MAX_QUEUED_SPACING_MS: Final = 2 * MINUTE_MS
+
+
+def detect_slow_clock(meter: Int64Array, time_ms: int, block_ms: int, founding_ms: int) -> bool:
+    """Whether a fresh reading with `time_ms` is dated before the membership, or has a constant delay."""
+    delay_ms = block_ms - time_ms
+    if meter[IS_CLOCK_CONFIRMED] or delay_ms <= MAX_TIMELY_DELAY_MS:
+        return False
+    # Before the first reading, LAST_TIME_MS is the time at which the meter has joined, or 0.
+    is_early = time_ms < max(founding_ms, meter[LAST_TIME_MS]) - INTERVAL_MS
+    is_early = is_early and not (has_sample(meter, BASE) or meter[IS_SERVICED])
+    if time_ms < meter[LAST_TIME_MS] and not is_early:  # A replay changes nothing.
+        return False
+    if abs(delay_ms - meter[DELAY_MS]) > DELAY_TOLERANCE_MS:
+        meter[DELAY_START_MS], meter[DELAY_MS] = time_ms, delay_ms
+    return bool(is_early or time_ms - meter[DELAY_START_MS] >= CONSTANT_DELAY_MS)
+
+
+def detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> bool:
+    """Whether the delay has fallen at once, without the energy of an outage in between."""
+    delay_ms = block_ms - sample[TIME_MS]
+    fall_ms, meter[LAST_DELAY_MS] = meter[LAST_DELAY_MS] - delay_ms, delay_ms
+    if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE) or fall_ms <= MAX_EVEN_SPAN_MS:
+        return False
+    elapsed_ms = block_ms - meter[BASE_ARRIVAL_MS] + MAX_QUEUED_SPACING_MS
+    last, total_wh, last_total_wh = meter[LAST_SPAN:], 0, 0
+    for register in range(REGISTER_COUNT):
+        step_wh = sample[REGISTERS_WH + register] - meter[BASE + REGISTERS_WH + register]
+        if step_wh < 0 or not is_within_rating(step_wh, get_rating_w(meter, register), elapsed_ms):
+            return False
+        total_wh, last_total_wh = total_wh + step_wh, last_total_wh + last[FIRST_STEP_WH + register]
+    # The rating allows both, so the last power decides if the two times differ enough.
+    length_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
+    if last_total_wh <= 0 or 2 * elapsed_ms > length_ms:
+        return True
+    last_w = last_total_wh * HOUR_MS // (last[END_MS] - last[START_MS])
+    return is_within_rating(total_wh, last_w, (elapsed_ms + length_ms) // 2)
+
+
+def confirm_clock(meter: Int64Array, time_ms: int, block_ms: int) -> bool:
+    """Return whether the reading with `time_ms`, or an earlier one, was timely."""
+    if block_ms - time_ms <= MAX_TIMELY_DELAY_MS:
+        meter[IS_CLOCK_CONFIRMED] = 1
+    return bool(meter[IS_CLOCK_CONFIRMED])

@@ -1,0 +1,358 @@
+"""Whether a reading's registers are believed. Kernels call these functions, and so does `statement`.
+
+A reading is compared with the meter's base, its last believed reading. Every register must have advanced
+by no more than the meter's rating and resolution allow. Otherwise the reading is refused and the base kept:
+
+- A register that reads 0 is a known fault of meters, and has no further consequence. Nor has an advance
+  that a clock which was set back explains.
+- Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
+  base.
+- The base itself was the glitch if two readings continue the one before it, if their fall only undoes a
+  recent spike, or if it only read 0.
+- They were a rollback if a later reading continues them instead, if they keep falling, or if they last. The
+  meter is then suspended until a signed service record, because its registers pass the base again without
+  having counted the energy between.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.metering.meter_table import (
+    BASE,
+    EXCESSES_WH,
+    GLITCH_FALL_COUNT,
+    GLITCH_START_MS,
+    LAST_REFUSED,
+    NO_SAMPLE_MS,
+    PREVIOUS_BASE,
+    RATINGS_W,
+    REGISTER_COUNT,
+    REGISTERS_WH,
+    RESOLUTIONS_WH,
+    RISES_WH,
+    SAMPLE_SIZE,
+    SPIKE_TIMES_MS,
+    SPIKES_WH,
+    TIME_MS,
+    copy_columns,
+    has_sample,
+)
+from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, START_MS
+from gridquorum.protocol.registers import (
+    MAX_RESOLUTION_WH,
+    NARROW_REGISTER_MODULUS,
+    compute_step_wh,
+    is_unset_base,
+    is_within_rating,
+    limit_resolution_wh,
+)
+from gridquorum.protocol.units import (
+    HOUR_MS,
+    MARKET_COUNT,
+    MAX_CLOCK_STEP_MS,
+    MINUTE_MS,
+    Int64Array,
+)
+
+ROUNDING_ALLOWANCE_WH: Final = 2
+# Whatever its card says. An interval's energy at any price then fits int64.
+MAX_RATING_W: Final = 1 << 36
+# Between two believed readings: 27 hours at 20 GW. Times HOUR_MS, it fits int64.
+MAX_STEP_WH: Final = 1 << 39
+MAX_GLITCH_MS: Final = 90 * MINUTE_MS
+# A sum of three phases can fall twice before it reads 0.
+MAX_GLITCH_FALL_COUNT: Final = 2
+# The largest offset of a time zone.
+MAX_CLOCK_SETBACK_MS: Final = 14 * HOUR_MS
+# A small fall is a rollback only if the power that follows fits the base's this many times better.
+ROLLBACK_FIT_MARGIN: Final = 8
+# A spike's size follows from the powers around it, so a fall may exceed it by this fraction.
+SPIKE_TOLERANCE_DIVISOR: Final = 4
+# Of a market whose registers have only read 0.
+ASSUMED_RESOLUTION_WH: Final = 1_000
+_NO_REGISTER: Final = -1
+# The results of `judge_registers`.
+BELIEVED, REFUSED, ROLLED_BACK = range(3)
+
+
+def compute_rounding_wh(table: Int64Array) -> Int64Array:
+    """Return by meter and market the most energy that its registers' resolution can hide."""
+    divisors_wh = table[:, RESOLUTIONS_WH:EXCESSES_WH].reshape(-1, MARKET_COUNT, 2)
+    resolutions_wh = np.gcd.reduce(divisors_wh, axis=2)
+    limits_wh = table[:, RATINGS_W : RATINGS_W + MARKET_COUNT].clip(max=MAX_RESOLUTION_WH)
+    resolutions_wh = np.minimum(np.where(resolutions_wh, resolutions_wh, ASSUMED_RESOLUTION_WH), limits_wh)
+    rounding_wh: Int64Array = resolutions_wh * np.count_nonzero(divisors_wh, axis=2).clip(1)
+    return rounding_wh
+
+
+def judge_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) -> int:
+    """A believed `sample` writes its `span`, unless it has the base's time or is a first base."""
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    is_continued = has_sample(meter, LAST_REFUSED) and _can_follow(meter, refused, sample)
+    is_unset = is_continued and _is_base_unset(meter, sample)
+    if is_unset and _has_base_value(meter):
+        # The other market's energy is still billed, and its registers are still checked.
+        _rebase_unset_market(meter)
+        is_unset, is_continued = False, not _can_follow(meter, base, refused)
+    if not has_sample(meter, BASE) or is_unset:
+        meter[PREVIOUS_BASE + TIME_MS] = NO_SAMPLE_MS
+        copy_columns(sample[REGISTERS_WH:], meter[RESOLUTIONS_WH:], REGISTER_COUNT)
+    elif is_continued and _is_base_glitch(meter, sample):
+        write_span(meter, base, sample, span)
+        for register in range(REGISTER_COUNT):
+            meter[RISES_WH + register] = meter[SPIKES_WH + register] = 0
+        copy_columns(refused, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
+    elif not _can_follow(meter, base, sample):
+        if _is_base_unset(meter, sample) or not _is_excused(meter, sample):
+            return _extend_glitch(meter, sample)
+        return REFUSED
+    elif is_continued and _continues_glitch(meter, sample):
+        return ROLLED_BACK
+    elif sample[TIME_MS] == base[TIME_MS]:  # The next span will include this step.
+        return BELIEVED
+    else:
+        continue_base(meter, sample, span)
+    replace_base(meter, sample)
+    return BELIEVED
+
+
+def continue_base(meter: Int64Array, sample: Int64Array, span: Int64Array) -> None:
+    write_span(meter, meter[BASE:], sample, span)
+    _record_steps(meter, sample)
+    _record_spikes(meter, sample)
+    copy_columns(meter[BASE:], meter[PREVIOUS_BASE:], SAMPLE_SIZE)
+
+
+def replace_base(meter: Int64Array, sample: Int64Array) -> None:
+    meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
+    copy_columns(sample, meter[BASE:], SAMPLE_SIZE)
+
+
+def _is_excused(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether each register reads 0, or has an advance that a clock which was set back explains."""
+    base = meter[BASE:]
+    for register in range(REGISTER_COUNT):
+        value_wh = sample[REGISTERS_WH + register]
+        # Over hours, a fall to a small value would pass for a wrap.
+        extra_ms = MAX_CLOCK_SETBACK_MS if value_wh >= base[REGISTERS_WH + register] else MAX_CLOCK_STEP_MS
+        if value_wh and not _is_plausible(meter, base, sample, register, extra_ms):
+            return False
+    return True
+
+
+def _is_base_unset(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether the base has a market that only read 0, and that `sample` cannot follow."""
+    elapsed_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
+    for register in range(REGISTER_COUNT):
+        column, rating_w = REGISTERS_WH + register, meter[RATINGS_W + register // 2]
+        if (
+            rating_w
+            and not meter[BASE + REGISTERS_WH + (register ^ 1)]
+            and is_unset_base(meter[BASE + column], sample[column], rating_w, elapsed_ms)
+        ):
+            return True
+    return False
+
+
+def _has_base_value(meter: Int64Array) -> bool:
+    has_value = False
+    for register in range(REGISTER_COUNT):
+        has_value |= meter[BASE + REGISTERS_WH + register] != 0
+    return has_value
+
+
+def _rebase_unset_market(meter: Int64Array) -> None:
+    """Give the market that only read 0 the refused reading's values, as if it had always had them."""
+    for market in range(MARKET_COUNT):
+        column = REGISTERS_WH + 2 * market
+        if not (meter[BASE + column] or meter[BASE + column + 1]):
+            values_wh = meter[LAST_REFUSED + column :]
+            copy_columns(values_wh, meter[BASE + column :], 2)
+            copy_columns(values_wh, meter[PREVIOUS_BASE + column :], 2)
+            copy_columns(values_wh, meter[RESOLUTIONS_WH + 2 * market :], 2)
+
+
+def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
+    """`sample` continues the refused one. Return whether the base was too high, and both are true."""
+    previous, refused = meter[PREVIOUS_BASE:], meter[LAST_REFUSED:]
+    if refused[TIME_MS] != meter[GLITCH_START_MS] or sample[TIME_MS] == refused[TIME_MS]:
+        return False
+    if _is_spike_undone(meter, sample):
+        return True
+    if not (has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
+        return False
+    register = find_refused_register(meter)
+    if _compute_step_wh(meter, meter[BASE:], refused, register) >= 0 or not _can_follow(
+        meter, previous, sample
+    ):
+        return False
+    next_w = _compute_power_w(meter, refused, sample, register)
+    base_misfit_w = abs(_compute_power_w(meter, previous, meter[BASE:], register) - next_w)
+    return (
+        base_misfit_w
+        >= abs(_compute_power_w(meter, previous, refused, register) - next_w) // ROLLBACK_FIT_MARGIN
+    )
+
+
+def _is_spike_undone(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether no register has lost more since the base than a recent spike had added to it."""
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    for register in range(REGISTER_COUNT):
+        if not _is_plausible(meter, base, refused, register, 0):
+            step_wh = _compute_step_wh(meter, base, refused, register)
+            if step_wh >= 0:
+                return False
+            is_recent = refused[TIME_MS] - meter[SPIKE_TIMES_MS + register] <= MAX_GLITCH_MS
+            spike_wh = max(meter[SPIKES_WH + register] * is_recent, meter[RISES_WH + register])
+            expected_wh = _extrapolate_step_wh(
+                meter, refused, sample, register, refused[TIME_MS] - base[TIME_MS]
+            )
+            if expected_wh - step_wh > spike_wh + spike_wh // SPIKE_TOLERANCE_DIVISOR:
+                return False
+    return not _can_follow(meter, base, refused)
+
+
+def _record_spikes(meter: Int64Array, sample: Int64Array) -> None:
+    """`sample` shows whether the step to the base was a spike, or the start of a higher power."""
+    previous, base = meter[PREVIOUS_BASE:], meter[BASE:]
+    for register in range(REGISTER_COUNT):
+        rise_wh = 0
+        if has_sample(meter, PREVIOUS_BASE):
+            drop_wh = _compute_step_wh(meter, previous, base, register)
+            drop_wh -= _extrapolate_step_wh(meter, base, sample, register, base[TIME_MS] - previous[TIME_MS])
+            spike_wh = max(min(meter[RISES_WH + register], drop_wh), 0)
+            is_expired = base[TIME_MS] - meter[SPIKE_TIMES_MS + register] > MAX_GLITCH_MS
+            if is_expired or spike_wh >= meter[SPIKES_WH + register]:
+                meter[SPIKES_WH + register], meter[SPIKE_TIMES_MS + register] = spike_wh, base[TIME_MS]
+            rise_wh = _compute_step_wh(meter, base, sample, register)
+            rise_wh -= _extrapolate_step_wh(meter, previous, base, register, sample[TIME_MS] - base[TIME_MS])
+        meter[RISES_WH + register] = rise_wh
+
+
+def _extrapolate_step_wh(
+    meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int, duration_ms: int
+) -> int:
+    """Return the step in `duration_ms` at the power between two samples, or MAX_STEP_WH after a long time."""
+    if duration_ms > MAX_GLITCH_MS:  # The product could exceed int64.
+        return MAX_STEP_WH
+    elapsed_ms: int = max(later[TIME_MS] - earlier[TIME_MS], 1)
+    return _compute_step_wh(meter, earlier, later, register) * duration_ms // elapsed_ms
+
+
+def _record_steps(meter: Int64Array, sample: Int64Array) -> None:
+    base = meter[BASE:]
+    for register in range(REGISTER_COUNT):
+        step_wh, rating_w = _compute_step_wh(meter, base, sample, register), get_rating_w(meter, register)
+        divisor_wh = meter[RESOLUTIONS_WH + register] or base[REGISTERS_WH + register]
+        meter[RESOLUTIONS_WH + register] = compute_divisor(divisor_wh, step_wh)
+        excess_wh = meter[EXCESSES_WH + register] + step_wh - ROUNDING_ALLOWANCE_WH
+        elapsed_ms = sample[TIME_MS] - base[TIME_MS]
+        meter[EXCESSES_WH + register] = (
+            0
+            if is_within_rating(excess_wh, rating_w, elapsed_ms)
+            else excess_wh - rating_w * elapsed_ms // HOUR_MS
+        )
+
+
+def _extend_glitch(meter: Int64Array, sample: Int64Array) -> int:
+    has_glitch, has_fallen = has_sample(meter, LAST_REFUSED), False
+    for register in range(REGISTER_COUNT):
+        has_fallen |= (
+            _compute_step_wh(meter, meter[LAST_REFUSED if has_glitch else BASE :], sample, register) < 0
+        )
+    fall_count = (meter[GLITCH_FALL_COUNT] * has_glitch + 1) * has_fallen
+    if not has_glitch:
+        meter[GLITCH_START_MS] = sample[TIME_MS]
+    if fall_count > MAX_GLITCH_FALL_COUNT or sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS:
+        return ROLLED_BACK
+    meter[GLITCH_FALL_COUNT] = fall_count
+    copy_columns(sample, meter[LAST_REFUSED:], SAMPLE_SIZE)
+    return REFUSED
+
+
+def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
+    """`sample` is plausible after both the base and the last refused one, so the power decides."""
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    if not has_sample(meter, PREVIOUS_BASE):
+        return True
+    register = find_refused_register(meter)
+    last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], base, register)
+    from_refused_w = _compute_power_w(meter, refused, sample, register)
+    return abs(from_refused_w - last_w) < abs(_compute_power_w(meter, base, sample, register) - last_w)
+
+
+def find_refused_register(meter: Int64Array) -> int:
+    return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:]), 0)
+
+
+def _can_follow(meter: Int64Array, earlier: Int64Array, later: Int64Array) -> bool:
+    return _find_implausible_register(meter, earlier, later) == _NO_REGISTER
+
+
+def _find_implausible_register(meter: Int64Array, earlier: Int64Array, later: Int64Array) -> int:
+    for register in range(REGISTER_COUNT):
+        if not _is_plausible(meter, earlier, later, register, 0):
+            return register
+    return _NO_REGISTER
+
+
+def _is_plausible(
+    meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int, extra_ms: int
+) -> bool:
+    step_wh, rating_w = _compute_step_wh(meter, earlier, later, register), get_rating_w(meter, register)
+    old_wh, new_wh = earlier[REGISTERS_WH + register], later[REGISTERS_WH + register]
+    elapsed_ms = later[TIME_MS] - earlier[TIME_MS] + extra_ms
+    if (
+        step_wh < 0
+        or step_wh > MAX_STEP_WH
+        or (new_wh < old_wh and not _can_wrap(meter, later, register, step_wh))
+    ):
+        return False
+    if step_wh == 0 or is_within_rating(
+        step_wh + meter[EXCESSES_WH + register] - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms
+    ):
+        return True
+    divisor_wh = compute_divisor(meter[RESOLUTIONS_WH + register] or old_wh, step_wh)
+    allowance_wh = limit_resolution_wh(divisor_wh, rating_w) - meter[EXCESSES_WH + register]
+    return is_within_rating(step_wh - max(allowance_wh, 0) - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms)
+
+
+def _can_wrap(meter: Int64Array, sample: Int64Array, register: int, step_wh: int) -> bool:
+    """Whether a lower value may have passed 2^32. After hours, the rating allows that of any fall."""
+    if sample[REGISTERS_WH + register] == 0:
+        return False
+    if step_wh < NARROW_REGISTER_MODULUS // 2:
+        return True
+    if not has_sample(meter, PREVIOUS_BASE):
+        return False
+    last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], meter[BASE:], register)
+    return is_within_rating(step_wh // 2, last_w, sample[TIME_MS] - meter[BASE + TIME_MS])
+
+
+def get_rating_w(meter: Int64Array, register: int) -> int:
+    rating_w: int = min(meter[RATINGS_W + register // 2], MAX_RATING_W)
+    return rating_w
+
+
+def compute_divisor(first: int, second: int) -> int:
+    while second:
+        first, second = second, first % second
+    return first
+
+
+def _compute_power_w(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
+    elapsed_ms: int = max(later[TIME_MS] - earlier[TIME_MS], 1)
+    return _compute_step_wh(meter, earlier, later, register) * HOUR_MS // elapsed_ms
+
+
+def _compute_step_wh(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
+    rating_w = max(meter[RATINGS_W], meter[RATINGS_W + 1])
+    column, elapsed_ms = REGISTERS_WH + register, later[TIME_MS] - earlier[TIME_MS]
+    return compute_step_wh(earlier[column], later[column], rating_w, elapsed_ms)
+
+
+def write_span(meter: Int64Array, earlier: Int64Array, later: Int64Array, span: Int64Array) -> None:
+    span[START_MS], span[END_MS] = earlier[TIME_MS], later[TIME_MS]
+    for register in range(REGISTER_COUNT):
+        span[FIRST_STEP_WH + register] = _compute_step_wh(meter, earlier, later, register)
