@@ -12,8 +12,9 @@ check. The agent withholds such a bid, so the site can be held.
 solution cannot spoil every later step. Reading PIQP's status would not do: it reported success for points that were far from the optimum too.
 Now no step fails the convexity check.
 
-**Still open:** One of those steps still ends on PIQP's result, which misses an equation by 0.26 W.
+One step then still ended on PIQP's result. Its program had been relaxed, which leaves some variables one feasible value, and the interior-point method no interior. More estimates, and a
+smaller range of curvatures, changed nothing. The relaxation now fixes each variable that has a reduced cost. Of 14,400 steps of 300 sites with tight connections, none ends unchecked.
 
 **Cost:** Up to 20 more estimates, in the steps that reach PIQP and fail there.
 
-**Test:** `tests/site/test_solver.py`, `test_answers_are_checked_optima_where_piqp_is_inaccurate`. Its seed 106 is expected to fail.
+**Test:** `tests/site/test_solver.py`, `test_answers_are_checked_optima_where_piqp_is_inaccurate`.

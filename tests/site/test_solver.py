@@ -10,7 +10,6 @@ from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.solver import sequence
-from tests.known_bugs import mark_known_bug
 from tests.site.random_sites import START_INTERVAL, create_random_forecast, create_random_site
 
 STEP_RULES = {
@@ -140,7 +139,7 @@ def test_piqp_gives_the_same_answers_when_the_estimates_fail(seed, monkeypatch):
         (64, 0.5, "smallest"),
         (203, 2.0, "mixed"),
         (205, 0.5, "mixed"),
-        pytest.param(106, 0.5, "mixed", marks=mark_known_bug("only PIQP has a result")),
+        (106, 0.5, "mixed"),
     ],
 )
 def test_answers_are_checked_optima_where_piqp_is_inaccurate(seed, limit_ratio, step_rule, monkeypatch):

@@ -12,6 +12,8 @@ from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.solver.program import BoundRelaxation, Program, Values
 
 MIN_REPORTED_CHANGE = 1e-3  # 1 W
+# Ten times the dual tolerance of HiGHS.
+MIN_REDUCED_COST = 1e-6
 
 
 class _Slacks(NamedTuple):
@@ -56,6 +58,10 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
         if change.max() >= MIN_REPORTED_CHANGE
     )
     lower, upper = np.minimum(program.lower, values), np.maximum(program.upper, values)
+    # A variable with a reduced cost has no other feasible value. Unless its bounds say so, the program has no
+    # interior, and the interior-point method's multipliers diverge.
+    is_fixed = np.abs(result.lower.marginals + result.upper.marginals)[:variable_count] > MIN_REDUCED_COST
+    lower, upper = np.where(is_fixed, values, lower), np.where(is_fixed, values, upper)
     return replace(program, lower=lower, upper=upper, right_side=matrix @ values), list(descriptions)
 
 
