@@ -11,6 +11,7 @@ from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
+from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
 from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
@@ -121,14 +122,14 @@ def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_mic
         (True, 256, 15),
         (False, 960, 15),
         (False, 960, 20),
-        pytest.param(False, 256, 15, marks=mark_known_bug("a charter's default is 256 units of account")),
-        pytest.param(False, 960, 30, marks=mark_known_bug("no price exceeds 1,024 units of account")),
+        (False, 256, 15),
+        (False, 960, 30),
     ],
 )
-def test_demand_charge_is_below_the_infeasible_price(
+def test_demand_charge_does_not_make_a_solve_infeasible(
     monkeypatch, is_simulated, infeasible_price, charge_per_kw
 ):
-    """The unit of account is 0.1."""
+    """The unit of account is 0.1. The peak's price is its cost, unless that passes `infeasible_price`."""
     parameters = MarketParameters(infeasible_price=infeasible_price * PRICE_SCALE)
     if not is_simulated:  # A real district's founders do not see the sites' costs.
         for module in (account_unit, founding):
@@ -139,7 +140,10 @@ def test_demand_charge_is_below_the_infeasible_price(
     district = start_district((grid, works), columns=columns, parameters=parameters)
     district.run_until(1)
     assert list_final_failures(district) == []
-    assert get_prices(district)[ELECTRICITY].max() == pytest.approx(4 * charge_per_kw, rel=0.05)
+    max_price = np.inf if is_simulated else 0.1 * infeasible_price * MAX_PEAK_PRICE_SHARE
+    expected = np.where(np.arange(HORIZON) == 39, min(4 * charge_per_kw, max_price), 0.055)
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(expected, rel=0.05)
+    assert district.state.schedule.plan.power_w[0, ELECTRICITY].min() == pytest.approx(-600_000, abs=1000)
 
 
 @pytest.mark.parametrize("own_kw", [400, -400])

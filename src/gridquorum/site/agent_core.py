@@ -26,7 +26,7 @@ from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.planner import LocalPlan, LocalProblem, rotate_profile
+from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
 from gridquorum.site.problem import Remainder
 from gridquorum.site.tariff import create_tariff
 
@@ -74,6 +74,7 @@ class AgentCore:
         self.controller, self.planner = controller, (planner := controller.planner)
         self.record_site_count(len(genesis.sites))
         planner.account_unit_value = genesis.parameters.account_unit.value
+        planner.max_price = get_max_price(genesis.parameters)
         # None if nothing reads them, as in a simulation.
         self.members: Members | None = None
         # The latest adopted row.
@@ -108,6 +109,7 @@ class AgentCore:
     def record_members(self, members: Members) -> None:
         """After a restart, the stored record can be newer than `members`."""
         self.members, record = members, self.controller.record
+        self.planner.max_price = get_max_price(members.parameters)
         changes = [item for item in members.changes if isinstance(item.change, ParameterChange)]
         record.parameter_changes = max(record.parameter_changes, changes, key=len)
         if self.site in members.final_intervals and record.exit_interval is None:

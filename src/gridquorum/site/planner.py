@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int64Array
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, FloatArray, Int64Array
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
@@ -24,7 +25,7 @@ from gridquorum.site.problem import (
 from gridquorum.site.specification import Chp, Generator, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
-__all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "rotate_profile"]
+__all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long past intervals stay accessible.
 
@@ -41,6 +42,7 @@ class _ProblemInputs(NamedTuple):
     forecast: Forecast
     demand_cost_factor: float
     account_unit_value: float
+    max_price: float
     devices: list[DeviceInput]
     trading_limits_w: list[list[int]] | None
 
@@ -56,6 +58,7 @@ class SitePlanner:
         self.forecast = forecast
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
+        self.max_price = np.inf
         # The open solve's: by market, how far a plan may begin beyond a ramp. The set-points still keep it.
         self.ramp_excesses_w = (0, 0)
         # A site that has left the district trades at none of its prices.
@@ -217,6 +220,7 @@ class SitePlanner:
             self.forecast,
             self.demand_cost_factor,
             self.account_unit_value,
+            self.max_price,
             self._list_devices(first_interval),
             None if limits_w is None else limits_w.tolist(),
         )
@@ -238,7 +242,9 @@ class SitePlanner:
         remainder: Remainder | None = None,
         is_ramp_relaxed: bool = False,
     ) -> LocalProblem:
-        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
+        context = PlanContext(
+            self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
+        )
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
@@ -324,6 +330,11 @@ class SitePlanner:
     def _check_interval(self, interval: int) -> None:
         if interval < self.first_interval:
             raise ValueError(f"`interval` = {interval} precedes the planner's first, {self.first_interval}")
+
+
+def get_max_price(parameters: MarketParameters) -> float:
+    """Return `infeasible_price` in currency per kWh."""
+    return parameters.infeasible_price / PRICE_SCALE * parameters.account_unit.value
 
 
 def rotate_profile(power_w: Int64Array, interval_count: int) -> Int64Array:

@@ -18,6 +18,9 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
 from gridquorum.site.specification import Grid
 
+# Of the maximum price. The search needs room above a marginal cost.
+MAX_PEAK_PRICE_SHARE = 15 / 16
+
 
 class GridModel(DeviceModel[Grid]):
     control_names = ("import_kw", "export_kw")
@@ -42,7 +45,7 @@ class GridModel(DeviceModel[Grid]):
         imported = builder.add_variable(0.0, max_import_kw, import_price)
         exported = builder.add_variable(0.0, max_export_kw, -export_price)
         if grid.peak_charge_per_kw:
-            self._add_peak_charge(context, imported, require_state(state))
+            self._add_peak_charge(context, imported, import_price, require_state(state))
         return [imported, exported]
 
     def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
@@ -61,7 +64,9 @@ class GridModel(DeviceModel[Grid]):
     ) -> State:
         return self.advance_state(forecast, interval, state, controls_kw)
 
-    def _add_peak_charge(self, context: PlanContext, imported: int, peak_kw: float) -> None:
+    def _add_peak_charge(
+        self, context: PlanContext, imported: int, import_price: FloatArray, peak_kw: float
+    ) -> None:
         """A month's `excess` over the peak that is already paid for is one value, and bounds each import."""
         builder, base_kw = context.builder, self.device.base_peak_kw or 0.0
         months = np.array(
@@ -70,13 +75,18 @@ class GridModel(DeviceModel[Grid]):
         is_first = np.diff(months, prepend=0) != 0
         paid_kw = np.where(months == months[0], max(peak_kw, base_kw), base_kw)
         excess = builder.add_variable(-np.inf, np.inf)
-        rise = builder.add_variable(
-            0.0, np.where(is_first, np.inf, 0.0), self.device.peak_charge_per_kw / INTERVAL_HOURS
-        )
+        peak_price = self.device.peak_charge_per_kw / INTERVAL_HOURS
+        rise = builder.add_variable(0.0, np.where(is_first, np.inf, 0.0), peak_price)
         # The coefficient of a lagged term belongs to its row.
         builder.add_row([Term(excess, 1.0), Term(excess, is_first - 1.0, lag=1), Term(rise, -1.0)], 0.0)
         headroom = builder.add_variable(0.0, np.inf)
-        builder.add_row([Term(imported, 1.0), Term(headroom, 1.0), Term(excess, -1.0)], paid_kw)
+        terms = [Term(imported, 1.0), Term(headroom, 1.0), Term(excess, -1.0)]
+        # A short peak can cost more per kWh than any price, and the solve would take it for a shortage. So an
+        # import may pass the peak at nearly the maximum price, by which every other site has given way.
+        max_surcharge = (MAX_PEAK_PRICE_SHARE * context.max_price - import_price).clip(0)
+        if peak_price > max_surcharge.min():
+            terms.append(Term(builder.add_variable(0.0, np.inf, max_surcharge), -1.0))
+        builder.add_row(terms, paid_kw)
 
 
 def _get_month(forecast: Forecast, interval: int) -> int:

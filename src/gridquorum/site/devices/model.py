@@ -41,6 +41,8 @@ class PlanContext:
     demand_cost_factor: float = 1.0
     # The unit of prices and steps, in the currency of the devices' costs.
     account_unit_value: float = 1.0
+    # `infeasible_price`, in that currency.
+    max_price: float = np.inf
     # Of the device that is being added: its controls will be 0 in this many first intervals.
     outage_length: int = 0
     # Of the first interval, the part that the plan controls. A control's first value is its power times this.

@@ -17,7 +17,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import HORIZON, PRICE_SCALE, FloatArray
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
@@ -30,7 +30,7 @@ from gridquorum.site.inputs.profiles import (
     read_profiles,
 )
 from gridquorum.site.live.config import SiteSetup
-from gridquorum.site.planner import SitePlanner
+from gridquorum.site.planner import SitePlanner, get_max_price
 from gridquorum.site.specification import Device, Grid, Pv, SiteSpecification, ThermalZone
 
 MAX_FORECAST_DAY_COUNT: Final = 400
@@ -287,7 +287,7 @@ def _check_grid_prices(
     site: SiteSpecification, parameters: MarketParameters, profiles: Profiles, forecast: Forecast
 ) -> None:
     """A solve takes an interval that needs a higher price for infeasible, and then publishes nothing."""
-    limit = parameters.infeasible_price / PRICE_SCALE * parameters.account_unit.value
+    limit = get_max_price(parameters)
     for device in site.devices:
         for name in (device.import_price, device.export_price) if isinstance(device, Grid) else ():
             if isinstance(name, str) and (is_beyond := np.abs(forecast.columns[name]) >= limit).any():
