@@ -13,6 +13,6 @@ Failing the solve instead was rejected. The next one would start from the same p
 
 **Still open:** The sixth district stayed overdue in ten repeats, with prices 21 to 105% off. An overdue schedule is in force until its repeat ends, and sites can make the repeats overdue too.
 
-**Cost:** Up to three more solves, each of which can delay a correction. The warm start has a new field.
+**Cost:** Up to three more solves, which [give way](bug-slow-site-delays-drift.md) to any other. The warm start has a new field.
 
 **Test:** `tests/oracle/test_differential.py`, `test_overdue_solve_is_repeated_until_its_prices_are_accurate`. Its seed 31 is expected to fail.

@@ -5,8 +5,17 @@ from functools import cache
 import numpy as np
 import pytest
 
-from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, PRICE_SCALE
+from gridquorum.meter.policy import POWER_SPAN_MS
+from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HEAT,
+    HORIZON,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    MARKETS,
+    PRICE_SCALE,
+)
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
@@ -83,16 +92,7 @@ def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
     assert district.state.schedule.plan.rounds.all()
 
 
-@pytest.mark.parametrize(
-    ("delay_ms", "solve_index"),
-    [
-        (3000, -1),
-        (3700, -1),
-        (4500, -1),
-        pytest.param(3000, 0, marks=mark_known_bug("the first solve is overdue")),
-    ],
-)
-def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms, solve_index):
+def start_chp_district(events, on_block):
     battery = Storage(market="electricity", capacity_kwh=200, max_kw=100, initial_kwh=100, efficiency=0.92)
     chp = Chp(max_kw=300, cost_per_kwh=0.25, heat_to_power_ratio=1.2)
     loads = create_load(350, profile="load"), create_load(250, "heat")
@@ -108,6 +108,19 @@ def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(d
         "tariff": np.where((hours >= 8) & (hours < 17), 0.3, 0.12),
         "load": 0.7 + 0.3 * np.sin(hours / 3.82),
     }
+    return start_district(sites, events, columns, on_block=on_block)
+
+
+@pytest.mark.parametrize(
+    ("delay_ms", "solve_index"),
+    [
+        (3000, -1),
+        (3700, -1),
+        (4500, -1),
+        pytest.param(3000, 0, marks=mark_known_bug("the first solve is overdue")),
+    ],
+)
+def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms, solve_index):
     slow = SiteSlow(sites=("boiler",), at_solve=1, at_round=1, delay_ms=delay_ms)
     prices = []
 
@@ -115,8 +128,68 @@ def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(d
         if (end := transition.outcome.solve_end) and end.failure is None:
             prices.append(transition.state.schedule.plan.prices / PRICE_SCALE)
 
-    district = start_district(sites, [slow], columns, on_block=record_prices)
+    district = start_chp_district([slow], record_prices)
     district.run_until(1)
     assert list_final_failures(district) == []
     heat_prices = prices[solve_index][HEAT]
     assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)
+
+
+def run_load_steps(slow_site, delay_ms, step_times_s):
+    """Return the district, and for each step the seconds until a plan repays it."""
+    markets = [index % MARKET_COUNT for index in range(len(step_times_s))]
+    steps = [
+        LoadStep(sites=("works",), market=MARKETS[market], delta_kw=120, at_minute=time_s / 60)
+        for market, time_s in zip(markets, step_times_s, strict=True)
+    ]
+    solves, start_times_s = [], {}
+
+    def record_solve(block, transition):
+        time_s, outcome = (block.time_ms - start_ms) / 1000, transition.outcome
+        if outcome.open_solve:
+            start_times_s.setdefault(outcome.open_solve.solve, time_s)
+        if (end := outcome.solve_end) and end.failure is None:
+            shift_w = transition.state.schedule.plan.shift_w[:, 0]
+            solves.append((start_times_s[end.solve], time_s, shift_w))
+
+    slow = SiteSlow(sites=(slow_site,), at_minute=1, delay_ms=delay_ms)
+    district = start_chp_district([slow, *steps], record_solve)
+    start_ms = district.time_ms + INTERVAL_MS
+    district.run_until(1)
+    for time_s in range(step_times_s[0] - 2, step_times_s[-1] + 60):
+        district.run_until(time_s / 60)
+    latencies_s = []
+    for market, step_s in zip(markets, step_times_s, strict=True):
+        old_w = [shift_w for start_s, _, shift_w in solves if start_s <= step_s][-1][market]
+        # The step's whole power is known only after POWER_SPAN_MS.
+        ends_s = (
+            end_s
+            for start_s, end_s, shift_w in solves
+            if start_s >= step_s + POWER_SPAN_MS / 1000 and shift_w[market] < old_w - 5000
+        )
+        latencies_s.append(next(ends_s, np.inf) - step_s)
+    return district, latencies_s
+
+
+@pytest.mark.parametrize(
+    ("slow_site", "delay_ms", "step_times_s"),
+    [("grid", 3000, (120, 145)), ("grid", 4500, (120, 126, 170)), ("chp", 4500, (120, 135))],
+)
+def test_drift_is_planned_within_a_minute_although_a_solve_with_a_slow_site_is_open(
+    slow_site, delay_ms, step_times_s
+):
+    district, latencies_s = run_load_steps(slow_site, delay_ms, step_times_s)
+    assert max(latencies_s) < 60
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.rounds.all()
+
+
+def test_repeat_of_an_overdue_solve_gives_way_to_drift():
+    district, latencies_s = run_load_steps("grid", 4500, (120, 176))
+    causes = [(end.trigger, end.failure and end.failure.cause) for end in district.solve_ends[2:5]]
+    assert causes == [
+        (Trigger.DRIFT, None),
+        (Trigger.REQUEST, FailureCause.SUPERSEDED),
+        (Trigger.DRIFT, None),
+    ]
+    assert max(latencies_s) < 60

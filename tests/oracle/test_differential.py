@@ -49,7 +49,7 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypat
     driver = district.driver
     driver.run_solve(district.change_inputs())
     repeat_count = 0
-    while driver.state.is_solve_requested:
+    while driver.state.is_repeat_due:
         repeat_count += 1
         assert driver.run_solve("d").is_published and repeat_count <= MAX_OVERDUE_REPEAT_COUNT
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR

@@ -96,7 +96,7 @@ FIELDS_BY_MODEL: Final = {
         "failure": "Null unless it ended without a schedule.",
     },
     "Failure": {
-        "cause": "One of infeasible, unconverged, timeout, interrupted and withdrawn.",
+        "cause": "One of infeasible, unconverged, timeout, interrupted, withdrawn and superseded.",
         "market": "The market of the largest imbalance.",
         "start": "The start of the interval of the largest imbalance.",
         "imbalance_kw": "Positive for a shortage, or for a draw beyond the limit of `feeder`.",

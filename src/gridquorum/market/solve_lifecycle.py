@@ -22,6 +22,7 @@ from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import Correction, Plan, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable
+from gridquorum.market.solve.drift_deadlines import plan_drift_deadlines
 from gridquorum.market.solve.failures import (
     compute_claimed_energy,
     describe_failure,
@@ -52,7 +53,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
 SITES_PER_COLD_TIMEOUT: Final = 8000
-# An overdue solve's prices may be far off, so another goes on from them. Each can delay a correction.
+# An overdue solve's prices may be far off, so another goes on from them.
 MAX_OVERDUE_REPEAT_COUNT: Final = 3
 
 
@@ -63,8 +64,13 @@ def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int6
     if state.warm_start is None:
         timeout_ms *= 1 + len(state.standings) // SITES_PER_COLD_TIMEOUT
     task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
-    state = structs.replace(state, rolled_interval=first_interval, is_solve_requested=False)
-    return _open_solve(state, block, task)
+    is_repeat = trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
+    state = structs.replace(
+        state, rolled_interval=first_interval, is_solve_requested=False, is_repeat_due=False
+    )
+    state = _open_first_attempt(state, block, structs.replace(task, is_repeat=is_repeat))
+    # The grace period would end before their first bids.
+    return _await_sites(state, state.slow_sites, task.pacing_deadline_ms) if state.slow_sites else state
 
 
 def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
@@ -83,7 +89,7 @@ def start_correction(state: State, block: BlockInput, correction: CorrectionTask
     has_margins = state.schedule is not None and bool(state.schedule.plan.margins)
     state, correction = open_correction(structs.replace(state, accounts=accounts), correction, block.time_ms)
     task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, has_margins, correction)
-    return _open_solve(state, block, task)
+    return _open_first_attempt(state, block, task)
 
 
 def advance_solve(state: State, block: BlockInput, submissions: Submissions, findings: Findings) -> State:
@@ -103,6 +109,14 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     if solve.has_ended:
         return _end_solve(state, solve, block, findings)
     return structs.replace(state, solve=solve)
+
+
+def _open_first_attempt(state: State, block: BlockInput, task: Task) -> State:
+    if state.warm_start is not None and not task.is_repeat:
+        timeout_ms = state.roster.parameters.solve_timeout_ms
+        deadlines = plan_drift_deadlines(block.time_ms, state.drift_wait_start_ms, timeout_ms)
+        task = structs.replace(task, drift_deadlines=deadlines)
+    return _open_solve(structs.replace(state, drift_wait_start_ms=None), block, task)
 
 
 def _open_solve(state: State, block: BlockInput, task: Task) -> State:
@@ -187,6 +201,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     elif solve.participation.heard_rounds.any():
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
+    if solve.correction is None and not state.roster.parameters.min_round_count:
+        state = structs.replace(state, slow_sites=solve.list_overrunning_sites())
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
     scarcity_price, _ = compute_price_thresholds(state.roster.topology)
     if lost_sites := list_lost_suppliers(solve):
@@ -207,8 +223,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
             max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
         else:
             state = structs.replace(_withdraw_claim(state, plan), warm_start=warm_start)
-            if warm_start.overdue_count % (MAX_OVERDUE_REPEAT_COUNT + 1):
-                state = structs.replace(state, is_solve_requested=True)
+            is_repeat_due = 0 < warm_start.overdue_count <= MAX_OVERDUE_REPEAT_COUNT
+            state = structs.replace(state, is_repeat_due=is_repeat_due)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)
@@ -248,10 +264,16 @@ def _pace_retry(state: State, ended: Solve, lost_sites: tuple[int, ...]) -> Stat
     end_ms = ended.task.pacing_deadline_ms if lost_sites else ended.pacing.end_ms
     if (retry := state.solve) is None or end_ms is None or retry.task.deadline_ms != ended.task.deadline_ms:
         return state
-    pacing = retry.pacing.await_sites([*lost_sites, *np.flatnonzero(ended.is_slow).tolist()], end_ms)
-    is_expected = retry.participation.is_expected | pacing.is_slow
-    retry = structs.replace(retry, pacing=pacing, participation=Participation.create(is_expected))
-    return structs.replace(state, solve=retry)
+    return _await_sites(state, (*lost_sites, *np.flatnonzero(ended.is_slow).tolist()), end_ms)
+
+
+def _await_sites(state: State, sites: tuple[int, ...], end_ms: int) -> State:
+    """Pace the solve that has just opened."""
+    if (solve := state.solve) is None:
+        return state
+    pacing = solve.pacing.await_sites(sites, end_ms)
+    participation = Participation.create(solve.participation.is_expected | pacing.is_slow)
+    return structs.replace(state, solve=structs.replace(solve, pacing=pacing, participation=participation))
 
 
 def _withdraw_claim(state: State, plan: Plan) -> State:

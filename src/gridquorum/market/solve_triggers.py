@@ -4,13 +4,15 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.block import BlockInput
+from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import find_due_correction, get_reading_deadline_ms, is_correction_expected
 from gridquorum.market.metering.drift_trigger import get_gathering_ms
 from gridquorum.market.metering.projection import MAX_READING_AGE_MS
+from gridquorum.market.solve.drift_deadlines import shorten_drift_deadlines
+from gridquorum.market.solve.solve import Solve
 from gridquorum.market.solve_lifecycle import start_correction, start_shifted_solve
 from gridquorum.market.state import State
-from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.outcome import FailureCause, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
 
 # A meter signs 4 to 5 s after a boundary.
@@ -24,7 +26,7 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     boundary_ms = state.rolled_interval * INTERVAL_MS
     due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
     due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
-    if state.is_solve_requested and (due_ms is None or due_ms > time_ms):
+    if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > time_ms):
         due_ms, trigger = time_ms, Trigger.REQUEST
     delay_ms = state.roster.parameters.roll_delay_ms
     if due_ms is not None and state.solve_count:
@@ -57,3 +59,25 @@ def start_due_solve(state: State, block: BlockInput) -> State:
         end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state))
         return replace(state, drift_delay_end_ms=end_ms)
     return start_shifted_solve(state, block, trigger)
+
+
+def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    """Replace the open `solve` if it is a repeat, and otherwise shorten it for the drift that is due."""
+    due_ms, task = state.accounts.metering.drift.trigger.due_ms, solve.task
+    if due_ms is not None and due_ms <= block.time_ms and state.drift_wait_start_ms is None:
+        state = replace(state, drift_wait_start_ms=block.time_ms)
+        if not solve.is_cold:
+            timeout_ms = state.roster.parameters.solve_timeout_ms
+            deadlines = shorten_drift_deadlines(task.drift_deadlines, block.time_ms, timeout_ms)
+            state = replace(state, solve=replace(solve, task=replace(task, drift_deadlines=deadlines)))
+    if not task.is_repeat:
+        return state
+    successor = start_due_solve(replace(state, solve=None), block)
+    if successor.solve is None:
+        return replace(successor, solve=state.solve)
+    failure = SolveFailure(0, task.first_interval, 0, FailureCause.SUPERSEDED)
+    findings.solve_end = SolveEnd(
+        solve.number, task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
+    )
+    # A correction may fail, or plan only one interval.
+    return replace(successor, is_repeat_due=successor.solve.correction is not None)

@@ -71,6 +71,12 @@ class State(Record, frozen=True):
     restrictions: Restrictions = ({},) * MARKET_COUNT
     histories: Histories = Histories()
     missed_solve: MissedSolve | None = None
+    # Whether the last solve was overdue, and is to be repeated.
+    is_repeat_due: bool = False
+    # Since when drift has been waiting for a solve that was open.
+    drift_wait_start_ms: int | None = None
+    # The slow sites of the last solve, if one of them missed a whole paced round.
+    slow_sites: tuple[int, ...] = ()
 
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""

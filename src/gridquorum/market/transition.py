@@ -35,7 +35,7 @@ from gridquorum.market.settlement.interval_end import (
 )
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve_lifecycle import advance_solve
-from gridquorum.market.solve_triggers import get_next_solve, start_due_solve
+from gridquorum.market.solve_triggers import expedite_due_solve, get_next_solve, start_due_solve
 from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
 from gridquorum.market.verdicts import is_fresh, record_verdicts, select_fresh_entries
 from gridquorum.protocol.changes import Upgrade
@@ -96,6 +96,8 @@ def execute_block(state: State, block: BlockInput) -> Transition:
         state = apply_changes(state, block, findings)
         if not _borders_upgrade(state, findings):
             state = start_due_solve(state, block)
+    elif state.solve is not None and findings.solve_end is None:
+        state = expedite_due_solve(state, state.solve, block, findings)
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 

@@ -85,6 +85,8 @@ class FailureCause(IntEnum):
     UNCONVERGED = 3
     # A site withdrew its bids. Such a solve is always retried.
     WITHDRAWN = 4
+    # The repeat of an overdue solve gave way to the solve that the same block opens.
+    SUPERSEDED = 5
 
 
 class Rejection(Record, frozen=True):

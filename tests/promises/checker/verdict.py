@@ -47,6 +47,7 @@ _OUTCOMES = {
     wire.INTERRUPTED: "interrupted",
     wire.UNCONVERGED: "unconverged",
     wire.WITHDRAWN: "withdrawn",
+    wire.SUPERSEDED: "superseded",
 }
 
 

@@ -23,6 +23,7 @@ export const FAILURE_CAUSES = {
   timeout: { text: "The bids did not balance within the time limit." },
   interrupted: { text: "The ledger halted during the solve." },
   withdrawn: { text: "A site withdrew its bids, so the solve started again." },
+  superseded: { text: "The solve only refined the schedule in force, and gave way to a more urgent one." },
 };
 
 export const CONDITIONS = {

@@ -25,7 +25,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    or a site that withholds its bids in closing could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, ignores the error, and admits no further site.
-   Another solve then goes on from its prices (see `solve_lifecycle.py`).
+   Another solve then goes on from its prices (see `solve_lifecycle.py`). Drift that waits for a plan advances
+   that deadline (see `drift_deadlines.py`).
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
    maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
    UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,

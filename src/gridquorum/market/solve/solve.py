@@ -13,6 +13,7 @@ from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
+from gridquorum.market.solve.drift_deadlines import DriftDeadlines
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
@@ -69,11 +70,15 @@ class Task(Struct, frozen=True):
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
     withdrawal_count: int = 0
+    drift_deadlines: DriftDeadlines = DriftDeadlines()
+    # Whether it only refines an overdue solve, and gives way to any other.
+    is_repeat: bool = False
 
     @property
     def strict_deadline_ms(self) -> int:
         """Half of the time until the closing deadline. After it, the search accepts a larger error."""
-        return self.closing_deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 2
+        own_ms = self.closing_deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 2
+        return min(own_ms, self.drift_deadlines.strict_ms)
 
     @property
     def pacing_deadline_ms(self) -> int:
@@ -159,7 +164,15 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def is_past_closing_deadline(self) -> bool:
-        return self.time_ms >= self.task.closing_deadline_ms
+        """Drift does not shorten a grace period, which is the defence against a censoring leader."""
+        return self.time_ms >= self.task.closing_deadline_ms or (
+            self.time_ms >= self.task.drift_deadlines.closing_ms
+            and not self.grace.is_active(self.time_ms, self.round)
+        )
+
+    @property
+    def is_paced(self) -> bool:
+        return self.pacing.is_active(self.time_ms) and self.time_ms < self.task.drift_deadlines.pacing_ms
 
     @property
     def is_in_grace(self) -> bool:
@@ -169,7 +182,7 @@ class Solve(Struct, frozen=True, dict=True):
     def is_waiting(self) -> bool:
         is_unheard = self.participation.find_unheard(self.round) & ~self.bids.is_contained
         # The rounds that await a lost site outlast the grace period.
-        is_returning = self.pacing.is_active(self.time_ms) and (self.is_slow & is_unheard).any()
+        is_returning = self.is_paced and (self.is_slow & is_unheard).any()
         return (
             not self.bids.accepted_rounds.any()
             or bool(is_returning)
@@ -218,7 +231,7 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
         is_awaited = self.is_slow & (self.participation.skipped_rounds < self.round)
-        if not (self.pacing.is_active(self.time_ms) and is_awaited.any()):
+        if not (self.is_paced and is_awaited.any()):
             is_awaited = self.participation.find_awaited(self.round, self.is_in_grace)
         return frozenset(np.flatnonzero(is_awaited & ~self.bids.is_contained).tolist())
 
@@ -229,6 +242,11 @@ class Solve(Struct, frozen=True, dict=True):
             and bid.round > int(self.participation.heard_rounds[bid.site])
             and bid.round > int(self.participation.skipped_rounds[bid.site])
         )
+
+    def list_overrunning_sites(self) -> tuple[int, ...]:
+        """Return the slow sites, if a large one has missed a whole paced round."""
+        has_overrun = self.pacing.end_ms == self.task.extended_pacing_deadline_ms
+        return tuple(np.flatnonzero(self.is_slow & has_overrun).tolist())
 
     def find_responsive_sites(self) -> Mask:
         return self.participation.find_responsive(self.round)
@@ -254,7 +272,7 @@ class Solve(Struct, frozen=True, dict=True):
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         terms = self.margins.published, self.correction
-        earlier_count = 0 if self.warm_start is None else self.warm_start.overdue_count
+        earlier_count = self.warm_start.overdue_count if self.warm_start and task.is_repeat else 0
         overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
         return (
             Plan(

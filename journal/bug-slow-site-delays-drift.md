@@ -1,0 +1,25 @@
+# With one slow site, drift was planned only after more than 60 s
+
+**Found by:** a tester, a model, on real processes.
+
+**Symptom:** With one slow large site, a load step was re-solved after 69 to 89 s. In one process, a grid agent that took 3 to 4.5 s gave up to 104 s.
+
+**Cause:** Drift waits for the open solve, and each solve with such a site could last 57 s. The repeats of overdue solves kept one open for minutes.
+
+**Fix:**
+- A repeat fails as `superseded` as soon as any other solve is due, which the same block opens.
+- A warm solve stops waiting for slow sites after 47 s. Once drift is due, the open solve has at most 25 s more, and the next one the rest of 50 s (`solve/drift_deadlines.py`).
+  These deadlines end no grace period and fail no solve.
+- The new test also showed that each solve had to find a slow site again, and held it if its first bid missed the grace period. The next solve now awaits it from round 1.
+- Only repeats count towards the limit of three, so a solve that drift has shortened is always refined.
+
+In 12 runs with a site that took 2.5 or 4.5 s, and three load steps each, the slowest step was planned after 54 s.
+
+**Rejected:** Restarting the open solve with the new shift discards the slow site's answers, and drift that keeps coming would postpone every plan.
+
+**Still open:** A meter that has spent its allowance of 24 solves waits up to 45 s before its drift is due, which leaves too little for a slow site.
+
+**Cost:** A shortened solve may be overdue, and its prices were up to 11% off until its repeat. That applies to any solve that needs over 15 s while drift is waiting. If a slow site falls silent, the next solve
+waits 10 s for it. The state has three more fields, and a failure one more cause.
+
+**Test:** `tests/market/test_slow_sites.py`, `test_drift_is_planned_within_a_minute_although_a_solve_with_a_slow_site_is_open` and `test_repeat_of_an_overdue_solve_gives_way_to_drift`.
