@@ -11,9 +11,6 @@ estimated at the sum of its sites, and its correction did not revise the premium
 **Fix.** What a check meter's late readings show beyond its estimate and the tolerance is added to the premium
 of each site whose estimate of that interval no readings have measured.
 
-**Limits.** A late grid meter does not revise the premium of a site without a feeder. Nor is a premium revised
-for an interval that a site's own bill has interpolated, because that has no estimate.
-
 **Cost.** An interpolated estimate is kept until its check meter has reported.
 
 **Test.** `test_silent_premium_does_not_depend_on_when_the_check_meter_reports` in

@@ -16,4 +16,4 @@ Keys that are no members' share 64 histories. When one is dropped, the block's t
 
 **Cost.** 528 bytes of state for each meter, and about 55 bytes for each remembered entry: at most 4 of each type for a site, and 128 for an owner. A listed rejection grows by 2 to 10 bytes.
 
-**Limits.** A bid belongs to its round: a copy of a rejected one is a `duplicate`, and one that its site signed for a future round counts once that opens. The reading of a meter that is not installed yet is not recorded, so that it can be sent again after the exchange.
+**Limits.** A bid belongs to its round: a copy of a rejected one is a `duplicate`, and one that its site signed for a future round counts once that opens.

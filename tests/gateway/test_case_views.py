@@ -30,3 +30,13 @@ def test_meter_of_a_removed_site_needs_service_only_until_its_final_bill(is_fina
     timeline.add_header(create_header(3, closed_cases=(2,), bills=bills, open_case_count=0))
     (case,) = describe_cases(members, timeline, None).cases
     assert (case.is_active, case.suspended_meter is not None) == (not is_final, not is_final)
+
+
+@pytest.mark.parametrize("numbers", [(), (("is_suspended", 1),)])
+def test_silent_meter_needs_service_if_it_is_suspended(numbers):
+    timeline = Timeline()
+    timeline.add_header(
+        create_header(2, flags=(Flag(1, "meter_silent", numbers=numbers, case=2),), open_case_count=1)
+    )
+    (case,) = describe_cases(Members(get_ledger().genesis), timeline, None).cases
+    assert ("exchange_meter" in case.commands) == bool(numbers)

@@ -38,9 +38,20 @@ class ExactDistrict(MeteredDistrict):
     expected_reasons = frozenset()
 
     def __init__(
-        self, seed, deviating_sites=range(SITE_COUNT), resolution_wh=1, scale_w=400_000, **parameters
+        self,
+        seed,
+        deviating_sites=range(SITE_COUNT),
+        resolution_wh=1,
+        scale_w=400_000,
+        has_direct_site=False,
+        **parameters,
     ):
-        super().__init__(create_scenario([scale_w // 1000] * SITE_COUNT), **parameters)
+        """With `has_direct_site`, site 0 is on no feeder."""
+        scenario = create_scenario([scale_w // 1000] * SITE_COUNT)
+        if has_direct_site:
+            sites = (replace(scenario.sites[0], feeder=None), *scenario.sites[1:])
+            scenario = replace(scenario, sites=sites)
+        super().__init__(scenario, **parameters)
         generator, self.resolution_wh = np.random.default_rng(seed), resolution_wh
         power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
         power_w[:-1, 0] = 4 * generator.integers(0, scale_w // 4, (SITE_COUNT, HORIZON))
@@ -54,6 +65,7 @@ class ExactDistrict(MeteredDistrict):
         for site in deviating_sites:
             self.true_wh[site] = generator.integers(0, scale_w // 4, HORIZON)
         self.true_wh = np.vstack((self.true_wh, *[self.true_wh.sum(0)] * 2))
+        self.true_wh[CHECK_METER] -= self.true_wh[0] * has_direct_site
         self.meters, self.index = [*self.physics.meters[: GRID + 1], self.physics.get_check_meter(0)], 0
         self.queues = [[] for _ in self.meters]
         self.sign_readings(0)
@@ -369,6 +381,25 @@ def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, la
                 assert district.commit(district.exchange_meter(0)) == []
             is_late = district is late and index < late_count
             district.run_interval({CHECK_METER: 0} if is_late else {}, [0] * (1 < index < 8))
+    assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
+    expected_micros = timely.list_totals(LineKind.SILENT_PREMIUM)
+    assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("late_count", [5, 8, 11])
+@pytest.mark.parametrize("late_meters", [[GRID], [CHECK_METER], [1, GRID, CHECK_METER]], ids=str)
+def test_silent_premium_without_a_feeder_does_not_depend_on_when_the_others_report(
+    seed, late_count, late_meters
+):
+    timely, late = (ExactDistrict(seed, deviating_sites=(1,), has_direct_site=True) for _ in range(2))
+    for district in (timely, late):
+        district.true_wh[[0, GRID], 2:8] += 50_000
+        for index in range(14):
+            if index == 8:
+                assert district.commit(district.exchange_meter(0)) == []
+            is_late = district is late and index < late_count
+            district.run_interval(dict.fromkeys(late_meters * is_late, 0), [0] * (1 < index < 8))
     assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
     expected_micros = timely.list_totals(LineKind.SILENT_PREMIUM)
     assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)

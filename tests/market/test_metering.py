@@ -107,6 +107,36 @@ def test_exchange_needs_both_owners(signer_count):
     assert bench.list_site_flags() == []
 
 
+@pytest.mark.parametrize("other_key_count", [0, 200])
+def test_reading_from_before_the_installation_stays_rejected(other_key_count):
+    bench = Bench()
+    meter = SimulatedMeter(NEW_KEY, bench.genesis.fingerprint)
+    assert bench.read(0, 1200, meter) == [Reason.WRONG_KEY]
+    others = [SigningKey(bytes([1 + index]) * 32) for index in range(other_key_count)]
+    bench.commit([bench.sign(bench.entry.payload, key) for key in others], bench.time_ms + 1)
+    assert len(bench.accounts.metering.uninstalled_meters.next_sequences) <= 64
+    assert bench.service(0, NEW_KEY, bench.owners) == []
+    assert bench.commit([bench.entry]) == [Reason.REPLAY]
+    reading = Reading(bench.time_ms, bench.time_ms, (1201, 0, 0, 0), bench.entry.digest)
+    assert bench.commit([bench.sign(reading, NEW_KEY)]) == []
+
+
+def test_silence_of_a_suspended_meter_is_marked():
+    district = MeteredDistrict(create_scenario([240, 100]))
+    district.publish()
+    district.run(1)
+    key = district.keys.feeders[0].check_meter
+    readings = [Reading(1 << 50, district.time_ms + index, (0, 0, 0, 0), ZERO_DIGEST) for index in (0, 1)]
+    district.commit([district.sign(reading, key) for reading in readings])
+    district.run(9, lost_meters=[0])
+    marks = {
+        (flag.site, "is_suspended" in dict(flag.numbers))
+        for flag in district.flags
+        if flag.rule == "meter_silent"
+    }
+    assert marks == {(0, False), (None, True)}
+
+
 def test_exchange_for_a_key_of_the_site_is_refused():
     bench = Bench()
     assert bench.service(0, bench.keys.sites[0].bidding, bench.owners) == [Reason.WRONG_KEY] * 2

@@ -365,7 +365,9 @@ class RecordingDistrict(ExactDistrict):
 
     def commit(self, entries=(), time_ms=None):
         reasons, data = super().commit(entries, time_ms), [entry.data for entry in entries]
-        self.blocks[self.height] = SimpleNamespace(list_accepted_entries=lambda: data)
+        self.blocks[self.height] = SimpleNamespace(
+            header=SimpleNamespace(time_ms=self.time_ms), list_accepted_entries=lambda: data
+        )
         if len(self.bills) > len(self.documents):
             summary = self.summaries[-1]
             terms = SimpleNamespace(prices=summary.prices_micros_per_kwh, is_unplanned=False)

@@ -8,6 +8,7 @@ from gridquorum.gateway import models
 from gridquorum.gateway.case_commands import create_commands
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.gateway.views import convert_time
+from gridquorum.market.credit.meter_cases import SUSPENDED_NUMBER
 from gridquorum.market.metering.readings import RULE_EQUIVOCATION, RULE_ROLLBACK
 from gridquorum.market.settlement.account_entries import MAX_OWNER_SERVICE_COUNT
 from gridquorum.protocol.changes import MeterExchange
@@ -95,9 +96,10 @@ def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:
     for raised in (*history.open_cases.values(), *history.closed_cases):
         if _is_party_known(members, raised):
             is_serviced = service_heights.get(_get_meter_index(members, raised), 0) > raised.height
-            needs_service = raised.flag.rule in _SUSPENDING_RULES and not (
-                is_serviced or raised.flag.site in departed_sites
+            is_suspended = raised.flag.rule in _SUSPENDING_RULES or SUSPENDED_NUMBER in dict(
+                raised.flag.numbers
             )
+            needs_service = is_suspended and not (is_serviced or raised.flag.site in departed_sites)
             is_active = needs_service or raised.closed_height is None
             yield _Case(raised, raised.time_ms, {raised.flag.rule: 1}, is_active, needs_service)
     for item in history.violations.values():

@@ -26,10 +26,12 @@ function describeViolations({ flag, counts_by_rule: countsByRule }) {
 }
 
 // Returns texts and elements, like `describeServiceStep`.
-function describeFlagStep({ flag, commands }, quorum) {
+function describeFlagStep({ flag, commands, suspended_meter: suspendedMeter }, quorum) {
   if (flag.validator) return ["Its owner checks that the key runs in one process only, or replaces the key. "];
   if (flag.case === null) return ["The site's owner checks its agent. The rejected bids need no ruling. "];
-  if (flag.clears_by === "complete_readings") return ["The owner reconnects the meter, which closes the case. "];
+  if (flag.clears_by === "complete_readings") {
+    return suspendedMeter ? [] : ["The owner reconnects the meter, which closes the case. "];
+  }
   if (flag.clears_by === "payment") return ["The owner pays, which closes the case, or the district removes the site. "];
   return [
     `Money for this case is held until ${quorum} validator owners sign the same ruling, such as `,

@@ -25,8 +25,9 @@ export const RULES = {
   },
   meter_silent: {
     name: "Silent meter",
-    describe: ({ incomplete_interval_count: count }) =>
-      `The meter sent no reading at the end of ${formatCount(count, "interval")} in a row, so bills are estimated.`,
+    describe: ({ incomplete_interval_count: count, is_suspended: isSuspended }) =>
+      `The meter ${isSuspended ? "was suspended for" : "sent no reading at the end of"} ` +
+      `${formatCount(count, "interval")} in a row, so bills are estimated.`,
   },
   feeder_gap: {
     name: "Unexplained energy on a feeder",

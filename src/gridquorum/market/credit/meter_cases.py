@@ -16,12 +16,13 @@ from gridquorum.market.metering.gap_checks import (
     RULE_FEEDER_GAP,
     Finding,
 )
-from gridquorum.market.metering.meter_table import BASE, HEIGHT
+from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
 from gridquorum.protocol.outcome import Clearance
 
 RULE_SILENT_METER: Final = "meter_silent"
+SUSPENDED_NUMBER: Final = "is_suspended"
 MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
 
 
@@ -43,7 +44,10 @@ def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, he
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
         if topology.get_meter_site(index) not in flagged_sites:
+            numbers: tuple[tuple[str, int], ...]
             numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
+            # Its readings are rejected, so only a service record ends the silence.
+            numbers += ((SUSPENDED_NUMBER, 1),) * int(metering.table[index, IS_SUSPENDED])
             violation = Violation(RULE_SILENT_METER, int(metering.table[index, BASE + HEIGHT]), numbers)
             flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
             cases = case_rules.open_case(cases, flag)

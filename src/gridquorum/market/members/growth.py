@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from gridquorum.market.columns import Axis, add_rows
-from gridquorum.market.metering.meter_table import Meter, create_rows
+from gridquorum.market.metering.meter_table import NEXT_SEQUENCE, Meter, create_rows
 from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.metering.usage import METER
 from gridquorum.market.settlement.accounts import update_clearing
@@ -43,6 +43,7 @@ def _insert_meter(state: State, index: int, start_ms: int) -> State:
     )
     # Both arrays are new.
     metering.table[index] = create_rows((meter,), start_ms)
+    metering.table[index, NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
     metering.usage.covered_until_ms[index] = state.accounts.unsettled_interval * INTERVAL_MS
     estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))
     holds = {key: replace(hold, spans=hold.spans.copy()) for key, hold in metering.holds.items()}

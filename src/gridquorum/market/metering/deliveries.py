@@ -157,6 +157,7 @@ def settle_usage(
     added[:, estimate_rules.UNCOVERED_MS] = uncovered_ms[meters]
     added[:, estimate_rules.IS_INTERPOLATED] = is_interpolated[meters]
     added[:, estimate_rules.ESTIMATED_WH] = estimated_wh[meters]
+    estimate_rules.record_district_gap(added, net_wh, deliveries.gross_wh, feeders)
     return Usage(
         (np.vstack((deferred_spans, spans[spans[:, END_MS] > end_ms])),),
         estimate_rules.append_estimates(estimates, added, count),

@@ -23,7 +23,15 @@ from gridquorum.market.metering.usage import (
     scale_rows,
     sum_rows,
 )
-from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MARKET_COUNT, QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import (
+    DAY_MS,
+    ELECTRICITY,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    QWH_PER_KWH,
+    QWH_PER_WH,
+    Int64Array,
+)
 
 # An estimate is a row that begins like a span. Rows are ordered by meter, and then by time.
 # EXPIRY_MS is 0 until the meter's readings have skipped the uncovered time.
@@ -38,7 +46,8 @@ ESTIMATED_WH, DUE_WH, DEVIATION_QWH, ROW_W, PRICES, PREMIUMS = (
 )
 # Of a grid connection: its rent less that of its billed energy, and then the fields of its `GridTerms`.
 RENT: Final = slice(PREMIUMS.stop, PREMIUMS.stop + 5)
-ESTIMATE_COLUMN_COUNT: Final = RENT.stop
+# Of a member on no feeder: the district's gap and throughput so far, and what its connection can carry.
+DISTRICT_GAP_WH, THROUGHPUT_WH, CONNECTION_WH, ESTIMATE_COLUMN_COUNT = range(RENT.stop, RENT.stop + 4)
 
 # Keeps the product of an energy and a price within int64. The rest of a correction follows in later bills.
 MAX_CORRECTION_WH: Final = 1 << 30
@@ -50,11 +59,21 @@ SKIPPED_RETENTION_MS: Final = 7 * DAY_MS
 _TIME_BITS: Final = 44
 
 
+class DistrictMeters(NamedTuple):
+    """The meters whose sum is the district's gap, as in `Topology`."""
+
+    others: list[int]
+    grid_sites: list[int]
+    # By site: the range of its connection's electricity in one interval.
+    connections_wh: Int64Array
+
+
 class Feeders(NamedTuple):
     # By site: the index of its check meter, or -1.
     check_meters: Int64Array
     loss_ppm: int
     tolerance_ppm: int = 0
+    district: DistrictMeters | None = None
 
     def add_losses(self, values: Int64Array) -> Int64Array:
         return np.asarray(values + np.abs(values) * self.loss_ppm // PPM)
@@ -159,6 +178,12 @@ def correct_estimates(
     premiums_micros = is_unmeasured * _value_gaps(
         estimates[check_rows], (estimates[:, DUE_WH] - followed_wh)[check_rows], feeders
     )
+    is_district_row = estimates[:, CONNECTION_WH] > 0
+    is_district_row &= (estimates[:, UNCOVERED_MS] > 0) | (estimates[:, IS_INTERPOLATED] > 0)
+    if feeders.district and is_district_row.any():
+        premiums_micros += _revise_district_gaps(
+            estimates, old_due_wh, is_district_row, feeders.district, feeders.tolerance_ppm
+        )
     estimates[:, SILENT_PREMIUM] += premiums_micros
     is_skipped = find_awaited_rows(estimates) & (estimates[:, END_MS] <= awaited_from_ms[estimates[:, METER]])
     estimates[is_skipped, EXPIRY_MS] = time_ms + SKIPPED_RETENTION_MS
@@ -178,7 +203,22 @@ def correct_estimates(
     estimates[:, DEVIATION_QWH] += QWH_PER_WH * energy_wh
     is_retained = (estimates[:, UNCOVERED_MS] > 0) & (estimates[:, EXPIRY_MS] > time_ms)
     is_retained |= is_unmeasured & find_awaited_rows(estimates)[check_rows]
+    if feeders.district:
+        is_awaited = find_awaited_rows(estimates) & _find_district_rows(estimates, feeders.district)
+        is_retained |= is_district_row & np.isin(estimates[:, START_MS], estimates[is_awaited, START_MS])
     return estimates[find_awaited_rows(estimates) | is_retained | estimates[:, DUE_WH].any(1)], corrections
+
+
+def record_district_gap(
+    estimates: Int64Array, net_wh: Int64Array, gross_wh: Int64Array, feeders: Feeders
+) -> None:
+    """Keep one interval's gap in its new `estimates`, in place. The energies are by meter and market."""
+    if (district := feeders.district) and district.grid_sites:
+        meters = estimates[:, METER]
+        rows = np.isin(meters, district.others) & (meters < len(feeders.check_meters))
+        estimates[rows, DISTRICT_GAP_WH] = -net_wh[district.others + district.grid_sites, ELECTRICITY].sum()
+        estimates[rows, THROUGHPUT_WH] = gross_wh[district.others, ELECTRICITY].sum()
+        estimates[rows, CONNECTION_WH] = district.connections_wh[meters[rows]].clip(max=MAX_CORRECTION_WH)
 
 
 def append_estimates(estimates: Int64Array, new_estimates: Int64Array, meter_count: int) -> Int64Array:
@@ -237,6 +277,44 @@ def _value_gaps(checks: Int64Array, gaps_wh: Int64Array, feeders: Feeders) -> In
     return values_micros
 
 
+def _find_district_rows(estimates: Int64Array, district: DistrictMeters) -> Mask:
+    """A migrated or merged estimate does not show in which interval its corrections belong."""
+    is_member = np.isin(estimates[:, METER], district.others + district.grid_sites)
+    return np.asarray(is_member & (estimates[:, END_MS] - estimates[:, START_MS] == INTERVAL_MS))
+
+
+def _revise_district_gaps(
+    estimates: Int64Array,
+    old_due_wh: Int64Array,
+    is_revised: Mask,
+    district: DistrictMeters,
+    tolerance_ppm: int,
+) -> Int64Array:
+    """Add in place the other meters' new corrections to the gaps. Return the changes of the premiums."""
+    is_included, old_micros = (
+        _find_district_rows(estimates, district),
+        _value_district_gaps(estimates, tolerance_ppm),
+    )
+    billed_wh = (estimates[:, ROW_W] + estimates[:, DEVIATION_QWH]) // QWH_PER_WH
+    old_wh, new_wh = (
+        (billed_wh + due_wh)[:, ELECTRICITY] * is_included for due_wh in (old_due_wh, estimates[:, DUE_WH])
+    )
+    throughputs_wh = (np.abs(new_wh) - np.abs(old_wh)) * np.isin(estimates[:, METER], district.others)
+    starts_ms, indexes = np.unique(estimates[:, START_MS], return_inverse=True)
+    for column, changes_wh in ((DISTRICT_GAP_WH, old_wh - new_wh), (THROUGHPUT_WH, throughputs_wh)):
+        others_wh = sum_rows(changes_wh, indexes, len(starts_ms))[indexes] - changes_wh
+        estimates[:, column] += others_wh * (is_revised & is_included)
+    changes_micros = _value_district_gaps(estimates, tolerance_ppm) - old_micros
+    return np.asarray(np.maximum(changes_micros, -estimates[:, SILENT_PREMIUM]))
+
+
+def _value_district_gaps(estimates: Int64Array, tolerance_ppm: int) -> Int64Array:
+    gaps_wh, limits_wh = estimates[:, DISTRICT_GAP_WH], estimates[:, CONNECTION_WH]
+    tolerance_wh = estimates[:, THROUGHPUT_WH].clip(0) * 2 * tolerance_ppm // PPM
+    excess_wh = (gaps_wh - gaps_wh.clip(-tolerance_wh, tolerance_wh)).clip(-limits_wh, limits_wh)
+    return np.asarray(excess_wh * estimates[:, PRICES][:, ELECTRICITY] // (QWH_PER_KWH // QWH_PER_WH)).clip(0)
+
+
 def _follow_sites(estimates: Int64Array, old_due_wh: Int64Array, feeders: Feeders) -> None:
     """Add in place the sites' new corrections to their check meters' estimates of the same intervals."""
     is_changed = (estimates[:, METER] < len(feeders.check_meters)) & (estimates[:, DUE_WH] != old_due_wh).any(
@@ -274,7 +352,7 @@ def _merge_oldest(estimates: Int64Array) -> Int64Array:
     rows = rows[is_adjacent & is_mergeable[rows] & is_mergeable[rows - 1]]
     earlier, later = estimates[rows - 1], estimates[rows]
     merged = earlier + later
-    merged[:, RENT] = 0
+    merged[:, RENT.start :] = 0
     merged[:, :END_MS], merged[:, END_MS] = earlier[:, :END_MS], later[:, END_MS]
     for columns in (slice(ADDER, DISTRICT_PRICE + 1), PRICES, PREMIUMS):
         changes = later[:, columns] - earlier[:, columns]

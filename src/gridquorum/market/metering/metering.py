@@ -15,7 +15,7 @@ from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
-from gridquorum.market.metering.estimates import Feeders
+from gridquorum.market.metering.estimates import DistrictMeters, Feeders
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
@@ -34,6 +34,7 @@ from gridquorum.market.metering.meter_table import (
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
+from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
 from gridquorum.market.metering.usage import METER, START_MS, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
@@ -41,7 +42,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # The reported time of a suspended meter, for which no interval waits.
 NEVER_MS: Final = (1 << 63) - 1
@@ -62,6 +63,7 @@ class Metering(Record, frozen=True, dict=True):
     last_interval: tuple[Int64Array, Mask] | None = None
     retired_meters: RetiredMeters = field(default_factory=dict)
     holds: Holds = field(default_factory=dict)
+    uninstalled_meters: UninstalledMeters = field(default_factory=UninstalledMeters)
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
@@ -170,6 +172,7 @@ def apply_service(
     (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
     if meter.card.key != old.card.key:
         row[:] = new_row
+        row[NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
     else:
         row[RATINGS_W:IS_SUSPENDED] = new_row[RATINGS_W:IS_SUSPENDED]
         if row[IS_SUSPENDED] or row[REBASE_MS] or row[LAST_TIME_MS] >= service.time_ms:
@@ -212,10 +215,16 @@ def measure_interval(
     for site in topology.get_departed_sites(interval):
         departed_counts[site] = 1 + interval - topology.members.unmetered_intervals[site]
     power_w, site_feeders = position.power_w.astype(np.int64), topology.meter_feeders[:site_count]
+    district = DistrictMeters(
+        topology.district_meters,
+        topology.grid_sites,
+        topology.connections_w[:, ELECTRICITY].sum(1) // QWH_PER_WH,
+    )
     feeders = Feeders(
         np.where(site_feeders < 0, -1, site_count + site_feeders),
         topology.parameters.feeder_loss_ppm,
         topology.parameters.meter_tolerance_ppm,
+        district,
     )
     # A correction may trade to a successor the energy that the former grid connection's meter still measures.
     for site, first_interval in topology.members.takeover_intervals.items():

@@ -16,6 +16,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import metering as metering_rules
 from gridquorum.market.metering.gap_checks import record_ruling
 from gridquorum.market.metering.readings import Violation
+from gridquorum.market.metering.uninstalled_meters import record_rejections
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.positions import revise_rents
@@ -107,14 +108,19 @@ def apply_readings(
     metering = accounts.metering
     if unknown_rows := np.flatnonzero(meters < 0).tolist():
         backlog_rows: dict[PublicKey, list[int]] = {}
+        rejected: list[tuple[PublicKey, int]] = []
         for row in unknown_rows:
             index, key = int(readings.indexes[row]), keys[row]
             if metering_rules.is_backlog_reading(metering, key, readings.times_ms[row]):
                 backlog_rows.setdefault(key, []).append(row)
                 continue
             rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
+            if key not in topology.members.used_keys or key in accounts.unproven_keys:
+                rejected.append((key, int(readings.sequences[row])))
             if _is_forgery(topology, cases, key, readings.times_ms[row], block.time_ms):
                 cases = _flag_forgery(topology, cases, key, index, block.height)
+        uninstalled = record_rejections(metering.uninstalled_meters, rejected, block.time_ms)
+        metering = replace(metering, uninstalled_meters=uninstalled)
         for key, rows in backlog_rows.items():
             backlog = readings.select(np.isin(np.arange(len(keys)), rows))
             metering, refusals = metering_rules.apply_backlog(
