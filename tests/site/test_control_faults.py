@@ -336,3 +336,37 @@ def test_override_that_ends_after_a_correction_gives_way_to_the_earlier_plan():
     planner.adopt_plan(START, plan)
     set_override(site, "curtailable_load", None)
     assert site.list_set_points("curtailable_load")[:2] == pytest.approx([500, 500], abs=0.01)
+
+
+@pytest.mark.parametrize("report_minute", [5, 14, 16, 19])
+@pytest.mark.parametrize("has_state", [False, True])
+def test_trip_counts_from_its_time_whenever_it_is_reported(report_minute, has_state):
+    site, expected_kwh = Site(BATTERY), 170 if has_state else 200 - 200 / 0.95 * 5 / 60
+    site.set_minute(report_minute)
+    site.measure("storage", report_minute - 5, in_service=False, stored_kwh=170 if has_state else None)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)
+    site.measure("storage", max(report_minute - 6, 0), stored_kwh=160)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([160], abs=0.01)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("trip_minute", "return_minute"), [(1, 14), (0, 0.5), (14, 16)])
+def test_generator_ramps_from_zero_after_any_outage(trip_minute, return_minute, is_restarted):
+    site = Site(GENERATOR, prices=0.3)
+    site.set_minute(120 + trip_minute)
+    assert site.list_set_points("generator")[0] == pytest.approx(300, abs=0.01)
+    site.measure("generator", in_service=False)
+    site.set_minute(120 + return_minute)
+    site.measure("generator", in_service=True)
+    if is_restarted:
+        site.restart()
+    assert site.list_set_points("generator")[:3] == pytest.approx([50, 100, 150], abs=0.01)
+
+
+@pytest.mark.parametrize("spacing_s", [2, 20])
+def test_late_measurements_count_all_set_points_since_however_many_are_under_way(spacing_s):
+    site = Site(BATTERY)
+    for time_s in range(360, 1100, spacing_s):
+        site.set_minute(time_s / 60)
+        site.measure("storage", 6, stored_kwh=200 - 200 / 0.95 * (time_s - 360) / 3600)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 100 / 0.95], abs=0.05)

@@ -324,13 +324,13 @@ class Controller:
         if return_interval is not None and return_interval <= self.interval:
             is_in_service, return_interval = True, None
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
-            if is_in_service != record.is_in_service:
-                # The timeline has outages in whole intervals, so the elapsed part of this one is recorded.
-                known_fraction = self.planner.timelines[index].get_elapsed_fraction(self.interval)
-                if time_ms > (self.interval + known_fraction) * INTERVAL_MS:
-                    self._exceptions.record_projection(index, self.interval, time_ms)
+            interval = self.interval
+            if is_in_service and not record.is_in_service:
+                self._exceptions.record_return(index, time_ms)
+            elif record.is_in_service and not is_in_service:
+                interval = self._exceptions.record_trip(index, time_ms)
             record.is_in_service, record.return_interval = is_in_service, return_interval
-            self.planner.timelines[index].set_service(self.interval, is_in_service, return_interval)
+            self.planner.timelines[index].set_service(interval, is_in_service, return_interval)
             self.record.needs_solve = True
 
     def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:

@@ -3,6 +3,7 @@
 import logging
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.protocol.units import INTERVAL_MS
@@ -10,6 +11,7 @@ from gridquorum.site.control import device_inputs
 from gridquorum.site.control.messages import Source
 from gridquorum.site.control.records import DeviceRecord, IssuedControls, SiteRecord, TimedControls
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
+from gridquorum.site.devices.generator import GeneratorModel
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
@@ -19,6 +21,24 @@ from gridquorum.site.timeline import DeviceTimeline
 MAX_ISSUED_COUNT: Final = 64
 
 _logger: Final = logging.getLogger(__name__)
+
+
+def _cut_issued(issued: list[IssuedControls], end_ms: int) -> list[IssuedControls]:
+    return [replace(item, end_ms=min(item.end_ms, end_ms)) for item in issued if item.start_ms < end_ms]
+
+
+def _merge_issued(issued: list[IssuedControls]) -> list[IssuedControls]:
+    """Beyond `MAX_ISSUED_COUNT`, replace the most similar neighbours within an interval by their mean."""
+    while len(issued) > MAX_ISSUED_COUNT:
+        controls_kw = np.array([item.controls_kw for item in issued])
+        durations_ms = np.array([item.end_ms - item.start_ms for item in issued])
+        errors = np.abs(np.diff(controls_kw, axis=0)).sum(axis=1) * (durations_ms[:-1] + durations_ms[1:])
+        errors[np.diff([item.start_ms // INTERVAL_MS for item in issued]) != 0] = np.inf
+        index = int(errors.argmin())
+        pair = slice(index, index + 2)
+        mean_kw = np.average(controls_kw[pair], axis=0, weights=durations_ms[pair].clip(1))
+        issued[pair] = [IssuedControls(issued[index].start_ms, issued[index + 1].end_ms, mean_kw.tolist())]
+    return issued
 
 
 class ExceptionTracker:
@@ -61,13 +81,9 @@ class ExceptionTracker:
             if item.start_ms < time_ms and item.state is not None
         ]
         start_ms = issued[0].start_ms if issued else time_ms
-        earlier = [
-            replace(item, end_ms=min(item.end_ms, start_ms))
-            for item in record.issued
-            if item.start_ms < start_ms
-        ]
+        earlier = _cut_issued(record.issued, start_ms)
         min_ms = max(time_ms - device_inputs.MAX_MEASUREMENT_AGE_MS, min(record.report_times_ms[0], time_ms))
-        record.issued = [item for item in earlier + issued if item.end_ms > min_ms][-MAX_ISSUED_COUNT:]
+        record.issued = _merge_issued([item for item in earlier + issued if item.end_ms > min_ms])
 
     def advance_measurement(self, index: int, state: float, measured_ms: int) -> tuple[float, int]:
         """Return the state and the time to which the set-points since `measured_ms` have led."""
@@ -98,6 +114,31 @@ class ExceptionTracker:
             self._planner.timelines[index].record_state(interval, segment.state, elapsed_ms / INTERVAL_MS)
         elif segment.output_kw is not None:
             self._planner.timelines[index].record_state(time_ms // INTERVAL_MS, segment.output_kw)
+
+    def record_trip(self, index: int, time_ms: int) -> int:
+        """Undo the set-points' effect after `time_ms`, and return the outage's first interval."""
+        record, timeline = self._get_record(index), self._planner.timelines[index]
+        record.issued = _cut_issued(record.issued, time_ms)
+        interval = self._planner.present_interval
+        # A state that was measured after the trip stays.
+        known_ms = max(time_ms, record.report_times_ms[0], self._planner.first_interval * INTERVAL_MS)
+        if known_ms < interval * INTERVAL_MS:
+            interval = known_ms // INTERVAL_MS
+            timeline.discard_later_states(interval)
+        self._record_elapsed_part(index, interval, time_ms)
+        return interval
+
+    def record_return(self, index: int, time_ms: int) -> None:
+        timeline, interval = self._planner.timelines[index], self._planner.present_interval
+        self._record_elapsed_part(index, interval, time_ms)
+        if isinstance(timeline.model, GeneratorModel):
+            # However short the outage was, the ramp begins at 0.
+            timeline.record_state(interval, 0.0)
+
+    def _record_elapsed_part(self, index: int, interval: int, time_ms: int) -> None:
+        """The timeline has outages in whole intervals, so the state at a change is recorded."""
+        if time_ms > (interval + self._planner.timelines[index].get_elapsed_fraction(interval)) * INTERVAL_MS:
+            self.record_projection(index, interval, time_ms)
 
     def apply_exceptions(
         self, index: int, device: DeviceInput, interval: int, fraction: float
