@@ -142,3 +142,56 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
     rows = {interval: placeholder if interval < START else 400 for interval in range(START - 96, START + 48)}
     forecasts.accept("test", create_rows(rows), START)
     assert set(forecasts.forecast.get_series("base", START, 200)) == {400}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "timestamp,base\n27.03.2027 10:00 - 12:00,400",
+        "timestamp,base\n27.03.2027 10:00-12:00,400",
+        "timestamp,base\n27.03.2027 10:00 - 28.03.2027 10:15,400",
+        "timestamp,base\n27.03.2027 - 28.03.2027,400",
+        "start,end,base\n27.03.2027 10:00,27.03.2027 12:00,400",
+        "date,from,to,base\n27.03.2027,10:00,10:45,400",
+        "timestamp,base\n27.03.2027 10:00 - 10:15,400\n27.03.2027 10:15 - 12:00,300",
+    ],
+)
+def test_row_that_would_end_before_its_stated_end_is_refused(grid, text):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START - 1)
+    forecasts.accept("test", create_forecast(START, 2000), START - 1)
+    with pytest.raises(InputError, match=r"test, line \d: the row covers [\d,]+ minutes"):
+        forecasts.accept("test", text.encode(), START - 1)
+
+
+@pytest.mark.parametrize(
+    ("text", "interval_count"),
+    [
+        ("start,end,base\n27.03.2027 23:00,28.03.2027 00:00,400", 4),
+        ("date,from,to,base\n27.03.2027,23:00,23:30,400", 2),
+        ("timestamp,base\n27.03.2027 23:00 - 23:59,400", 4),
+        ("start,end,base\n27.03.2027 11:00 PM,28.03.2027 12:00 AM,400", 4),
+    ],
+)
+def test_row_holds_until_its_stated_end(grid, text, interval_count):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    forecasts.accept("test", text.encode(), START)
+    expected = [2000, *[400] * interval_count, 2000]
+    assert list(forecasts.forecast.get_series("base", START + 91, interval_count + 2)) == expected
+
+
+def test_patch_keeps_each_column_to_its_own_end(root):
+    devices = founders.GRID_DEVICES.replace("import_price = 0.2", 'import_price = "price"')
+    setup = load_grid(root, founders.GRID_DEVICES, devices.replace("import_kw = 2000", 'import_kw = "base"'))
+
+    def send_rows(count):
+        rows = (
+            f"{format_time((START + n) * INTERVAL_S)},{100 + n},{'0.2' * (n < 96)}\n" for n in range(count)
+        )
+        ForecastStore(setup, START).accept("test", f"timestamp,base,price\n{''.join(rows)}".encode(), START)
+
+    send_rows(300)
+    send_rows(8)
+    forecasts = ForecastStore(setup, START)
+    assert list(forecasts.forecast.get_series("base", START, 300)) == list(range(100, 400))
+    assert forecasts.end_interval == START + 96

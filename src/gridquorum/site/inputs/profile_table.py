@@ -54,8 +54,8 @@ class ProfileTable:
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
     is_end_stamped: bool
-    range_seconds: int | None
-    """The first row's duration, if its time is a range."""
+    stated_minutes: FloatArray
+    """Each row's duration by the clock; NaN unless the row states its end."""
     values: FloatArray
     """NaN where a cell is not a number, which matters only if a plan uses it."""
     rows: list[str]
@@ -103,6 +103,7 @@ def read_profile_table(
 
     line_numbers: list[int] = []
     time_cells: list[str] = []
+    end_cells: list[str] = []
     rows: list[str] = []  # One string per row takes an eighth of the memory of one per cell.
     # Of each row: its number of fields, and whether any field beyond the header's has content.
     shapes: list[tuple[int, bool]] = []
@@ -128,11 +129,13 @@ def read_profile_table(
         shapes.append((len(cells), any(map(str.strip, cells[len(header) :]))))
         line_numbers.append(line_number)
         time_cells.append(time_cell)
+        end_index = time_column.end_index
+        end_cells.append(cells[end_index] if end_index and end_index < len(cells) else "")
         rows.append(_CELL_SEPARATOR.join(["".join(cells[index : index + 1]) for index in indexes.values()]))
     if time_column is None or not rows:
         raise footer_error or InputError(f"{path}: there are no rows below the header")
 
-    parser = TimeParser(path, line_numbers, time_cells, time_column)
+    parser = TimeParser(path, line_numbers, time_cells, end_cells, time_column, timezone)
     unix_seconds = parser.compute_unix_seconds(layout.date_order, timezone, plan_seconds)
     current_seconds = plan_seconds - INTERVAL_SECONDS
     for index, problem in _find_shape_errors(shapes, len(header)):
@@ -150,7 +153,7 @@ def read_profile_table(
         np.array(line_numbers),
         unix_seconds,
         parser.is_end,
-        parser.range_seconds,
+        parser.stated_minutes,
         _parse_values(rows, len(indexes), decimal_mark),
         rows,
         decimal_mark,

@@ -4,6 +4,7 @@ import datetime
 import re
 from collections import Counter
 from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 from zoneinfo import ZoneInfo, available_timezones
@@ -26,8 +27,9 @@ _SPELLED_TIME = re.compile(
 # A cell may hold its interval's start and end.
 _RANGE_SEPARATOR = re.compile(" [-\N{EN DASH}] ")
 # Without spaces, its end looks like a negative offset.
-_TIGHT_RANGE = re.compile(r"(.* (\d\d?):(\d\d)) ?[-\N{EN DASH}] ?(\d\d?):(\d\d)")
-_CLOCK_TIME = re.compile(r"(\d\d?):(\d\d)")
+_TIGHT_RANGE = re.compile(r"(.* \d\d?:\d\d) ?[-\N{EN DASH}] ?(\d\d?:\d\d)")
+_CLOCK_TIME = re.compile(r"(\d\d?):(\d\d)(?::[\d.]+)? ?([AP]M)?")
+_DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
@@ -56,6 +58,8 @@ class TimeColumn(NamedTuple):
     is_end: bool
     # Of times without an offset, if it is declared or in the column's name.
     timezone: ZoneInfo | ZoneHint | None
+    # The column of the rows' ends, if it follows that of their starts.
+    end_index: int | None
 
 
 def is_date(cell: str) -> bool:
@@ -83,7 +87,15 @@ def choose_time_column(
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
-    return TimeColumn(indexes, is_end, load_timezone(path, zone) if isinstance(zone, str) else zone)
+    end_index = indexes[-1] + 1
+    has_end = (
+        not is_end
+        and end_index < min(len(row), len(header))
+        and words[end_index] & _END_WORDS
+        and (is_date(row[end_index]) or _TIME_OF_DAY.match(row[end_index]))
+    )
+    timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
+    return TimeColumn(indexes, is_end, timezone, end_index if has_end else None)
 
 
 def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
@@ -101,36 +113,62 @@ def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
     return zone
 
 
-def _count_minutes(*fields: str) -> int:
-    """From the first hour and minute to the second."""
-    start_hour, start_minute, end_hour, end_minute = map(int, fields)
-    return (60 * (end_hour - start_hour) + end_minute - start_minute) % (24 * 60)
+def _get_minute_of_day(cell: str) -> int:
+    hour, minute, half = match.groups() if (match := _CLOCK_TIME.search(cell)) else ("0", "0", None)
+    return 60 * (int(hour) % 12 + 12 * (half == "PM") if half else int(hour)) + int(minute)
 
 
-def _strip_range_ends(cells: Sequence[str]) -> list[str]:
-    """An offset is the same in most rows, while a range's end is one row's duration after its start."""
+def _count_minutes(start: str, end: str) -> float:
+    """By the clock, so a clock change is not counted. Any other date of `end` counts as the next day."""
+    if not (is_date(end) or _TIME_OF_DAY.match(end)):
+        return np.nan
+    minute_count = _get_minute_of_day(end) - _get_minute_of_day(start)
+    start_date, end_date = _DATE.match(start), _DATE.match(end)
+    if start_date and end_date and start_date[1] != end_date[1]:
+        return minute_count + _DAY_MINUTES
+    return minute_count % _DAY_MINUTES
+
+
+def _split_ranges(cells: Sequence[str], local_zone: ZoneInfo) -> list[tuple[str, str]]:
+    """Return each cell's start and end, if any. An offset is the same in most rows, and an end is not."""
     matches = [_TIGHT_RANGE.fullmatch(cell) for cell in cells]
-    minutes = (_count_minutes(*match.groups()[1:]) for match in matches if match)
-    if 2 * sum(count in (15, 30, 60) for count in minutes) > len(cells):
-        return [match[1] if match else cell for cell, match in zip(cells, matches, strict=True)]
-    return [_RANGE_SEPARATOR.split(cell, 1)[0].strip() for cell in cells]
+    ranges = [(match[1], match[2]) for match in matches if match]
+    is_tight = 2 * sum(_count_minutes(*item) in (15, 30, 60) for item in ranges) > len(cells)
+    if len(cells) == len(ranges) == 1:
+        year = datetime.date.today().year
+        offsets = {local_zone.utcoffset(datetime.datetime(year, month, 1)) for month in (1, 7)}
+        is_tight |= -datetime.timedelta(minutes=_get_minute_of_day(ranges[0][1])) not in offsets
+    parts = (
+        list(match.groups()) if match and is_tight else [*_RANGE_SEPARATOR.split(cell, 1), ""]
+        for cell, match in zip(cells, matches, strict=True)
+    )
+    return [(start.strip(), end.strip()) for start, end, *_ in parts]
 
 
 class TimeParser:
     """Parses one file's time cells together, since only all of them settle the order of day and month."""
 
     def __init__(
-        self, path: Path, line_numbers: Sequence[int], cells: Sequence[str], column: TimeColumn
+        self,
+        path: Path,
+        line_numbers: Sequence[int],
+        cells: Sequence[str],
+        end_cells: Sequence[str],
+        column: TimeColumn,
+        local_zone: ZoneInfo,
     ) -> None:
         self._path = path
         self._line_numbers = line_numbers
         self._timezone = column.timezone
-        cells = [cell.strip().upper() for cell in cells]
-        self._cells = _strip_range_ends(cells)
+        ranges = _split_ranges([cell.strip().upper() for cell in cells], local_zone)
+        self._cells = [start for start, _ in ranges]
         # Of a range, the start is kept, whatever the column's name says.
-        self.is_end = column.is_end and self._cells[0] == cells[0]
-        start, end = _CLOCK_TIME.search(cells[0]), _CLOCK_TIME.search(cells[0], len(self._cells[0]))
-        self.range_seconds = 60 * _count_minutes(*start.groups(), *end.groups()) if start and end else None
+        self.is_end = column.is_end and not ranges[0][1]
+        ends = [end or cell.strip().upper() for (_, end), cell in zip(ranges, end_cells, strict=True)]
+        self.stated_minutes = np.full(len(cells), np.nan)
+        # An end that rows share is that of something else, such as their hour or the file's validity.
+        if all(first != second for first, second in pairwise(ends)):
+            self.stated_minutes[:] = list(map(_count_minutes, self._cells, ends))
 
     def compute_unix_seconds(
         self, date_order: DateOrder | None, local_zone: ZoneInfo, plan_seconds: int

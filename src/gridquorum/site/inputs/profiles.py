@@ -36,6 +36,7 @@ from gridquorum.site.inputs.profile_table import ProfileTable, group_column_name
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
 # Fewer rows with a wider spacing than the file's narrowest are a gap.
 MIN_SPACING_RUN_LENGTH = 4
+HOUR_INTERVAL_COUNT = 3600 // INTERVAL_SECONDS
 CLOCK_CHANGE_SEARCH_SECONDS = 2 * 3600
 _END_STAMP_HINT = (
     'a timestamp marks its interval\'s start, so if these mark ends, declare `time_marks = "end"`'
@@ -154,22 +155,38 @@ class _RowMap:
         order = np.argsort(table.unix_seconds, kind="stable")
         self._order = order[is_aligned[order]]
         stamps = (table.unix_seconds[self._order] // INTERVAL_SECONDS).astype(np.int64)
-        stated_spacing = (table.range_seconds or 0) / INTERVAL_SECONDS
-        if len(stamps) == 1 and stated_spacing in ROW_SPACINGS:
-            self._durations = np.array([int(stated_spacing)])
+        # An end may be the row's last minute.
+        stated_durations = np.ceil(table.stated_minutes[self._order] * 60 / INTERVAL_SECONDS)
+        stated_spacing = int(stated_durations[0]) if stated_durations[0] in ROW_SPACINGS else None
+        if len(stamps) == 1 and stated_spacing:
+            self._durations = np.array([stated_spacing])
         elif len(stamps) == 1:
             is_on_grid = _get_local_interval(int(stamps[0]), timezone) % (usual_spacing or 1) == 0
             self._durations = np.array([usual_spacing if usual_spacing and is_on_grid else 1])
         else:
-            spacings = self._measure_spacings(stamps, timezone, int(stated_spacing) or usual_spacing)
+            spacings = self._measure_spacings(stamps, timezone, stated_spacing or usual_spacing)
             self._durations = np.pad(spacings, (1, 0) if table.is_end_stamped else (0, 1), "edge")
         self._starts = stamps - self._durations * table.is_end_stamped
         self._end_interval = int(self._starts[-1] + self._durations[-1])
+        self._check_durations(stated_durations)
         self._check_coverage(required)
         intervals = np.arange(first_interval - HORIZON, self._end_interval)
         self._positions = np.searchsorted(self._starts, intervals, side="right") - 1
         ends = self._starts + self._durations
         self._is_covered = (self._positions >= 0) & (intervals < ends[self._positions])
+
+    def _check_durations(self, stated_durations: FloatArray) -> None:
+        errors = np.nan_to_num(stated_durations - self._durations)
+        is_wrong = (errors != 0) & (self._starts + self._durations + errors.clip(0) >= self._first_interval)
+        if len(errors) >= MIN_SPACING_RUN_LENGTH:
+            # Across a clock change, the clock is off by an hour.
+            is_wrong &= ~np.isin(errors % HORIZON, (HOUR_INTERVAL_COUNT, HORIZON - HOUR_INTERVAL_COUNT))
+        for index in self._order[is_wrong][:1]:
+            raise InputError(
+                f"{self._table.path}, line {self._table.line_numbers[index]}: the row covers "
+                f"{self._table.stated_minutes[index]:,.0f} minutes; write a row for every 15, 30 or 60 "
+                "minutes, without gaps"
+            )
 
     def _check_coverage(self, required: range) -> None:
         start = int(self._starts[0])

@@ -50,13 +50,15 @@ class _StoredForecast(msgspec.Struct, frozen=True):
     columns: dict[str, list[float]]
     # In intervals.
     row_spacing: int | None = None
+    # `end_interval` is the earliest of these, and applies to a column without one.
+    column_ends: dict[str, int] = {}
 
 
 class _Update(NamedTuple):
     # The file's values, with those that it lacks.
     forecast: Forecast
-    # The first interval that is only a guess.
-    end_interval: int
+    # By column, the first interval that is only a guess.
+    column_ends: dict[str, int]
     # The file's values of the interval in progress, or NaN.
     current_values: dict[str, float]
     row_spacing: int | None
@@ -112,6 +114,7 @@ class ForecastStore:
         # None before the first. After an edit of the devices it can lack columns.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
+        self._column_ends: dict[str, int] = {}
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
             _log_warnings(self._check_devices(Profiles({}, {}, []), self.forecast))
@@ -150,7 +153,7 @@ class ForecastStore:
             path = Path(directory) / "forecast.csv"
             path.write_bytes(data)
             try:
-                new, end_interval, current_values, row_spacing = self._read_forecast(path, interval + 1)
+                new, ends, current_values, row_spacing = self._read_forecast(path, interval + 1)
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
         try:
@@ -176,7 +179,7 @@ class ForecastStore:
             if name in self._limit_names and not np.isnan(limit_kw):
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
-        stored = _StoredForecast(interval, end_interval, columns, row_spacing)
+        stored = _StoredForecast(interval, min(ends.values()), columns, row_spacing, ends)
         self._start_write(
             partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
         )
@@ -185,8 +188,7 @@ class ForecastStore:
 
     def _read_forecast(self, path: Path, first_interval: int) -> _Update:
         setup, missing_names = self._setup, self.missing_names
-        stored_end = max(self.end_interval or 0, first_interval)
-        known_end = first_interval if missing_names else stored_end
+        known_end = first_interval if missing_names else max(self.end_interval or 0, first_interval)
         # A congestion request may concern only the interval in progress.
         may_end_now = known_end > first_interval and bool(self._limit_names)
         profiles = read_profiles(
@@ -199,15 +201,14 @@ class ForecastStore:
             self._limit_names,
             self._row_spacing,
         )
-        ends = [
-            max(column.end_interval, first_interval if name in missing_names else stored_end)
+        ends = {
+            name: max(column.end_interval, first_interval, self._column_ends.get(name, 0))
             for name, column in profiles.columns.items()
-        ]
-        if (
-            count := max([first_interval + HORIZON, *ends]) - first_interval
-        ) > MAX_FORECAST_DAY_COUNT * HORIZON:
+        }
+        count = max([first_interval + HORIZON, *ends.values()]) - first_interval
+        if count > MAX_FORECAST_DAY_COUNT * HORIZON:
             raise InputError(
-                f"{path}: the rows reach {format_interval(max(ends))}; the limit is "
+                f"{path}: the rows reach {format_interval(first_interval + count)}; the limit is "
                 f"{MAX_FORECAST_DAY_COUNT} days ahead"
             )
         columns = {
@@ -227,7 +228,7 @@ class ForecastStore:
         column = next(iter(profiles.columns.values()))
         is_regular = self._row_spacing is None or len(set(column.line_numbers)) > MIN_REGULAR_ROW_COUNT
         return _Update(
-            forecast, min(ends), current_values, column.row_spacing if is_regular else self._row_spacing
+            forecast, ends, current_values, column.row_spacing if is_regular else self._row_spacing
         )
 
     def _accepts_values(
@@ -248,8 +249,8 @@ class ForecastStore:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
         values = np.full(HORIZON + count, np.nan)
         values[: len(column.values)] = column.values[: len(values)]
-        if self.forecast is not None and self.end_interval is not None and name in self.forecast.columns:
-            known = values[: max(self.end_interval - column.first_interval, HORIZON)]
+        if self.forecast is not None and name in self._column_ends:
+            known = values[: max(self._column_ends[name] - column.first_interval, HORIZON)]
             np.copyto(
                 known,
                 self.forecast.get_series(name, column.first_interval, len(known)),
@@ -281,6 +282,7 @@ class ForecastStore:
             stored.first_interval, columns, self._setup.timezone, self._solar_names
         )
         self.end_interval, self._row_spacing = stored.end_interval, stored.row_spacing
+        self._column_ends = dict.fromkeys(columns, stored.end_interval) | stored.column_ends
 
 
 def _check_grid_prices(
