@@ -25,6 +25,8 @@ _KIND: Final = "meter chain"
 RENUMBERING_GAP: Final = 1_000_000
 # Several copies may be told the same number, so each adds a random offset below this.
 RENUMBERING_RANGE: Final = 1 << 32
+# Copies may also start in one millisecond, so each takes one of this many numbers.
+START_COUNT_PER_MS: Final = 1 << 12
 
 
 class _ChainTip(msgspec.Struct, frozen=True):
@@ -54,9 +56,7 @@ class ReadingChain:
 
     def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
         """The new tip is durable before the reading is returned."""
-        # Starting from the clock puts a meter that lost its file beyond every number that it has used.
-        tip = self._tip or _ChainTip(max(time_ms, self._clock.get_time_ms()), 0, ZERO_DIGEST)
-        return self._extend_chain(tip, [(time_ms, registers_wh)])[0].entry
+        return self._extend_chain(self._tip or self._create_tip(time_ms), [(time_ms, registers_wh)])[0].entry
 
     def is_overtaken(self, next_sequence: int) -> bool:
         """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
@@ -72,6 +72,11 @@ class ReadingChain:
         sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
         samples = dict.fromkeys((reading.time_ms, reading.registers_wh) for reading in readings)
         return self._extend_chain(_ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence), list(samples))
+
+    def _create_tip(self, time_ms: int) -> _ChainTip:
+        """Starting from the clock puts a meter that lost its file beyond every number that it has used."""
+        sequence = max(time_ms, self._clock.get_time_ms()) * START_COUNT_PER_MS
+        return _ChainTip(sequence + secrets.randbelow(START_COUNT_PER_MS), 0, ZERO_DIGEST)
 
     def _extend_chain(self, tip: _ChainTip, samples: list[tuple[int, Sequence[int]]]) -> list[SignedReading]:
         signed = []

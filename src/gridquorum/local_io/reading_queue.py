@@ -16,8 +16,9 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_dir
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 
 # Two months of one reading a minute.
@@ -25,6 +26,8 @@ MAX_QUEUED_READING_COUNT: Final = 100_000
 MAX_IN_FLIGHT_READING_COUNT: Final = 64
 # Longer than a change of relay takes.
 MAX_RECEIPT_WAIT_S: Final = 30.0
+# At this spacing, rejected readings stay within a relay's quota.
+INSTALLATION_RETRY_DELAY_S: Final = 15.0
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -46,8 +49,12 @@ def _read_file(path: Path) -> SignedReading | None:
 class ReadingQueue:
     """One file per reading, whose name sorts in the order in which the ledger must get it."""
 
-    def __init__(self, state_directory: Path, disk: DiskThread) -> None:
-        self._disk = disk
+    def __init__(
+        self, state_directory: Path, disk: DiskThread, new_meter_key: PublicKey | None = None
+    ) -> None:
+        """The readings of `new_meter_key` stay queued until a service record has installed that meter."""
+        self._disk, self._new_meter_key = disk, new_meter_key
+        self._is_installed, self._installation_lock = False, asyncio.Lock()
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
         sync_directory(state_directory)
@@ -132,7 +139,7 @@ class ReadingQueue:
         signed = await self._disk.run_operation(_read_file, self._directory / name) if name in self else None
         # A used number can only be rejected, which is slow under a relay's quota and delays later readings.
         if signed and signed.reading.sequence >= self._next_sequences.get(signed.entry.public_key, 0):
-            result = await client.submit(signed.entry)
+            result = await self._submit_entry(client, name, signed.entry)
             if result.next_sequence is not None:
                 self._next_sequences[signed.entry.public_key] = result.next_sequence
                 self.on_replay(result.next_sequence)
@@ -143,6 +150,18 @@ class ReadingQueue:
             self._names.remove(name)
         self._in_flight_names.remove(name)
         self._changed.set()
+
+    async def _submit_entry(self, client: Client, name: str, entry: Entry) -> SubmitResult:
+        if entry.public_key == self._new_meter_key:
+            # The lock is fair, so no later reading overtakes the one that is retried.
+            async with self._installation_lock:
+                while not self._is_installed:
+                    if (result := await client.submit(entry)).rejection is not Reason.WRONG_KEY:
+                        self._is_installed = True
+                        return result
+                    self._record_result(name, result)
+                    await asyncio.sleep(INSTALLATION_RETRY_DELAY_S)
+        return await client.submit(entry)
 
     def _record_result(self, name: str, result: SubmitResult) -> None:
         self._progress_s = time.monotonic()

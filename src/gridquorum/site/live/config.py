@@ -68,6 +68,8 @@ class SiteSetup:
     device_names: list[str]
     timezone: ZoneInfo
     meter_keys: frozenset[PublicKey]
+    # That of `meter_card`, which the ledger may not know yet.
+    new_meter_key: PublicKey | None
     warnings: tuple[str, ...] = ()
 
     @property
@@ -112,9 +114,9 @@ def load_site_setup(
     _check_against_card(devices_path, specification, card)
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
-    meter_keys = {card.meter.key}
+    new_meter_key = None
     if config.meter_card is not None:
-        meter_keys.add(read_meter_card(resolve_path(path, config.meter_card)).key)
+        new_meter_key = read_meter_card(resolve_path(path, config.meter_card)).key
     names, timezone = list_device_names(devices_path, specification), load_timezone(path, config.timezone)
     return SiteSetup(
         path,
@@ -125,7 +127,8 @@ def load_site_setup(
         specification,
         names,
         timezone,
-        frozenset(meter_keys),
+        frozenset({card.meter.key, new_meter_key or card.meter.key}),
+        new_meter_key,
         tuple(warnings),
     )
 

@@ -64,7 +64,7 @@ class LiveSite:
         self.problem_sources: list[Callable[[], list[Problem]]] = []
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
-        self._readings = ReadingQueue(setup.state_directory, self._disk)
+        self._readings = ReadingQueue(setup.state_directory, self._disk, setup.new_meter_key)
         self.problem_sources.append(self._readings.list_problems)
         self._optimizer: OptimizerThread | None = None
         self._optimizer_process: OptimizerProcess | None = None
