@@ -99,10 +99,11 @@ def test_drift_within_the_limits_is_spread_as_before(kind):
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
 def test_too_little_flexibility_is_still_used(kind):
     district = run_until(start_district(kind, (DEPOT,), events=(create_step(700),)), 31)
-    assert [end.is_retried for end in list_corrections(district)] == [True, False]
-    assert list_corrections(district)[-1].failure is None
+    # After the relief, a failure reports the excess every 5 minutes.
+    outcomes = [(end.failure is None, end.is_retried) for end in list_corrections(district)]
+    assert outcomes == [(False, True), (True, False), (False, False), (False, False)]
     # The depot can stop 400 of the 700 kW, for two thirds of the interval.
-    assert LIMIT_KW + 200 < list_imports_kw(district)[1] < LIMIT_KW + 240
+    assert LIMIT_KW + 200 < list_imports_kw(district)[1] < LIMIT_KW + 210
 
 
 @pytest.mark.parametrize("kind", LIMIT_KINDS)

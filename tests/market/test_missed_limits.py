@@ -26,8 +26,7 @@ from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_corrections import create_step, list_corrections, run_until
 
 
-@mark_known_bug("a correction that cannot reach a lowered limit is published like one that does")
-def test_no_correction_is_published_beyond_a_feeders_limit():
+def test_limit_out_of_reach_is_relieved_and_then_reported():
     """The feeder has carried 1,000 kW for 5 minutes and needs 100 kW, so a mean of 300 kW is out of reach."""
     scenario = create_limited_scenario("feeder", (DEPOT, BATTERY))
     # A later interval's limit makes 300 kW the firm one.
@@ -40,17 +39,18 @@ def test_no_correction_is_published_beyond_a_feeders_limit():
     genesis, keys = district.district.genesis, district.district.keys
     district.submit(sign_entry(restriction, keys.feeders[0].owner, genesis.fingerprint))
     run_until(district, 20.5)
-    assert list_corrections(district)[-1].failure or get_planned_flows_kw(district)[0] <= 302
+    assert get_planned_flows_kw(district)[0] == pytest.approx(403, abs=3)
+    end = list_corrections(district)[-1]
+    assert end.failure and not end.is_retried
+    assert (end.failure.feeder_name, end.failure.imbalance_w) == ("feeder", pytest.approx(103_000, abs=3000))
 
 
-@mark_known_bug("no correction opens in an interval's last 13 s, and a step takes seconds to show")
 def test_step_in_the_last_15_seconds_is_corrected():
     district = start_district("grid", (DEPOT, BATTERY), events=(create_step(300, 29.75),))
     district.run_until(29.7)
     assert list_imports_kw(run_until(district, 31, spacing_s=1))[1] <= LIMIT_KW + 1
 
 
-@mark_known_bug("a correction's retry asks for 15/16 of the relief that is in reach")
 def test_correction_uses_all_flexibility_that_it_needs():
     district = start_district("grid", (DEPOT,), events=(create_step(700),))
     district.run_until(19.9)

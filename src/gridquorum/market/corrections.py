@@ -9,8 +9,9 @@
    site without readings is expected to draw what the other meters cannot explain.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means.
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
-   reach. The limit is then given up for a while, so that it cannot block the correction of another. If it
-   has fallen below the rows in force, the new rows may still pass it, but by less.
+   reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
+   the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
+   given up for a while, so that it cannot block the correction of another.
 5. If a later interval is infeasible, a *single-interval* correction balances only the first. The sites bid 0
    in the others, and the result amends the schedule in force.
 """
@@ -40,7 +41,7 @@ from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 # From the block that opens the solve until the set-points are assumed to change.
 LEAD_MS: Final = 3_000
 # Later in the interval, a small excess would need a very large power.
-MIN_REMAINING_MS: Final = 10_000
+MIN_REMAINING_MS: Final = 5_000
 # By then a meter has signed the step that a correction has caused, and the ledger has the readings.
 READING_TIMEOUT_MS: Final = 10_000
 # A limit may be corrected this many times at once, and then once per period.
@@ -49,6 +50,9 @@ ALLOWANCE_PERIOD_MS: Final = 15_000
 GIVE_UP_MS: Final = 300_000
 MAX_RETRY_COUNT: Final = 3
 MIN_SHARE_PPM: Final = 10_000
+# The first retry, and each later one, leaves this fraction of the relief unused. Otherwise it would be
+# feasible only at the maximum price.
+RESERVE_DIVISORS: Final = (256, 16)
 # A correction aims this fraction of the limit below it, and less in the interval's last FULL_GUARD_MS.
 GUARD_DIVISOR: Final = 400
 FULL_GUARD_MS: Final = 45_000
@@ -175,19 +179,19 @@ def relax_correction(
         missing_ppm = (
             abs(failure.imbalance_w) * PPM // max(int(excess_w[limit, failure.market, direction]), 1)
         )
-        # The reserve keeps the retry from being feasible only at the maximum price.
-        retry, lost_limits = replace(retry, share_ppm=(task.share_ppm - missing_ppm) * 15 // 16), [limit]
+        share_ppm = task.share_ppm - missing_ppm
+        share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
+        retry, lost_limits = replace(retry, share_ppm=share_ppm), [limit]
     else:
         retry = replace(retry, share_ppm=task.share_ppm // 2)
-    end_ms = (interval + 1) * INTERVAL_MS
     is_retried = (
         retry.share_ppm >= MIN_SHARE_PPM
         and task.retry_count < MAX_RETRY_COUNT
         and not _is_too_late(interval, time_ms)
     )
     if not is_retried:
-        # No flexibility was used, so a later attempt may find some.
-        lost_limits, end_ms = lost_limits or _list_threatened_limits(task), min(time_ms + GIVE_UP_MS, end_ms)
+        lost_limits = lost_limits or _list_threatened_limits(task)
+    end_ms = min(time_ms + (READING_TIMEOUT_MS if is_retried else GIVE_UP_MS), (interval + 1) * INTERVAL_MS)
     state = replace(state, lost_limits_ms=state.lost_limits_ms | dict.fromkeys(lost_limits, end_ms))
     return state, retry if is_retried else None
 

@@ -7,7 +7,7 @@ from tests.promises.checker import wire
 from tests.promises.checker.ledger import isolate_column
 from tests.promises.checker.positions import list_traded_intervals
 
-MIN_REMAINING_MS = 10_000
+MIN_REMAINING_MS = 5000
 # The registers' resolution over a span of 4 s.
 TOLERANCE_W = 2000
 
