@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -40,14 +39,13 @@ SIZES = [pytest.param(Size(20, 7), id="small"), pytest.param(FULL, id="full", ma
 class District:
     """Has no noise, so that only a test's events cause drift."""
 
-    def __init__(self, directory, size=SMALL, rescheduling_cost_per_kwh=0.03):
+    def __init__(self, directory, size=SMALL):
         self.size = size
         self.scenario_directory, self.output_directory = directory / "scenario", directory / "output"
         generate_scenario(self.scenario_directory, size.site_count, day_count=1)
         path = self.scenario_directory / SCENARIO_FILE_NAME
         lines = path.read_text().splitlines(keepends=True)
-        text = "".join(line for line in lines if not line.startswith(NOISE_KEYS))
-        path.write_text(re.sub(r"(?<=rescheduling_cost_per_kwh = ).*", str(rescheduling_cost_per_kwh), text))
+        path.write_text("".join(line for line in lines if not line.startswith(NOISE_KEYS)))
         self.scenario = load_scenario(self.scenario_directory)
 
     def add_events(self, *events):

@@ -10,8 +10,7 @@ pytestmark = pytest.mark.district
 
 @pytest.mark.parametrize("size", SIZES)
 def test_load_step_triggers_a_solve_and_the_meters_show_repayment(tmp_path, size):
-    # At this price every site's flexibility is cheaper than more import, so all of the response is physical.
-    district = District(tmp_path, size, rescheduling_cost_per_kwh=2.0)
+    district = District(tmp_path, size)
     step = create_load_step(district.scenario, at_minute=1, duration_minutes=12)
     step_kwh = step.delta_kw * len(step.sites) * 12 / 60
     district.add_events(step)

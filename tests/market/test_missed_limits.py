@@ -9,6 +9,7 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import FeederRestriction
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
 from tests.known_bugs import mark_known_bug
 from tests.market import test_drift
@@ -69,7 +70,6 @@ def test_tight_feeder_keeps_the_margin_of_another():
     assert get_planned_flows_kw(district).max() == pytest.approx(LIMIT_KW - 20, abs=2)
 
 
-@mark_known_bug("the grid connection takes the shift unless shedding costs under 0.03 more than importing")
 def test_drift_is_repaid_at_the_default_rescheduling_cost():
     load = replace(test_drift.FLEXIBLE_LOAD, cost_per_kwh=0.3)
     step = test_drift.create_step(2_000, at_minute=20, duration_minutes=10)
@@ -79,12 +79,26 @@ def test_drift_is_repaid_at_the_default_rescheduling_cost():
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.1)
 
 
-@mark_known_bug("drift beyond the cap per meter is written off")
-def test_drift_of_one_honest_meter_is_not_written_off():
-    district = MeteredDistrict(create_scenario([10_000] * 4))
+@pytest.mark.parametrize("feeder", ["feeder", None])
+@pytest.mark.parametrize("delta_kw", [4_000, -4_000])
+def test_drift_of_one_honest_meter_is_not_written_off(feeder, delta_kw):
+    scenario = create_scenario([10_000] * 4)
+    sites = (replace(site, feeder=site.feeder and feeder) for site in scenario.sites)
+    district = MeteredDistrict(replace(scenario, sites=tuple(sites)))
     district.publish()
-    district.physics.start_event(test_drift.create_step(4_000))
+    district.physics.start_event(test_drift.create_step(delta_kw))
     for _ in range(16):
         district.run(1)
         district.publish()
     assert abs(district.accounts.metering.drift.accounts[0].written_off_qwh) < 100
+
+
+@pytest.mark.parametrize("factor", [0.1, 1.9])
+def test_false_check_meter_confirms_no_drift_that_the_grids_meter_lacks(factor):
+    district = MeteredDistrict(create_scenario([10_000] * 4))
+    district.publish()
+    district.physics.meters[0].adversaries.append(ScaledMeter(factor))
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter((3 + factor) / 4))
+    for _ in range(4):
+        district.run(1)
+        assert np.abs(district.publish()).max() <= 0.02 * 40_000_000 + 8

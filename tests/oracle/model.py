@@ -304,12 +304,14 @@ class SiteModel:
 
     def _add_rescheduling_cost(self, grid, target_kw, previous_kw):
         is_charged = (target_kw != 0) & ~np.isnan(previous_kw)
-        distance = self._add_variables(
-            0,
-            np.where(is_charged, np.inf, 0),
-            grid.rescheduling_cost_per_kwh,
-            scale=0.05 * self._get_series(grid.max_import_kw).max(),
-        )
         change = (self.draw_kw[0] - previous_kw)[is_charged]
-        self._program.require_between(change - distance[is_charged], upper=0.0)
-        self._program.require_between(change + distance[is_charged], lower=0.0)
+        # The site's draw rises when it imports less.
+        for sign, default_share in ((1, 0.15), (-1, np.where(target_kw < 0, 0.6, 0.15))):
+            cost = grid.rescheduling_cost_per_kwh
+            distance = self._add_variables(
+                0,
+                np.where(is_charged, np.inf, 0),
+                default_share * np.abs(self._get_series(grid.import_price)) if cost is None else cost,
+                scale=0.05 * self._get_series(grid.max_import_kw).max(),
+            )
+            self._program.require_between(change * sign - distance[is_charged], upper=0.0)

@@ -95,7 +95,7 @@ def test_grid_pays_for_rescheduling_only_where_the_target_is_shifted(tmp_path):
     inputs = PlanInputs(scenario.start_interval, previous_kw={"grid": np.full((2, 96), -100.0)})
     inputs.target_kw[0, :8] = -40
     inputs.previous_kw["grid"][0, 8:] = 0
-    assert solve_central(scenario, inputs).cost == pytest.approx(480 + 80 * (0.2 + 0.03))
+    assert solve_central(scenario, inputs).cost == pytest.approx(480 + 80 * (0.2 + 0.12))
 
 
 def test_held_site_keeps_its_row(tmp_path):

@@ -324,12 +324,12 @@ class AgentCore:
         limits = request.limits
         limits_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
         margins_w = None if request.margins_w is None else decode_power_vector(request.margins_w)
-        shifted_mask = scheduled_w = remainder = None
+        shift_signs = scheduled_w = remainder = None
         if self.row is not None:
             offset = solve.first_interval - self.row.first_interval
             is_scheduled = np.arange(HORIZON) + offset < HORIZON
             is_scheduled[0] &= request.correction is None  # In a correction, the grid follows the meters.
-            shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
+            shift_signs = np.sign(decode_power_vector(solve.shift_w)[ELECTRICITY]) * is_scheduled
             scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
         if (correction := request.correction) is not None:
             rest_ms = (solve.first_interval + 1) * INTERVAL_MS - correction.start_ms
@@ -339,7 +339,7 @@ class AgentCore:
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
         self.planner.ramp_excesses_w = solve.ramp_excesses_w
         return self.planner.create_problem(
-            solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w, remainder
+            solve.first_interval, shift_signs, scheduled_w, limits_w, margins_w, remainder
         )
 
     def renumber_payload(self, payload: Fallback | SolveRequest | Tariff, next_sequence: int) -> Entry:

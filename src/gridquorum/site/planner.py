@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, FloatArray, Int64Array
@@ -95,7 +94,7 @@ class SitePlanner:
     def create_problem(
         self,
         first_interval: int,
-        shifted_mask: NDArray[np.bool_] | None = None,
+        shift_signs: Int64Array | None = None,
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
@@ -103,14 +102,14 @@ class SitePlanner:
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
-        `shifted_mask` has HORIZON entries, and marks the intervals whose electricity target is shifted and
+        `shift_signs` has HORIZON entries: the sign of the electricity target's shift, in the intervals
         which the schedule in force covers. `scheduled_w` is the site's row in that schedule. Both begin at
         `first_interval`, and only a grid connection uses them, as it does its request's `margins_w`.
         """
         self._trading_limits_w = trading_limits_w
         rescheduling = None
-        if self._has_grid and shifted_mask is not None and scheduled_w is not None:
-            rescheduling = Rescheduling(shifted_mask, scheduled_w)
+        if self._has_grid and shift_signs is not None and scheduled_w is not None:
+            rescheduling = Rescheduling(shift_signs, scheduled_w)
         has_ramp = any(
             isinstance(device, Generator | Chp) and device.ramp_kw is not None
             for device in self.specification.devices

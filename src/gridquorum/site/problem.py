@@ -33,6 +33,10 @@ CONNECTION_PENALTY = 1e5
 TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
 SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
+# By default, repaying excess draw may raise the price by this share of the import price.
+DEMAND_RESPONSE_COST_PER_TARIFF = 0.6
+# Any other change. A lower price would pay for waste, and make honest sellers seem to gain from a default.
+RESCHEDULING_COST_PER_TARIFF = 0.15
 _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
 
 
@@ -56,10 +60,14 @@ class Remainder(NamedTuple):
 
 
 class Rescheduling(NamedTuple):
-    """The intervals whose target is shifted, and the site's row in force, aligned with the plan."""
+    """The sign of each interval's shift, and the site's row in force, aligned with the plan."""
 
-    mask: NDArray[np.bool_]
+    shift_signs: Int64Array
     scheduled_w: Int64Array
+
+    @property
+    def mask(self) -> NDArray[np.bool_]:
+        return np.not_equal(self.shift_signs, 0)
 
 
 @dataclass(frozen=True, eq=False)
@@ -284,19 +292,28 @@ def _describe_relaxation(description: str) -> str:
     return f"{description} cannot be met; the plan is the nearest one within the site's limits"
 
 
+def _compute_rescheduling_costs(context: PlanContext, grid: Grid, shift_signs: Int64Array) -> FloatArray:
+    """Return by interval the cost per kWh of importing less than the row in force, and of importing more."""
+    if grid.rescheduling_cost_per_kwh is not None:
+        return np.full((2, HORIZON), grid.rescheduling_cost_per_kwh)
+    shares = np.full((2, HORIZON), RESCHEDULING_COST_PER_TARIFF)
+    shares[1, shift_signs < 0] = DEMAND_RESPONSE_COST_PER_TARIFF
+    return shares * np.abs(context.get_series(grid.import_price))
+
+
 def _add_rescheduling_cost(
     context: PlanContext, devices: Sequence[DeviceInput], exchange: int, rescheduling: Rescheduling
 ) -> None:
     """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
     costs = [
-        model.device.rescheduling_cost_per_kwh
+        _compute_rescheduling_costs(context, model.device, rescheduling.shift_signs)
         for model, _, outage_length, _ in devices
         if outage_length < HORIZON and isinstance(model.device, Grid)
     ]
     if not costs or not rescheduling.mask.any():
         return
-    cost = np.where(rescheduling.mask, min(costs), 0.0)
-    increase = context.builder.add_variable(np.where(rescheduling.mask, 0.0, -np.inf), np.inf, cost)
-    decrease = context.builder.add_variable(0.0, np.where(rescheduling.mask, np.inf, 0.0), cost)
+    increase_cost, decrease_cost = np.where(rescheduling.mask, np.min(costs, 0), 0.0)
+    increase = context.builder.add_variable(np.where(rescheduling.mask, 0.0, -np.inf), np.inf, increase_cost)
+    decrease = context.builder.add_variable(0.0, np.where(rescheduling.mask, np.inf, 0.0), decrease_cost)
     terms = [Term(exchange, 1.0), Term(increase, -1.0), Term(decrease, 1.0)]
     context.builder.add_row(terms, rescheduling.scheduled_w[ELECTRICITY] / W_PER_KW)

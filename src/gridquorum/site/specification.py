@@ -182,7 +182,8 @@ class Grid(_Device, frozen=True, tag="grid"):
     max_export_kw: PowerSeries
     import_price: Series
     export_price: Series
-    rescheduling_cost_per_kwh: NonNegative = 0.03
+    # None stands for a share of the tariff.
+    rescheduling_cost_per_kwh: NonNegative | None = None
     # On the highest import of an interval in each calendar month.
     peak_charge_per_kw: NonNegative = 0.0
     # The peak that a month reaches anyway, below which shaving saves nothing.

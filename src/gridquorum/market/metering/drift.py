@@ -12,12 +12,15 @@ from collections.abc import Collection, Mapping
 from typing import Final, Protocol
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift_trigger
+from gridquorum.market.metering.confirmed_drift import confirm_drift
 from gridquorum.market.metering.corrected_rows import CorrectedRows, SetPointChange
+from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.drift_trigger import DriftTrigger, SiteArray
 from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
 from gridquorum.market.schedule import Correction
@@ -54,6 +57,10 @@ class ScheduledInterval(Protocol):
     def draw_w(self) -> tuple[int, ...]: ...
     @property
     def unshifted_grid_w(self) -> int: ...
+    @property
+    def price_caps(self) -> tuple[int, ...]: ...
+    @property
+    def shadow_prices(self) -> tuple[int, ...]: ...
 
 
 # By interval: those that a plan has covered and that are not settled.
@@ -82,6 +89,8 @@ class Drift(Record, frozen=True):
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT
     # What all site meters and the grid's summed to in the last settled interval: losses and meter errors.
     grid_residual_qwh: int = 0
+    # By the interval in which it was counted: what the sites' caps have written off, until it is checked.
+    capped_qwh: dict[int, SiteArray] = field(default_factory=dict)
 
 
 def create_drift(site_count: int) -> Drift:
@@ -194,6 +203,10 @@ def record_correction(
     believed_qwh = new_qwh - removed_qwh
     believed_qwh[list(flagged_sites)] = 0
     sites = np.arange(len(row_w))
+    if interval in drift.capped_qwh:
+        drift = replace(
+            drift, capped_qwh=drift.capped_qwh | {interval: drift.capped_qwh[interval] * ~is_traded}
+        )
     drift = _add_drift(topology, drift, positions, sites, believed_qwh, (new_qwh - old_qwh).sum(axis=0))
     trigger = drift_trigger.record_trades(drift.trigger, is_traded, traded_power_w, time_ms)
     projected_qwh = np.where(is_traded, trigger.power_w * rest_ms // INTERVAL_MS, drift.projected_qwh)
@@ -214,7 +227,12 @@ def plan_shift(
         for column, share_qwh in enumerate(divide_evenly(new_qwh, REPAYMENT_INTERVAL_COUNT)):
             if position := positions.get(time_ms // INTERVAL_MS + 1 + column):
                 cap_w = _get_shift_cap_w(topology, position.draw_w[market])
-                shift_w[market, column] = clip_magnitude(position.shift_w[market] - share_qwh, cap_w)
+                # Nobody can draw more in a shortage, and the grid would buy the shift back at its price.
+                is_scarce = 0 < position.price_caps[market] <= position.shadow_prices[market]
+                max_w = max(position.shift_w[market], 0) if is_scarce else cap_w
+                shift_w[market, column] = min(
+                    clip_magnitude(position.shift_w[market] - share_qwh, cap_w), max_w
+                )
     return replace(
         drift,
         planned_qwh=planned_qwh,
@@ -233,6 +251,28 @@ def record_shifts(drift: Drift, positions: Positions, shift_w: Int64Array) -> Dr
         is_dropped = drift.is_shift_requested[market] and not shift_w[market].any()
         accounts.append(_write_off(account, carried_qwh if is_dropped else 0))
     return replace(drift, accounts=tuple(accounts), published_accounts=tuple(accounts))
+
+
+def restore_confirmed_drift(
+    topology: Topology, drift: Drift, interval: int, row_w: Int64Array, deliveries: Deliveries
+) -> Drift:
+    """Carry what the caps have written off, as far as other meters confirm it in the settled `interval`.
+
+    An interval's last readings are counted in a later one, whose remainder waits for its own settlement.
+    """
+    if not drift.capped_qwh:
+        return drift
+    items_qwh = np.stack(list(drift.capped_qwh.values()))
+    capped_qwh, later_qwh = items_qwh.sum(0), items_qwh[np.array(list(drift.capped_qwh)) > interval].sum(0)
+    checked_qwh, confirmed_qwh = confirm_drift(topology, capped_qwh, row_w, deliveries)
+    rest_qwh = (capped_qwh - checked_qwh).clip(later_qwh.clip(max=0), later_qwh.clip(0))
+    accounts = tuple(map(_write_off, drift.accounts, (-confirmed_qwh).tolist()))
+    return replace(
+        drift,
+        accounts=accounts,
+        published_accounts=accounts,
+        capped_qwh={drift.interval: rest_qwh} if rest_qwh.any() else {},
+    )
 
 
 def record_repayment(
@@ -287,6 +327,10 @@ def _add_drift(
         )
         for account, total, added in zip(drift.accounts, totals_qwh.tolist(), added_qwh.tolist(), strict=True)
     )
+    if (excess_qwh := previous_qwh + believed_qwh - counted_qwh[sites]).any():
+        capped_qwh = drift.capped_qwh.get(drift.interval, np.zeros_like(counted_qwh)).copy()
+        capped_qwh[sites] += excess_qwh
+        drift = replace(drift, capped_qwh=drift.capped_qwh | {drift.interval: capped_qwh})
     return replace(drift, accounts=accounts, counted_qwh=counted_qwh)
 
 

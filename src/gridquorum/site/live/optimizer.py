@@ -9,7 +9,6 @@ from functools import partial
 from typing import Protocol
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
@@ -65,7 +64,7 @@ class OptimizerPlanner(SitePlanner):
     def create_problem(
         self,
         first_interval: int,
-        shifted_mask: NDArray[np.bool_] | None = None,
+        shift_signs: Int64Array | None = None,
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
