@@ -18,6 +18,7 @@ With 60% under a shift of either sign, a price that had been high stayed at that
 
 **A side effect.** Larger shifts enlarged a loss of the grid connection: in a shortage it bought a positive shift back at the scarce price, and that negative rent
 is not refunded. An interval whose price is at its cap now gets no further positive shift. The loss remains at lower congested prices.
+Where a shift lowered the price, the connection's sales at its tariff also counted as a gain, for which a default charged it. They no longer do.
 
 **Cost.** Where no site can respond, a shifted interval's price is up to 60% above the tariff, and the grid still takes the shift. A response that costs
 more is not bought. Drift beyond the cap is repaid from the roll after its settlement, and stays written off if its readings miss that.

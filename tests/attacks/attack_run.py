@@ -19,7 +19,7 @@ from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.in_process import InProcessDistrict
-from tests.attacks.payments import compute_payments
+from tests.attacks.payments import compute_delivered_w, compute_payments
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.oracle.program import InfeasibleError
@@ -102,7 +102,8 @@ class ObservedDistrict(InProcessDistrict):
         from above, since its honest plan is its best answer to them.
         """
         powers_w = {summary.interval: self.true_power_w[summary.interval] for summary, _ in self.bills}
-        powers_w |= {interval: item.power_w for interval, item in self.state.accounts.positions.items()}
+        topology, positions = self.state.roster.topology, self.state.accounts.positions
+        powers_w |= {interval: compute_delivered_w(topology, item) for interval, item in positions.items()}
         return KWH_PER_W_INTERVAL * sum(
             power_w @ prices[interval] for interval, power_w in powers_w.items() if interval in prices
         )

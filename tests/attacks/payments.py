@@ -9,7 +9,7 @@ from gridquorum.market.settlement.amounts import share_amount
 from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.market.settlement.waterfall import allocate_default
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH
 
 UNLIMITED_MICROS = 1 << 60
 
@@ -34,11 +34,18 @@ def compute_payments(state, max_payments=None):
     return np.minimum(amounts_micros, limits_micros) / MICROS_PER_CURRENCY
 
 
+def compute_delivered_w(topology, position):
+    """Members follow their rows. The grid connection carries their sum, which is its row less the shift."""
+    power_w = position.power_w.astype(np.int64)
+    power_w[topology.grid_sites[-1:], ELECTRICITY] -= position.shift_w[ELECTRICITY]
+    return power_w
+
+
 def deliver_positions(topology, accounts):
-    """Bill every open position and claim as if each meter showed exactly its row."""
+    """Bill every open position and claim as if it were delivered."""
     while accounts.positions or accounts.claims:
         interval, position = accounts.unsettled_interval, get_position(topology, accounts)
-        sites_wh = position.power_w // QWH_PER_WH
+        sites_wh = compute_delivered_w(topology, position) // QWH_PER_WH
         net_wh = np.vstack((sites_wh, *(sites_wh[sites].sum(0) for sites in topology.feeder_sites)))
         counts, feeders = np.ones(len(net_wh), np.int64), Feeders(np.full(len(sites_wh), -1), 0)
         _, absent = settle_usage(create_usage(len(net_wh), 0), 0, sites_wh, counts, feeders)

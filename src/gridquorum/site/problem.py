@@ -298,7 +298,7 @@ def _compute_rescheduling_costs(context: PlanContext, grid: Grid, shift_signs: I
         return np.full((2, HORIZON), grid.rescheduling_cost_per_kwh)
     shares = np.full((2, HORIZON), RESCHEDULING_COST_PER_TARIFF)
     shares[1, shift_signs < 0] = DEMAND_RESPONSE_COST_PER_TARIFF
-    return shares * np.abs(context.get_series(grid.import_price))
+    return np.asarray(shares * np.abs(context.get_series(grid.import_price)))
 
 
 def _add_rescheduling_cost(

@@ -23,7 +23,7 @@ from gridquorum.market.settlement.positions import (
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.waterfall import record_results
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, Int64Array
 
 # How much of a site's whole loss each unit of its undelivered loss exposes to an unwind.
 EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
@@ -63,12 +63,23 @@ def record_trades(
         results = _combine_results(
             results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros, own_micros)
         )
+    results = results._replace(gains_micros=_deduct_import_costs(position, results.gains_micros))
     return replace(
         clearing,
         open_period=replace(period, exposure=record_results(period.exposure, results, refundable_micros)),
         settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
         open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
     )
+
+
+def _deduct_import_costs(position: Position, gains_micros: Int64Array) -> Int64Array:
+    """A grid connection imports at its tariff, so it gains nothing where a shift lowers the price."""
+    gains_micros, price = gains_micros.copy(), position.prices_micros_per_kwh[ELECTRICITY]
+    for site, rent in position.rents.items():
+        import_w = min(max(-int(position.power_w[site, ELECTRICITY]), 0), rent.terms.max_import_w)
+        cost_micros = import_w * max(rent.terms.import_price - price, 0) // QWH_PER_KWH
+        gains_micros[site] = max(int(gains_micros[site]) - cost_micros, 0)
+    return gains_micros
 
 
 def _assess_overbids(
