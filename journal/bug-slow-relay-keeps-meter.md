@@ -8,7 +8,7 @@
 
 **Fix.** Only the first two do, which is what an honest relay needs after an outage.
 
-**Still open.** A faulty relay can commit only a flight's last reading, and the others are then replays. They are of one interval, so the bill is the same, but the power that the ledger infers is a mean until the next reading. Two fixes were considered and not built. Flights of one reading take a block per reading after an outage. Accepting a late reading needs both of its neighbours' registers, which the state has only for the last gap. A test that is expected to fail shows it.
+A relay could also [turn readings into replays](bug-overtaken-readings-rejected.md).
 
 **Cost.** An honest relay that needs over three blocks for a flight is replaced too.
 

@@ -200,9 +200,6 @@ def test_whole_flight_of_saved_readings_is_known_whatever_others_replay(district
     assert district.list_reasons(entries[-MAX_FLIGHT_SIZE:]) == [Reason.DUPLICATE] * MAX_FLIGHT_SIZE
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a relay that commits only a flight's last reading makes the others replays"
-)
 def test_reading_that_a_relay_lets_its_successor_overtake_is_saved(district):
     first, second, third = (sign_reading(district, index, index) for index in range(3))
     district.commit([first, third])

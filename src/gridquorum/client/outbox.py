@@ -2,7 +2,7 @@
 
 An entry that a later one of its signer overtakes becomes a replay, and a faulty relay can arrange that. So a
 signer has one *flight* of entries under way, and the next starts when all of them have their receipts. Only
-readings share a flight, and only within one interval, where the last one has all the energy of the others.
+readings of one interval and with nearby numbers share a flight, since the ledger saves those in any order.
 
 The ledger remembers more verdicts than a flight has entries, so a resent one gets its first verdict.
 """
@@ -106,14 +106,17 @@ class _Stream:
 
     def count_interval_readings(self, max_count: int) -> int:
         """Count the leading readings that no interval's boundary separates from `previous_reading`."""
-        if (previous := self.previous_reading) is None:
+        previous, first = self.previous_reading, self.queue[0].entry.payload
+        if previous is None or not isinstance(first, Reading):
             return 0
+        end_sequence = first.sequence + MAX_FLIGHT_SIZE
         count, end_ms = 0, (previous.time_ms // INTERVAL_MS + 1) * INTERVAL_MS
         for submission in islice(self.queue, max_count):
             reading = submission.entry.payload
             if (
                 not isinstance(reading, Reading)
                 or reading.sequence <= previous.sequence
+                or reading.sequence >= end_sequence
                 or reading.time_ms > end_ms
             ):
                 break

@@ -61,7 +61,10 @@ class SignedEntries:
         # By meter key: each reading's height, time and registers.
         self._readings = {}
         self._times_ms = {height: block.header.time_ms for height, block in ledger.blocks.items()}
+        latest_ms = {}
         for height, block in ledger.blocks.items():
+            # A reading that one of an earlier block has overtaken has no effect.
+            earlier_ms = dict(latest_ms)
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
                 if tag == wire.BID_TAG:
@@ -74,7 +77,8 @@ class SignedEntries:
                     _, market, first_interval, pairs_w, repeat_count = fields
                     restriction = (height, first_interval, pairs_w + pairs_w[-1:] * repeat_count)
                     self._restrictions.setdefault((site, market), []).append(restriction)
-                elif tag == wire.READING_TAG:
+                elif tag == wire.READING_TAG and fields[0] >= earlier_ms.get(entry[:32], 0):
+                    latest_ms[entry[:32]] = max(latest_ms.get(entry[:32], 0), fields[0])
                     self._readings.setdefault(entry[:32], []).append((height, fields[0], np.array(fields[1])))
                     if fields[0] % wire.INTERVAL_MS == 0:
                         self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])

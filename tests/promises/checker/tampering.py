@@ -1,5 +1,7 @@
 """False entries are rejected at commit, provable tampering is flagged, and no honest member is."""
 
+from bisect import bisect_right
+
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
@@ -40,7 +42,7 @@ def check_accepted_readings(district, history, ledger, verdict):
     """No campaign services a meter, so each keeps its founding key and one chain of readings."""
     # The simulated meters signed these, which saves most signature checks.
     sent_digests = {record.entry_digest for record in history["EntrySent"]}
-    bases = {}
+    chains = {}
     for height in ledger.blocks:
         for entry, (sequence, time_ms, registers_wh, _) in _list_accepted(ledger, height, wire.READING_TAG):
             verdict.count("admitted")
@@ -49,14 +51,29 @@ def check_accepted_readings(district, history, ledger, verdict):
             if key not in district.meter_ratings_w or not is_authentic:
                 verdict.fail("admitted", f"{location} is not signed by a meter")
                 continue
-            base_sequence, base_ms, base_registers_wh = bases.get(key, (-1, time_ms, registers_wh))
+            chain = chains.setdefault(key, [])
+            index = bisect_right(chain, sequence, key=lambda item: item[0])
+            base_sequence, base_ms, base_registers_wh = (
+                chain[index - 1] if index else (-1, time_ms, registers_wh)
+            )
+            # One that was overtaken must lie between two others of one interval, and so changes no bill.
+            for _, next_ms, next_registers_wh in chain[index : index + 1]:
+                end_ms = (base_ms // wire.INTERVAL_MS + 1) * wire.INTERVAL_MS
+                steps_wh = (
+                    ((new_wh - old_wh) % wire.REGISTER_MODULUS, (next_wh - old_wh) % wire.REGISTER_MODULUS)
+                    for old_wh, new_wh, next_wh in zip(
+                        base_registers_wh, registers_wh, next_registers_wh, strict=True
+                    )
+                )
+                if not (index and time_ms <= next_ms <= end_ms and all(a <= b for a, b in steps_wh)):
+                    verdict.fail("admitted", f"{location} is a replay")
             if sequence <= base_sequence or time_ms < base_ms:
                 verdict.fail("admitted", f"{location} is a replay")
             for register, (old_wh, new_wh) in enumerate(zip(base_registers_wh, registers_wh, strict=True)):
                 max_step_wh = district.meter_ratings_w[key][register // 2] * (time_ms - base_ms) // HOUR_MS
                 if (new_wh - old_wh) % wire.REGISTER_MODULUS > max_step_wh + ROUNDING_ALLOWANCE_WH:
                     verdict.fail("admitted", f"{location} moves a register from {old_wh} to {new_wh} Wh")
-            bases[key] = (sequence, time_ms, registers_wh)
+            chain.insert(index, (sequence, time_ms, registers_wh))
 
 
 def check_flagged_members(ledger, timeline, verdict):

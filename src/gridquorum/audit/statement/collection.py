@@ -281,7 +281,7 @@ class Collector:
                 height += 1
             # Without a reading at the end itself, the ledger has interpolated from the one before.
             for skipped_height in reversed(skipped_heights):
-                if any(item.is_believed and item.reading.time_ms <= end_ms for item in interval.readings):
+                if _has_last_reading(interval.readings, end_ms):
                     break
                 interval.readings[:0] = await self._read_judged_readings(skipped_height)
             self._on_progress((index + 1) / len(intervals))
@@ -327,6 +327,19 @@ class Collector:
             if isinstance(entry.payload, Reading) and reasons.get(index) in _JUDGED_REASONS
         ]
         return sorted(readings, key=lambda item: (item.key, item.reading.sequence))
+
+
+def _has_last_reading(readings: list[JudgedReading], end_ms: int) -> bool:
+    """Whether the last believed one up to `end_ms` is among them. It may have overtaken the others."""
+    believed = [item.reading for item in readings if item.is_believed]
+    if not (earlier := [item for item in believed if item.time_ms <= end_ms]):
+        return False
+    last = max(earlier, key=lambda item: (item.time_ms, item.sequence))
+    next_sequence = min((item.sequence for item in believed if item.time_ms > end_ms), default=last.sequence)
+    between = {
+        item.reading.sequence for item in readings if last.sequence < item.reading.sequence < next_sequence
+    }
+    return last.time_ms == end_ms or len(between) >= next_sequence - last.sequence - 1
 
 
 def _shows_case(bill: Bill) -> bool:

@@ -6,12 +6,14 @@ from gridquorum.audit.statement.collection import JudgedReading
 from gridquorum.market.metering.advances import ADVANCE_COLUMN_COUNT, advance_meter, advance_suspended_meter
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.meter_table import (
+    BASE,
     IS_CLOCK_CONFIRMED,
     IS_SERVICED,
     LAST_REFUSED,
     NEXT_SEQUENCE,
     RATINGS_W,
     SAMPLE_SIZE,
+    TIME_MS,
     Meter,
     create_rows,
     rebase_meter,
@@ -41,10 +43,18 @@ class MeterReplay:
         # A copy of a rejected reading has the same verdict, and no effect.
         if reading.sequence < row[NEXT_SEQUENCE] and not judged.is_believed:
             return NO_SPANS
+        is_same_series = self._service_counts.get(key) == judged.service_count
+        # An overtaken reading is accepted, and has no effect either.
+        if (
+            reading.sequence < row[NEXT_SEQUENCE]
+            and is_same_series
+            and reading.time_ms <= row[BASE + TIME_MS]
+        ):
+            return NO_SPANS
         row[NEXT_SEQUENCE] = reading.sequence + 1
         if key == card.key:
             row[RATINGS_W:IS_SERVICED] = card.rating_w
-        if self._service_counts.get(key) != judged.service_count:
+        if not is_same_series:
             self._service_counts[key] = judged.service_count
             rebase_meter(row, 0)
         row[IS_CLOCK_CONFIRMED] |= is_clock_confirmed

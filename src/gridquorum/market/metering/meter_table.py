@@ -39,8 +39,11 @@ RESOLUTIONS_WH, EXCESSES_WH = LINKS_END, LINKS_END + REGISTER_COUNT
 RISES_WH, SPIKES_WH, SPIKE_TIMES_MS = (EXCESSES_WH + index * REGISTER_COUNT for index in range(1, 4))
 # The span that ends at the base, or zeros.
 LAST_SPAN: Final = SPIKE_TIMES_MS + REGISTER_COUNT
+# For `overtaken_readings.py`. Bit i is set if the i-th number before the latest is unused. Then a sample.
+SKIPPED_NUMBERS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
+RUN_START: Final = SKIPPED_NUMBERS + 1
 # The time of a service record that keeps the key, until a reading has reached it; otherwise 0.
-REBASE_MS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
+REBASE_MS: Final = RUN_START + SAMPLE_SIZE
 # For `clock_checks.py`. LAST_DELAY_MS is of the last reading whose registers were judged.
 IS_CLOCK_CONFIRMED, BASE_ARRIVAL_MS, LAST_DELAY_MS = range(REBASE_MS + 1, REBASE_MS + 4)
 # The time and the delay of the first reading that had about the latest one's delay.
