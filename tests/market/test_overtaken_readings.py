@@ -13,6 +13,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.client.test_outbox import RecordingConnection
+from tests.known_bugs import mark_known_bug
 from tests.market.test_verdicts import sign_reading
 from tests.membership.changing_district import DRAWN_WH, ChangingDistrict, start_district
 from tests.membership.test_terms import assert_statements_match
@@ -133,3 +134,12 @@ def test_reading_has_one_verdict_in_any_order(district, seed):
         assert entry not in verdicts or reason == (verdicts[entry] or Reason.DUPLICATE)
         verdicts.setdefault(entry, reason)
     assert {None, Reason.REPLAY} <= set(verdicts.values())
+
+
+@mark_known_bug("a refused reading ends the run in which skipped numbers can be used")
+def test_reading_that_a_glitch_has_overtaken_is_saved(district):
+    first, second, glitch = (
+        sign_reading(district, index, 1000 * index, value) for index, value in enumerate((10, 20, 0))
+    )
+    district.commit([first, glitch])
+    assert district.list_reasons([second]) == []

@@ -10,6 +10,7 @@ from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyRepl
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import list_new_keys
 from gridquorum.protocol.outcome import Reason
+from tests.known_bugs import mark_known_bug
 from tests.membership.changing_district import (
     FOUNDER_COUNT,
     create_meter_card,
@@ -89,11 +90,15 @@ def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs(number):
     assert JOIN.card.meter.key not in get_own_keys(get_key("owner", 2), district.members)
 
 
-def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed():
+@pytest.mark.parametrize(
+    "number",
+    [CHECK_METER, pytest.param(2, marks=mark_known_bug("a site keeps the keys of its former meters"))],
+)
+def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(number):
     district = start_district()
-    exchange_meter(district, CHECK_METER, JOIN.card.meter.key)
+    exchange_meter(district, number, JOIN.card.meter.key)
     district.install_meter(FOUNDER_COUNT)
-    exchange_meter(district, CHECK_METER, get_key("meter", "other"))
+    exchange_meter(district, number, get_key("meter", "other"))
     assert district.list_reasons(district.sign_approvals(JOIN)) == []
     assert district.members.sites[-1] == JOIN.card
 
