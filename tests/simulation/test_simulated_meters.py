@@ -8,15 +8,14 @@ import pytest
 
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.launcher.pacer import Pacer
+from gridquorum.simulation.trial import physical_share
 from gridquorum.simulation.trial.building import SitePower
 from gridquorum.simulation.trial.founding import found_trial
 from gridquorum.simulation.trial.physical_share import PhysicalShare
 from tests.deployment.test_live_site import ManualClock
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 
 
-@mark_known_bug("between solves, the launcher advances the meters only once all readings are saved")
 def test_launcher_signs_readings_while_earlier_ones_are_unsaved(monkeypatch):
     meters, recorder = Mock(unsaved_count=1), Mock(is_solve_open=False, is_recording=False)
     options = SimpleNamespace(solve_count=None)
@@ -29,8 +28,7 @@ def test_launcher_signs_readings_while_earlier_ones_are_unsaved(monkeypatch):
     assert meters.advance.called
 
 
-@mark_known_bug("the network's share keeps the last powers that another share has reported")
-def test_check_meter_of_a_trial_agrees_with_its_feeder_while_its_share_is_cut_off(tmp_path):
+def test_check_meter_of_a_trial_agrees_with_its_feeder_while_its_share_is_cut_off(tmp_path, monkeypatch):
     """Site 0's share gets new set-points of 100 instead of 500 kW, and cannot report them."""
     clock = ManualClock()
     trial = found_trial(create_scenario([500]), tmp_path / "trial", ["a", "b"], 4, 7400, clock.time_ms)
@@ -40,8 +38,16 @@ def test_check_meter_of_a_trial_agrees_with_its_feeder_while_its_share_is_cut_of
         (tmp_path / name).mkdir()
     site_share = PhysicalShare(trial, [0], False, tmp_path / "site", clock)
     network_share = PhysicalShare(trial, [1], True, tmp_path / "network", clock)
-    network_share._adopt_power(SitePower(0, interval, [[500_000], [0]]))
-    site_share._adopt_own_power(SitePower(0, interval, [[100_000], [0]]))
+
+    async def post_powers(_, powers):
+        if is_connected := powers[0].power_w[0][0] == 500_000:
+            network_share._adopt_power(powers[0])
+        return is_connected
+
+    monkeypatch.setattr(physical_share, "_post_powers", post_powers)
+    for power_w in (500_000, 100_000):
+        site_share._adopt_own_power(SitePower(0, interval, [[power_w], [0]]))
+        asyncio.run(site_share._send_unreported_powers(Mock()))
     readings = {}
 
     async def run_shares():
@@ -58,4 +64,4 @@ def test_check_meter_of_a_trial_agrees_with_its_feeder_while_its_share_is_cut_of
     site_wh, feeder_wh = (
         readings[meter][-1].registers_wh[0] - readings[meter][0].registers_wh[0] for meter in (0, check_meter)
     )
-    assert feeder_wh == pytest.approx(site_wh, rel=0.05)
+    assert feeder_wh == pytest.approx(site_wh, rel=0.05) and site_wh > 0

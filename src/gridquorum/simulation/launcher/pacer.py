@@ -73,7 +73,7 @@ class Pacer:
         while not self._has_all_solves():
             self.changed.clear()
             self.injector.handle_time()
-            if self.recorder.is_solve_open:
+            if self.recorder.is_solve_open or self.meters.unsaved_count:
                 self.meters.advance(self.clock.get_time_ms())
             elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
                 if self.clock.get_time_ms() >= self.end_time_ms:

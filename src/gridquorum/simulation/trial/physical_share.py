@@ -1,7 +1,8 @@
 """The physical side of one machine's share: its buildings and their meters, and perhaps the network's.
 
 The feeders' check meters and the grid connection's meter measure the sum of many buildings. One share
-simulates them, and every share tells that one what its buildings will draw.
+simulates them, and every share tells that one what its buildings will draw. A building changes its
+power only once that share knows, or the meters would disagree as in a theft.
 """
 
 import asyncio
@@ -29,9 +30,9 @@ from gridquorum.simulation.trial.founding import Trial
 from gridquorum.site.devices.model import State
 
 TICK_S: Final = 0.1
-POWER_REPORT_PERIOD_S: Final = 1.0
+POWER_RETRY_PERIOD_S: Final = 1.0
 # Unchanged values are sent again, since the network's share may have restarted.
-POWER_REPEAT_PERIOD_COUNT: Final = 30
+POWER_REPEAT_TICK_COUNT: Final = 300
 MAX_POWER_REPORT_BYTES: Final = 64 << 20
 REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(10)
 
@@ -117,7 +118,8 @@ class PhysicalShare:
     def _adopt_own_power(self, power: SitePower) -> None:
         self._powers[power.site] = power
         self._unreported_sites.add(power.site)
-        self._adopt_power(power)
+        if self._has_network:
+            self._adopt_power(power)
 
     def _adopt_power(self, power: SitePower) -> None:
         self._physics.buildings.adopt_set_points(power.site, power.first_interval, np.array(power.power_w))
@@ -147,12 +149,20 @@ class PhysicalShare:
     async def _report_powers(self) -> None:
         async with create_session(*self._trial.network_address, self._token) as session:
             while True:
-                for _ in range(POWER_REPEAT_PERIOD_COUNT):
-                    await asyncio.sleep(POWER_REPORT_PERIOD_S)
-                    sites, self._unreported_sites = self._unreported_sites, set()
-                    if sites and not await _post_powers(session, [self._powers[site] for site in sites]):
-                        self._unreported_sites |= sites
+                for _ in range(POWER_REPEAT_TICK_COUNT):
+                    is_sent = await self._send_unreported_powers(session)
+                    await asyncio.sleep(TICK_S if is_sent else POWER_RETRY_PERIOD_S)
                 self._unreported_sites.update(self._powers)
+
+    async def _send_unreported_powers(self, session: aiohttp.ClientSession) -> bool:
+        sites, self._unreported_sites = self._unreported_sites, set()
+        powers = [self._powers[site] for site in sites]
+        if powers and not await _post_powers(session, powers):
+            self._unreported_sites |= sites
+            return False
+        for power in powers:
+            self._adopt_power(power)
+        return True
 
 
 async def _post_powers(session: aiohttp.ClientSession, powers: list[SitePower]) -> bool:
