@@ -28,11 +28,28 @@ Restoring the search's weights after a failed closing, a floor four times as hig
 a few watts move the price of a rigid district. A fixed limit on the imbalance kept some searches open for 300 rounds, so it doubles every 16 steps from step 40 on. A strict correction
 took 62 rounds, while its limit was exceeded, so corrections are not strict.
 
-**Result:** Of 1,800 solves of 150 fresh districts (seeds 3001 to 3150), one missed a bound, so that run still exits 1.
+Of 1,800 solves of 150 fresh districts (seeds 3001 to 3150), one then missed a bound, and 2 of the 168 hardest did.
 
-**Still open:** In that one (seed 3099), 0.37% of opportunity is lost beside a grid connection of 32 MW. With the final rules, 2 of the 168 hardest solves miss too. In one
-(seed 175), the search cycles until it is overdue, and its price is then 45% off; the earlier rules had missed only the cost there. The other (seed 67) is 8.5% off after a price reset.
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 3099, 0.37% of opportunity | A price of -76.2 for a cost of -75.9 was within the target, which was relative to that price. | Only an eighth of a price beyond 1 widens the target. |
+| 175, a price 45% off, and 67 | The weights followed each round's movement, which sustained a cycle until the solve was overdue. | From step 48 on, they change by an eighth as much. The strict target then holds for 160 steps instead of 40. |
+
+The attempts on the 24 solves of the seeds 67 and 175:
+
+| From step 48 on | Rounds | Misses |
+| --- | --- | --- |
+| No change | 4,259 | 2 |
+| No relaxation | 5,149 | 5 |
+| A restart from the mean of the last 16 or 32 rounds | 2,672 or 2,860 | 0 |
+| Weights that change by a quarter as much | 2,153 | 0 |
+| ... and that restart | 2,049 | 1 |
+
+With a quarter, 1 of 960 solves of 80 fresh districts missed a bound (seed 5056), and holding the strict target made the search cycle there. On the 72 solves of six hard districts, the worst was at 94% of
+a bound with a quarter and then a sixteenth, and at 50% with an eighth and the held target.
+
+**Result:** See [the measurements](../docs/performance.md#accuracy). The error remains an estimate.
 
 **Cost:** More rounds; see [the measurements](../docs/performance.md#accuracy). A correction waits for an open solve, so it can begin later.
 
-**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`. The test of seed 3099 is expected to fail.
+**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`. Seed 3099 is in `test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it`.

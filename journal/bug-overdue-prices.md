@@ -11,8 +11,11 @@ A solve is also overdue only after 480 steps instead of 160.
 
 Failing the solve instead was rejected. The next one would start from the same point, so a slow site or a liar could stop all planning.
 
-**Still open:** The sixth district stayed overdue in ten repeats, with prices 21 to 105% off. An overdue schedule is in force until its repeat ends, and sites can make the repeats overdue too.
+The sixth district stayed overdue in ten repeats, with prices 21 to 105% off. The shrinking steps of the overdue phase made its marginal costs swing, so each repeat began far from where the last search
+had ended. In that phase only a round with a smaller error now moves the prices. They were then 6, 13, 14 and 1% off after the first solve and its three repeats.
+
+**Still open:** A district that needs more rounds than half a timeout allows is overdue in every repeat. Two further repeats of that district were 9 and 7% off, so its last repeat meets the bound partly by chance.
 
 **Cost:** Up to three more solves, which [give way](bug-slow-site-delays-drift.md) to any other. The warm start has a new field.
 
-**Test:** `tests/oracle/test_differential.py`, `test_overdue_solve_is_repeated_until_its_prices_are_accurate`. Its seed 31 is expected to fail.
+**Test:** `tests/oracle/test_differential.py`, `test_overdue_solve_is_repeated_until_its_prices_are_accurate`. Also `test_overdue_solve_keeps_the_prices_of_its_search`.

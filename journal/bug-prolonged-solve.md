@@ -6,7 +6,10 @@
 
 **Cause:** A site may join until the solve is overdue, and each new bid starts the convergence again.
 
-**Not fixed.** Such sites look like agents that reconnect, so refusing them sooner would hold honest sites. That was not tried. The stricter search of
-[bug-inaccurate-prices.md](bug-inaccurate-prices.md) ends after a quarter of the timeout, or when a closing fails for want of bids, so that it moves neither deadline.
+**Fix:** After a quarter of its timeout, a warm solve admits a site's first bid only in a grace period, or if the site is known to be slow. The attack above then ends before the solve is overdue.
 
-**Test:** `tests/attacks/test_attacks.py`, `test_sites_that_join_in_turn_do_not_make_a_solve_overdue`, which is expected to fail.
+**Cost:** An honest agent that reconnects later than that is held. It then asks for another solve, as it would have after a solve of ordinary length.
+
+**Still open:** Sites that have bid can still delay or withhold later bids until the solve is overdue, as a slow site does. [Drift shortens such a solve](bug-slow-site-delays-drift.md).
+
+**Test:** `tests/attacks/test_attacks.py`, `test_sites_that_join_in_turn_do_not_make_a_solve_overdue`.

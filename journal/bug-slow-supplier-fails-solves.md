@@ -13,6 +13,9 @@ improved by its repeats.
 **Rejected or failed:** With rounds of up to 5 s instead, a site that takes 4.5 s still failed solves. So it did when
 only a site that was heard within the grace period got the longer pacing.
 
+**Still open:** The first solve's lowest heat price is 0.020 instead of -0.042; the repeats correct it within four minutes. That cold solve needs 65 rounds with a punctual boiler, and this one can answer
+19 in a timeout. Searching until 46 s instead of 30 s left too little time to balance, and the solve failed. With rounds of 5 s as well, it published a price of 256.
+
 **Cost:** Such a solve takes up to 60 s, and leaves 3 s for the other sites to balance. Its prices are inaccurate until
 the repeats end. A retry after the pacing deadline still lacks the slow site.
 

@@ -16,7 +16,6 @@ from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.honest_run import RESTARTING_FACTORY, STANDBY_HOST, add_disruptions
-from tests.known_bugs import mark_known_bug
 
 SITE_COUNT, CENTRE = 6, 4
 HISTORY_INTERVAL_COUNT, ATTACK_INTERVAL_COUNT = 2, 6
@@ -156,7 +155,6 @@ def test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule(scen
     assert np.array_equal(district.state.schedule.plan.power_w, unlimited.state.schedule.plan.power_w)
 
 
-@mark_known_bug("each site that joins the search restarts its convergence")
 def test_sites_that_join_in_turn_do_not_make_a_solve_overdue(tmp_path, monkeypatch):
     generate_scenario(tmp_path, 30, seed=2)
     district = ObservedDistrict(load_scenario(tmp_path))

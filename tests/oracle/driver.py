@@ -91,7 +91,7 @@ class Driver:
         self.change_inputs(step)
         return self.run_solve(step)
 
-    def run_solve(self, step):
+    def run_solve(self, step, is_repeat=False):
         self.time_ms = max(self.time_ms, (self.interval - 1) * INTERVAL_MS)
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
@@ -99,8 +99,9 @@ class Driver:
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
         # No meter runs, so settlement would count every row as undelivered, and use up the credit.
         accounts = structs.replace(self.state.accounts, credit=self._founding_credit)
-        parent = structs.replace(self.state, solve=None, accounts=accounts)
-        self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
+        parent = structs.replace(self.state, solve=None, accounts=accounts, is_repeat_due=is_repeat)
+        trigger = Trigger.REQUEST if is_repeat else Trigger.DRIFT
+        self.state = start_solve(parent, block, trigger, self.shift_w)
         result = self._run_attempt(step)
         while self._is_retry_justified():
             self.shift_w = self.state.solve.task.shift_w

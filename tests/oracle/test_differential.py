@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from gridquorum.market import solve_lifecycle
 from gridquorum.market.solve_lifecycle import MAX_OVERDUE_REPEAT_COUNT
-from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
@@ -27,7 +26,7 @@ def test_districts_that_earlier_rules_missed(seed, solve_count):
 
 @pytest.mark.parametrize(
     ("seed", "solve_count"),
-    [(46, 9), (154, 3), (217, 5), (225, 9), (131, 1), (209, 6), (175, 1)],
+    [(46, 9), (154, 3), (217, 5), (225, 9), (131, 1), (209, 6), (175, 7)],
     ids=[
         "estimate above a dominant supplier's cost",
         "imbalance after round 1",
@@ -35,14 +34,14 @@ def test_districts_that_earlier_rules_missed(seed, solve_count):
         "intervals tied by storage",
         "price near 0.01",
         "steps at the rounding",
-        "tolerance as free energy",
+        "tolerance as free energy, and a search that cycles",
     ],
 )
 def test_search_does_not_end_at_inaccurate_prices(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
 
 
-@pytest.mark.parametrize("seed", [39, 54, pytest.param(31, marks=mark_known_bug("each repeat is overdue"))])
+@pytest.mark.parametrize("seed", [39, 54, 31])
 def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypatch):
     monkeypatch.setattr(driver_module, "ROUND_MS", 1000)
     district = StressedDistrict(seed, max_site_count=12)
@@ -51,12 +50,22 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypat
     repeat_count = 0
     while driver.state.is_repeat_due:
         repeat_count += 1
-        assert driver.run_solve("d").is_published and repeat_count <= MAX_OVERDUE_REPEAT_COUNT
+        assert driver.run_solve("d", is_repeat=True).is_published
+        assert repeat_count <= MAX_OVERDUE_REPEAT_COUNT
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
 
 
-@mark_known_bug("the error is an estimate, and misses 0.37% of lost opportunity here")
-def test_search_is_accurate_beside_a_grid_connection_of_twenty_times_the_volume():
+def test_overdue_solve_keeps_the_prices_of_its_search(monkeypatch):
+    """Its shrinking steps moved them by 105%."""
+    monkeypatch.setattr(driver_module, "ROUND_MS", 1000)
+    district = StressedDistrict(31, max_site_count=12)
+    driver = district.driver
+    driver.run_solve(district.change_inputs())
+    assert driver.state.is_repeat_due
+    assert measure_price_error(driver, measure_schedule(driver).price_errors) <= 4 * MAX_PRICE_ERROR
+
+
+def test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it():
     assert [verdict for verdict in run_district(3099, 4) if verdict.list_violations()] == []
 
 

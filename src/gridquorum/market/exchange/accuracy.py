@@ -70,6 +70,8 @@ DOMINANT_SHARE_DIVISOR: Final = 4
 DOMINANT_VOLUME_FACTOR: Final = 2
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.
 SCARCITY_VALUE_DIVISOR: Final = 32
+# So only this fraction of a price beyond SCARCITY_PRICE widens its allowed uncertainty.
+SCARCITY_UNCERTAINTY_DIVISOR: Final = 8
 # Marginal costs this close to a price, relative to the maximum price, count as equal to it in a certificate.
 CERTIFICATE_PRICE_DIVISOR: Final = 64
 
@@ -288,7 +290,10 @@ def compute_error(
 
 def _compute_max_uncertainties(prices: Int64Array, sums: AnswerSums) -> Int64Array:
     floor, divisor = (_interpolate(pair, sums.site_count) for pair in (PRICE_FLOORS, PRICE_DIVISORS))
-    uncertainties: Int64Array = (np.abs(prices) + floor) // divisor
+    magnitudes = np.abs(prices)
+    ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
+    magnitudes = ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_UNCERTAINTY_DIVISOR
+    uncertainties: Int64Array = (magnitudes + floor) // divisor
     return uncertainties
 
 

@@ -72,6 +72,8 @@ SCARCITY_PRICE: Final = PRICE_SCALE
 # A round changes a weight by at most this much, which is a factor of 4.
 _MAX_WEIGHT_CHANGE: Final = 2 * OCTAVE
 _CHANGE_BITS: Final = (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
+# Damping divides a weight's change by 2 to this power.
+_DAMPING_SHIFT: Final = 3
 _MAX_COST_CHANGE: Final = 1 << 29
 # Products of prices and steps saturate here, which only connections of several GW reach.
 _MAX_PRODUCT: Final = 1 << 61
@@ -249,6 +251,14 @@ def adapt_weights(
     )
     _adapt_weights(0, len(weights), *arguments, adapted, is_rigid)
     return Weights(adapted, is_rigid, last.searched if is_anchored else adapted)
+
+
+def damp_weights(last: Weights, adapted: Weights) -> Weights:
+    """ADMM converges for fixed steps. Steps that follow each round's movement can sustain a cycle."""
+    change = adapted.logarithms - last.logarithms
+    change = np.sign(change) * (np.abs(change) + (1 << _DAMPING_SHIFT - 1) >> _DAMPING_SHIFT)
+    logarithms = (last.logarithms + change).astype(np.int16)
+    return Weights(logarithms, adapted.is_rigid, logarithms)
 
 
 @kernel

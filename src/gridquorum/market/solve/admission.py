@@ -133,11 +133,19 @@ class Admission:
     """Builds the table that follows one round, without changing the one before it."""
 
     def __init__(
-        self, bids: BidTable, round_number: int, is_overdue: bool, district: Digest, findings: Findings
+        self,
+        bids: BidTable,
+        round_number: int,
+        is_overdue: bool,
+        may_join: Mask,
+        district: Digest,
+        findings: Findings,
     ) -> None:
+        """`may_join` has the sites whose first vector can still be accepted."""
         self._table = bids
         self._round = round_number
         self._is_overdue = is_overdue
+        self._may_join = may_join
         self._district = district
         self._findings = findings
         self._discarded_sites: list[int] = []
@@ -250,7 +258,7 @@ class Admission:
         is_non_convex = np.zeros_like(is_valid)
         checked = sites[is_valid], rows[is_valid], answers, table.max_width_w[sites[is_valid]]
         is_non_convex[is_valid] = self._history.find_violations(*checked)
-        is_valid &= ~is_non_convex & ((table.accepted_rounds[sites] > 0) | (not self._is_overdue))
+        is_valid &= ~is_non_convex & ((table.accepted_rounds[sites] > 0) | self._may_join[sites])
         accepted, is_replaced = candidates.select(is_valid), np.zeros(len(table.sites), np.bool_)
         self._entries, is_replaced[rows] = self._entries.add(accepted), is_valid
         self._answered_rounds[accepted.sites] = accepted.rounds

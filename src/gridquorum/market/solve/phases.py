@@ -24,7 +24,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    over MAX_CLOSING_STEP_COUNT steps. If a bid was missing, both also halve the step scale and end strictness,
    or a site that withholds its bids in closing could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
-   step. OVERDUE shrinks the steps until the vectors balance, ignores the error, and admits no further site.
+   step. OVERDUE shrinks the steps until the vectors balance, whatever the error, and admits no further site.
+   Only a round with a smaller error still moves its prices.
    Another solve then goes on from its prices (see `solve_lifecycle.py`). Drift that waits for a plan advances
    that deadline (see `drift_deadlines.py`).
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
@@ -41,6 +42,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    or becomes long. So no solve ends before they have answered its last prices.
 10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
     and awaits that site once more.
+11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
+    first bid only in a grace period, or from a slow site. Any other is held, and asks for the next solve.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites had signed when the search ended.
@@ -71,6 +74,7 @@ from gridquorum.market.exchange.update import (
     start_exchange,
     update_exchange,
 )
+from gridquorum.market.exchange.weights import damp_weights
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
@@ -101,14 +105,17 @@ MAX_CLOSING_STEP_COUNT: Final = 24
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 480
-# A solve is strict for at most this many steps, and begins with this target. Each step after
-# TYPICAL_STEP_COUNT adds 1%, up to the ordinary one, unless a closing has failed.
+# A solve is strict for at most this many steps, and begins with this target. Every second step after
+# STRICT_TARGET_STEP_COUNT adds 1%, up to the ordinary one, unless a closing has failed.
 STRICT_STEP_COUNT: Final = 360
+STRICT_TARGET_STEP_COUNT: Final = 160
 STRICT_ERROR_PERCENT: Final = TARGET_ERROR_PERCENT // 2
 # Otherwise each step after this many, and after the last strict one, widens the search's target by 3%.
 TYPICAL_STEP_COUNT: Final = 40
 # From then on, the imbalance that a strict search may leave doubles in this many steps.
 IMBALANCE_DOUBLING_STEP_COUNT: Final = 16
+# After this many steps, a search adapts the weights slowly.
+DAMPED_STEP_COUNT: Final = 48
 # A search of this many steps asks all sites, and is not repeated for a price reset.
 LONG_STEP_COUNT: Final = 80
 MIN_STEP_SCALE: Final = 4
@@ -170,7 +177,7 @@ def close_round(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    """Apply rules 1 to 6, and 8 to 10."""
+    """Apply rules 1 to 6, and 8 to 11."""
     parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
     parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
     if absent_sites := _list_absent_suppliers(solve):
@@ -294,6 +301,8 @@ def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Sol
         return solve
     bids, is_adapted = solve.bids, is_step | ~_find_late_sites(solve)
     exchange = adapt_exchange(solve.exchange, observation, bids.previous, bids.has_previous, is_adapted)
+    if solve.progress.phase == Phase.SEARCHING and solve.progress.step_count >= DAMPED_STEP_COUNT:
+        exchange = replace(exchange, weights=damp_weights(solve.exchange.weights, exchange.weights))
     return replace(solve, exchange=exchange)
 
 
@@ -383,8 +392,10 @@ def _advance_progress(
 ) -> Progress:
     """Return the phase by rules 3 to 5, with this round's step and prices."""
     progress, phase = solve.progress, solve.progress.phase
-    if is_step or progress.prices is None:
-        progress = replace(progress, prices=accuracy.estimate)
+    # Shrinking steps make the marginal costs swing.
+    is_worse = phase == Phase.OVERDUE and accuracy.error_percent > progress.error_percent
+    if (is_step and not is_worse) or progress.prices is None:
+        progress = replace(progress, prices=accuracy.estimate, error_percent=accuracy.error_percent)
     if is_step:
         step_count = progress.step_count + (not solve.is_waiting)
         progress = replace(progress, step_count=step_count, step_round=solve.round)
@@ -435,8 +446,8 @@ def _is_strict(solve: Solve, progress: Progress) -> bool:
 def _get_target_percent(solve: Solve, progress: Progress) -> int:
     """In round 1 no site has yet shown that it moves. A long search is better ended early than overdue."""
     if _is_strict(solve, progress):
-        extra_count = 0 if progress.reopening_count else max(progress.step_count - TYPICAL_STEP_COUNT, 0)
-        percent = min(STRICT_ERROR_PERCENT + extra_count, TARGET_ERROR_PERCENT)
+        extra_count = max(progress.step_count - STRICT_TARGET_STEP_COUNT, 0) * (not progress.reopening_count)
+        percent = min(STRICT_ERROR_PERCENT + extra_count // 2, TARGET_ERROR_PERCENT)
     else:
         first_count = max(progress.strict_step_count, TYPICAL_STEP_COUNT)
         percent = TARGET_ERROR_PERCENT + 3 * max(progress.step_count - first_count, 0)
@@ -453,7 +464,8 @@ def _admit_bids(
     if solve.checks_signatures:
         submissions = reject_forgeries(submissions, roster.district, check, findings)
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
-    admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
+    may_join = _find_joinable_sites(solve, roster.parameters) & (not is_overdue)
+    admission = Admission(solve.bids, solve.round, is_overdue, may_join, roster.district, findings)
     rejection_count = len(findings.rejections)
     first_open_round = solve.pacing.find_first_open_round(solve.time_ms)
     heard_rounds = admission.admit(submissions, solve.exchange, solve.participation, first_open_round)
@@ -469,6 +481,13 @@ def _admit_bids(
         pacing=pacing,
         submission_count=solve.submission_count + accepted_count,
     )
+
+
+def _find_joinable_sites(solve: Solve, parameters: MarketParameters) -> Mask:
+    """Apply rule 11."""
+    is_early = solve.time_ms < solve.task.strict_deadline_ms or solve.round <= parameters.min_round_count
+    # A retry has a grace period even after the closing deadline.
+    return solve.is_slow | (is_early or solve.is_cold or solve.grace.is_active(solve.time_ms, solve.round))
 
 
 def _observe_round(solve: Solve) -> Observation:

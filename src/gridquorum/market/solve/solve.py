@@ -107,6 +107,8 @@ class Progress(Struct, frozen=True):
     is_published_overdue: bool = False
     # By zone: the prices to publish, once a round has closed.
     prices: Int64Array | None = None
+    # The error of the round that gave them.
+    error_percent: int = 0
 
 
 class Solve(Struct, frozen=True, dict=True):
