@@ -188,6 +188,22 @@ def test_costly_block_after_cheap_ones_extends_its_own_deadline(pacemaker):
     assert pacemaker.lateness_ms == 0
 
 
+@pytest.mark.parametrize("pause_ms", [1000.0, 5000.0, 600_000.0])
+@pytest.mark.parametrize("is_quorum_bare", [False, True])
+@pytest.mark.parametrize("failed_leader_count", [0, 1, 33])
+def test_pause_that_counts_as_work_delays_a_complaint_by_under_8_s(
+    pacemaker, pause_ms, is_quorum_bare, failed_leader_count
+):
+    pacemaker.is_quorum_bare = is_quorum_bare
+    for leader in range(failed_leader_count):
+        pacemaker.expect_block(0.0)
+        pacemaker.end_term(leader, 1e6)
+    pacemaker.expect_block(0.0)
+    usual_deadline_ms = pacemaker.get_deadline_ms()
+    pacemaker.record_pending_work(pause_ms)
+    assert pacemaker.has_timed_out(usual_deadline_ms + 8000)
+
+
 def test_cheap_rounds_do_not_get_the_allowance_of_a_costly_one(pacemaker):
     finalize_blocks(pacemaker, 1, delay_ms=500.0, work_ms=400.0)
     finalize_blocks(pacemaker, 8, delay_ms=50.0, work_ms=40.0)

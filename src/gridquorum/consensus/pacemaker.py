@@ -38,6 +38,9 @@ _ROUND_WORK_DECAY: Final = 0.9
 _MAX_WORK_GROWTH: Final = 4
 _MAX_WORK_STEP_MS: Final = 500.0
 _MAX_PENDING_WORK_MS: Final = 5000.0
+# The most that such a sample postpones a complaint. A block that a pause has made stale gets no vote.
+_MAX_DEADLINE_EXTENSION_MS: Final = 7000.0
+_WORK_FACTOR: Final = 1.5
 
 
 class Pacemaker:
@@ -105,7 +108,10 @@ class Pacemaker:
 
     def record_pending_work(self, work_ms: float) -> None:
         """What this validator has spent on the next block, which may cost ten times the previous one."""
-        self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS)
+        allowance_count = PROBATION_TIMEOUT_FACTOR if self._is_on_probation else TIMEOUT_FACTOR
+        allowance_count += BARE_QUORUM_FACTOR - 1 if self.is_quorum_bare else 0
+        max_growth_ms = _MAX_DEADLINE_EXTENSION_MS / (allowance_count * self._scale * _WORK_FACTOR)
+        self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS, self._work_ms + max_growth_ms)
 
     def record_block(
         self, now_ms: float, work_ms: float, closes_round: bool, min_charge_ms: float = -inf
@@ -114,7 +120,7 @@ class Pacemaker:
 
         `min_charge_ms` is the block's lateness by the caller's own, stricter measure.
         """
-        self.record_pending_work(work_ms)
+        self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS)
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
         excess_ms = now_ms - self._get_expected_ms()
         self._has_timed_out = excess_ms > 0 and self.lateness_ms + excess_ms >= self.budget_ms
@@ -159,7 +165,7 @@ class Pacemaker:
 
     def _compute_allowance_ms(self, min_work_ms: float) -> float:
         work_ms = max(self._work_ms, self._pending_work_ms, min_work_ms)
-        return self._scale * (MIN_ALLOWANCE_MS + 1.5 * work_ms + 3 * self.round_trip_ms)
+        return self._scale * (MIN_ALLOWANCE_MS + _WORK_FACTOR * work_ms + 3 * self.round_trip_ms)
 
     def _get_expected_ms(self) -> float:
         factor = BARE_QUORUM_FACTOR if self.is_quorum_bare else 1
