@@ -4,12 +4,13 @@
 
 **Symptom:** A site was billed 390 of 630 kWh after an exchange whose record was signed 45 minutes later.
 
-**Cause:** The queue deleted a reading after any verdict, although that of a meter which is not installed yet is not
-final.
+**Cause:** The agent forwarded them at once, and the queue deleted each after its rejection.
 
-**Fix:** The oldest reading of the config's `meter_card` is sent again every 15 s until the ledger knows the key, and
-the later ones wait in order.
+**Fix:** The readings of the config's `meter_card` wait, in order, until the roster has its key.
 
-**Test:** `tests/meter/test_service.py`, `test_new_meters_forwarded_readings_wait_for_its_service_record`.
+**Failed attempt:** Sending the oldest one again until it was accepted relied on [another
+bug](bug-uninstalled-reading-accepted-later.md).
 
-**Cost:** One rejected entry per 15 s until the record.
+**Test:** `tests/deployment/test_live_site.py`, `test_new_meters_readings_wait_for_its_service_record`.
+
+**Cost:** One read of the roster per 15 s until the record.

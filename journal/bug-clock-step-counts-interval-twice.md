@@ -9,6 +9,10 @@
 **Fix:** A step back keeps the plans and the history, and drops the later projections; see [the clock that is
 behind](bug-clock-behind-hangs-agent.md).
 
-**Cost:** If the agent also restarts between the two steps, it has no history, and still counts the interval twice.
+A restart between the two steps lost that history, so the record also keeps the states and plans from before its last two
+advances, and a step back restores them.
+
+**Cost:** The record has the devices three times. After a restart, a step back across more than two advances still counts
+those intervals twice, unless the step ahead exceeded a day.
 
 **Test:** `tests/site/test_control_faults.py`, `test_wrong_clock_changes_no_set_point_once_it_is_corrected`.

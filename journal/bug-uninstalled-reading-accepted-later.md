@@ -8,6 +8,6 @@
 
 **Fix.** The ledger keeps the next sequence number of 64 keys that could still become a meter's, and a new meter's row begins with it. A copy is then a `replay`. When a key is forgotten, the block's time becomes the lowest number of a new meter, as for [other outsiders](one-verdict.md).
 
-**Cost.** Up to 3 kB of state. Such a reading is lost, and the time until the next one is estimated. After a flood of unknown keys, a new meter's queue gets new numbers, and a forgotten reading whose number is above the ledger's time could still be accepted.
+**Cost.** Up to 3 kB of state. Such a reading is lost, so the agent and the meter's service send none before the record. After a flood of unknown keys, a new meter's queue gets new numbers, and a forgotten reading whose number is above the ledger's time could still be accepted.
 
 **Test.** `test_reading_from_before_the_installation_stays_rejected` in `tests/market/test_metering.py`.

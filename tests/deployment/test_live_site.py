@@ -1,18 +1,21 @@
 """A live site with no validator running, under a clock that the test sets."""
 
 import asyncio
+import dataclasses
 import errno
 import io
 import json
 import threading
 import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
-from gridquorum.client.readings import parse_reading
+from gridquorum.client import SubmitResult
+from gridquorum.client.readings import format_reading, parse_reading
 from gridquorum.local_io.messages import decode_message
 from gridquorum.network import SystemClock
 from gridquorum.protocol.encoding import encode_vector32
@@ -22,6 +25,7 @@ from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import Commitment, read_site_record, write_site_record
+from gridquorum.site.live import ledger_reads
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
@@ -278,6 +282,48 @@ def test_readings_are_chained_checked_and_queued_once(root, setup):
 
     run_with_site(setup, check)
     assert run_with_site(setup, lambda site: site.get_status().queued_reading_count) == 2
+
+
+def forward_readings(root, setup, monkeypatch, before_delivery=lambda submitted: None):
+    """Return the entries of three readings, and those that a site without a forecast has submitted."""
+    lines, submitted = [sign_reading(root, "M-cold-store", index) for index in range(3)], []
+
+    async def submit_entry(entry):
+        submitted.append(entry)
+        return SubmitResult(1, 0, None)
+
+    async def check(site):
+        site.accept_input(InputKind.READING, "test", "".join(lines).encode())
+        task = asyncio.create_task(site.submit_readings())
+        await wait_until(lambda: not site.get_status().queued_reading_count)
+        assert task.cancel()
+
+    monkeypatch.setattr("gridquorum.site.live.site.Client", lambda *_: Mock(submit=submit_entry))
+    before_delivery(submitted)
+    run_with_site(setup, check)
+    return [line.strip() for line in lines], list(map(format_reading, submitted))
+
+
+def test_readings_are_forwarded_before_the_first_forecast(root, setup, monkeypatch):
+    lines, submitted_lines = forward_readings(root, setup, monkeypatch)
+    assert submitted_lines == lines
+
+
+def test_new_meters_readings_wait_for_its_service_record(root, setup, monkeypatch):
+    key, submitted_counts = setup.members.sites[setup.index].meter.key, []
+    setup.members.used_keys.remove(key)
+
+    def patch_reader(submitted):
+        async def read_members():
+            submitted_counts.append(len(submitted))
+            return Mock(value=Mock(used_keys={key} if len(submitted_counts) == 20 else set()))
+
+        monkeypatch.setattr(ledger_reads, "Reader", lambda *_: Mock(read_members=read_members))
+
+    monkeypatch.setattr(ledger_reads, "METER_POLL_PERIOD_S", 0.005)
+    setup = dataclasses.replace(setup, new_meter_key=key)
+    lines, submitted_lines = forward_readings(root, setup, monkeypatch, patch_reader)
+    assert (submitted_lines, submitted_counts) == (lines, [0] * 20)
 
 
 def test_inbox_takes_only_finished_files(root, setup):

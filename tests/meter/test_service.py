@@ -138,27 +138,6 @@ def test_forwarded_readings_whose_numbers_are_used_up_do_not_delay_a_valid_one(b
     assert bench.reasons[-1] is None and len(bench.reasons) <= 3
 
 
-def test_new_meters_forwarded_readings_wait_for_its_service_record(bench, monkeypatch):
-    monkeypatch.setattr(reading_queue, "INSTALLATION_RETRY_DELAY_S", 0.001)
-    chain, submitted = ReadingChain(bench.credentials, bench.directory / "meter", bench), []
-    entries = [chain.sign_reading(bench.get_time_ms() + index, [0] * 4) for index in range(5)]
-
-    async def submit_entry(entry):
-        submitted.append(entry)
-        return mock.Mock(rejection=Reason.WRONG_KEY if len(submitted) <= 3 else None, next_sequence=None)
-
-    queue = reading_queue.ReadingQueue(bench.directory, DiskThread(), bench.credentials.key.public_key)
-    queue.add_readings([SignedReading(entry, entry.payload) for entry in entries])
-
-    async def drain_queue():
-        task = asyncio.create_task(queue.submit_forever(mock.Mock(submit=submit_entry)))
-        await wait_until(lambda: not len(queue))
-        assert task.cancel()
-
-    bench.runner.run(drain_queue())
-    assert submitted == [entries[0]] * 3 + entries
-
-
 def test_copies_that_start_in_one_millisecond_do_not_equivocate(bench, monkeypatch):
     monkeypatch.setattr("secrets.randbelow", random.Random(1).randrange)
     chains = [ReadingChain(bench.credentials, bench.directory / name, bench) for name in "ab"]

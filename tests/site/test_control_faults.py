@@ -134,7 +134,7 @@ def test_restart_changes_no_set_point_after_any_inputs(seed):
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize("step_minutes", [-10, -300, -3 * 1440, -27 * 365 * 1440, 3 * 1440])
+@pytest.mark.parametrize("step_minutes", [12, 26, 300, -10, -300, -3 * 1440, -27 * 365 * 1440, 3 * 1440])
 def test_wrong_clock_changes_no_set_point_once_it_is_corrected(step_minutes, is_restarted):
     site = Site(BATTERY, FREEZER)
     site.set_minute(20)

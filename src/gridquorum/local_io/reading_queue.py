@@ -4,6 +4,7 @@ import asyncio
 import bisect
 import logging
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
@@ -16,9 +17,8 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_dir
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
-from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 
 # Two months of one reading a minute.
@@ -26,8 +26,6 @@ MAX_QUEUED_READING_COUNT: Final = 100_000
 MAX_IN_FLIGHT_READING_COUNT: Final = 64
 # Longer than a change of relay takes.
 MAX_RECEIPT_WAIT_S: Final = 30.0
-# At this spacing, rejected readings stay within a relay's quota.
-INSTALLATION_RETRY_DELAY_S: Final = 15.0
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -49,12 +47,10 @@ def _read_file(path: Path) -> SignedReading | None:
 class ReadingQueue:
     """One file per reading, whose name sorts in the order in which the ledger must get it."""
 
-    def __init__(
-        self, state_directory: Path, disk: DiskThread, new_meter_key: PublicKey | None = None
-    ) -> None:
-        """The readings of `new_meter_key` stay queued until a service record has installed that meter."""
-        self._disk, self._new_meter_key = disk, new_meter_key
-        self._is_installed, self._installation_lock = False, asyncio.Lock()
+    def __init__(self, state_directory: Path, disk: DiskThread) -> None:
+        self._disk = disk
+        # By meter key: its readings wait, in order, while the lock is held.
+        self.meter_locks: defaultdict[PublicKey, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
         sync_directory(state_directory)
@@ -137,9 +133,12 @@ class ReadingQueue:
     async def _submit_reading(self, client: Client, name: str) -> None:
         """`replace_readings` may remove `name` at each await, and in `on_replay`."""
         signed = await self._disk.run_operation(_read_file, self._directory / name) if name in self else None
+        if signed:
+            async with self.meter_locks[signed.entry.public_key]:
+                pass
         # A used number can only be rejected, which is slow under a relay's quota and delays later readings.
         if signed and signed.reading.sequence >= self._next_sequences.get(signed.entry.public_key, 0):
-            result = await self._submit_entry(client, name, signed.entry)
+            result = await client.submit(signed.entry)
             if result.next_sequence is not None:
                 self._next_sequences[signed.entry.public_key] = result.next_sequence
                 self.on_replay(result.next_sequence)
@@ -150,18 +149,6 @@ class ReadingQueue:
             self._names.remove(name)
         self._in_flight_names.remove(name)
         self._changed.set()
-
-    async def _submit_entry(self, client: Client, name: str, entry: Entry) -> SubmitResult:
-        if entry.public_key == self._new_meter_key:
-            # The lock is fair, so no later reading overtakes the one that is retried.
-            async with self._installation_lock:
-                while not self._is_installed:
-                    if (result := await client.submit(entry)).rejection is not Reason.WRONG_KEY:
-                        self._is_installed = True
-                        return result
-                    self._record_result(name, result)
-                    await asyncio.sleep(INSTALLATION_RETRY_DELAY_S)
-        return await client.submit(entry)
 
     def _record_result(self, name: str, result: SubmitResult) -> None:
         self._progress_s = time.monotonic()

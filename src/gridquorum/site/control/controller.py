@@ -301,6 +301,7 @@ class Controller:
         previous_interval = self.interval
         # Projecting the states now keeps a later forecast from rewriting the past.
         self.planner.project_states(interval)
+        self.update_record().add_earlier_checkpoint(previous_interval)
         self._set_present(interval)
         for index, record in enumerate(self.record.devices.values()):
             self._exceptions.record_exceptions(index, previous_interval, interval * INTERVAL_MS)

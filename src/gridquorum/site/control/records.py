@@ -21,6 +21,8 @@ from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
 
 FILE_NAME: Final = "devices.json"
+# The clock may pass a boundary between its step ahead and its step back.
+EARLIER_CHECKPOINT_COUNT: Final = 2
 _KIND: Final = "site state"
 
 
@@ -98,7 +100,7 @@ class DeviceRecord(msgspec.Struct):
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    """The states and plans before a step of the clock that no schedule has confirmed."""
+    """The states and plans before a change of the time that a step of the clock may undo."""
 
     interval: int
     # Of the latest commitment then.
@@ -119,6 +121,7 @@ class SiteRecord(msgspec.Struct):
     needs_solve: bool = False
     # The site has missed no schedule up to this height that still binds.
     complete_height: int = 0
+    # From before a large step that no schedule has confirmed.
     checkpoint: Checkpoint | None = None
     # Devices whose set-points a broker may still retain.
     removed_names: list[str] = []
@@ -130,6 +133,8 @@ class SiteRecord(msgspec.Struct):
     parameter_changes: list[AppliedChange] = []
     # The records of devices that are in the device file, but cannot be planned until a forecast arrives.
     pending_devices: dict[str, DeviceRecord] = {}
+    # From before the latest advances of `interval`, oldest first. A restart loses the planner's history.
+    earlier_checkpoints: list[Checkpoint] = []
 
     @property
     def height(self) -> int:
@@ -152,9 +157,18 @@ class SiteRecord(msgspec.Struct):
         """Keep or restore a checkpoint, so that a wrong clock leaves no trace once it is corrected."""
         if self.checkpoint is not None and self.is_step_undone(interval):
             self._restore_checkpoint(self.checkpoint)
-        elif self.checkpoint is None and self.interval and not 0 <= interval - self.interval <= HORIZON:
-            devices = {name: replace(item) for name, item in self.devices.items()}
-            self.checkpoint = Checkpoint(self.interval, self.height, devices, self.devices_digest)
+            self.checkpoint = None
+        elif self.interval and not 0 <= interval - self.interval <= HORIZON:
+            earlier = [item for item in self.earlier_checkpoints if 0 <= interval - item.interval <= HORIZON]
+            if earlier and interval < self.interval:
+                self._restore_checkpoint(earlier[-1])
+            elif self.checkpoint is None:
+                self.checkpoint = self._create_checkpoint(self.interval)
+
+    def add_earlier_checkpoint(self, interval: int) -> None:
+        """Call when the devices' records are those of `interval`, and the time leaves that."""
+        earlier = [item for item in self.earlier_checkpoints if item.interval < interval]
+        self.earlier_checkpoints = [*earlier, self._create_checkpoint(interval)][-EARLIER_CHECKPOINT_COUNT:]
 
     def find_commitment(self, interval: int) -> Commitment | None:
         begun = [item for item in self.commitments if item.binding_interval <= interval]
@@ -169,9 +183,13 @@ class SiteRecord(msgspec.Struct):
             genesis, (item for item in self.parameter_changes if item.time_ms <= time_ms)
         ).parameters
 
+    def _create_checkpoint(self, interval: int) -> Checkpoint:
+        devices = {name: replace(item, definition=None) for name, item in self.devices.items()}
+        return Checkpoint(interval, self.height, devices, self.devices_digest)
+
     def _restore_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Inputs that were confirmed since then stay in force."""
-        self.checkpoint, self.interval = None, checkpoint.interval
+        self.interval = checkpoint.interval
         self.devices_digest = checkpoint.devices_digest if checkpoint.height == self.height else b""
         for name, current in self.devices.items():
             if (old := checkpoint.devices.get(name)) is None or old.type_name != current.type_name:

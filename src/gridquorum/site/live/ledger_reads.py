@@ -2,17 +2,20 @@
 
 import asyncio
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Final
 
-from gridquorum.client import Reader, ReadError
+from gridquorum.client import Reader, ReadError, Verifier
 from gridquorum.health.problems import Problem, ProblemCode
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.control.controller import Controller
 
 RETRY_DELAY_S: Final = 2.0
+METER_POLL_PERIOD_S: Final = 15.0
 
 
 async def fetch_missed_schedules(reader: Reader, controller: Controller, join_height: int) -> None:
@@ -32,6 +35,15 @@ async def fetch_missed_schedules(reader: Reader, controller: Controller, join_he
             break
         height = schedule.height
     controller.insert_commitments(missed, latest.height)
+
+
+async def wait_for_meter(verifier: Verifier, key: SigningKey, meter_key: PublicKey) -> None:
+    """Return once a service record has installed `meter_key`. `key` is the site's."""
+    while True:
+        with closing(Reader(verifier, key)) as reader, suppress(ReadError):
+            if meter_key in (await reader.read_members()).value.used_keys:
+                return
+        await asyncio.sleep(METER_POLL_PERIOD_S)
 
 
 class LedgerReads:

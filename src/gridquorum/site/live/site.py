@@ -3,10 +3,11 @@
 import asyncio
 import logging
 from collections.abc import Callable, Coroutine
+from contextlib import AsyncExitStack, closing
 from functools import partial
 from typing import Any, Final
 
-from gridquorum.client import DistrictMonitor, VerifiedRow, Verifier
+from gridquorum.client import Client, DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
 from gridquorum.health.problems import Problem, ProblemCode, ProblemLog, format_problems
 from gridquorum.local_io.disk_thread import DiskThread
@@ -26,7 +27,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
-from gridquorum.site.live.ledger_reads import LedgerReads
+from gridquorum.site.live.ledger_reads import LedgerReads, wait_for_meter
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner
 from gridquorum.site.live.optimizer_process import OptimizerProcess
@@ -51,6 +52,7 @@ class LiveSite:
     ) -> None:
         self.setup = setup
         self._monitor = monitor
+        self._verifier = monitor.verifier if monitor else Verifier(setup.genesis)
         self._disk = DiskThread()
         self._saver = StateSaver(
             setup.state_directory, self._disk, self._capture_state, self._publish_set_points
@@ -64,7 +66,7 @@ class LiveSite:
         self.problem_sources: list[Callable[[], list[Problem]]] = []
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
-        self._readings = ReadingQueue(setup.state_directory, self._disk, setup.new_meter_key)
+        self._readings = ReadingQueue(setup.state_directory, self._disk)
         self.problem_sources.append(self._readings.list_problems)
         self._optimizer: OptimizerThread | None = None
         self._optimizer_process: OptimizerProcess | None = None
@@ -189,9 +191,18 @@ class LiveSite:
             await asyncio.sleep(min(TICK_S, (INTERVAL_MS - time_ms % INTERVAL_MS) / 1000))
 
     async def submit_readings(self) -> None:
-        await self._has_agent.wait()
-        if self._agent is not None:
-            await self._readings.submit_forever(self._agent.client)
+        async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            # Bills need the readings even if the site has no forecast, and so no agent.
+            client = (
+                self._agent.client
+                if self._agent
+                else stack.enter_context(closing(Client(self._verifier, self.setup.key)))
+            )
+            tasks.create_task(self._readings.submit_forever(client))
+            if (key := self.setup.new_meter_key) and key not in self.setup.members.used_keys:
+                # Until its service record, the ledger would reject the new meter's readings for good.
+                async with self._readings.meter_locks[key]:
+                    await wait_for_meter(self._verifier, self.setup.key, key)
 
     async def read_ledger(self) -> None:
         await self._has_agent.wait()
@@ -215,7 +226,7 @@ class LiveSite:
         if names := self._forecasts.missing_names:
             effect = "the edited or added devices that use them are not planned as the device file has them"
             if self._controller is None:
-                effect = "the site neither bids, nor has set-points, nor forwards readings"
+                effect = "the site neither bids nor has set-points"
             cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
             problems.append(Problem(ProblemCode.NO_FORECAST, cause))
         if self._record.exit_interval is not None:
@@ -273,9 +284,8 @@ class LiveSite:
             self._clock,
             self._join_height,
         )
-        verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
         on_adoption = partial(self._record_adoption, planner)
-        self._agent = SiteAgent(core, verifier, on_adoption=on_adoption, may_have_signed=True)
+        self._agent = SiteAgent(core, self._verifier, on_adoption=on_adoption, may_have_signed=True)
         self._has_agent.set()
         self._record_members(setup.members)
 
