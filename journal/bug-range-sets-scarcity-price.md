@@ -7,11 +7,17 @@ load was shed.
 
 **Cause:** Missed rows had removed the boiler's excess, and ranges were widened only after an infeasible solve.
 
-**Fix:** A balanced solve is retried with the range doubled, up to three times, if a trusted site is at its range while
-the price is scarce.
+**Fix:** A balanced solve is retried with the range quadrupled, up to three times, if a trusted site is at its range while
+the price is unusual (over 1.5 times the usual one plus the adder). A site that has missed its rows only gets its range
+doubled, and only at a scarcity price. A site with neither equipment nor credit gets nothing, in this retry or after an
+infeasible solve: a shell that had used up its credit could otherwise sell eight times its range in any shortage.
 
-**Cost:** Up to three more attempts per solve while that lasts. A supplier may then sell eight times its range without
-credit. A range can still set a price below the scarcity price, or any price if eight times is too little or the solve
-has used a quarter of its time.
+**Failed attempts:** Doubling at a scarcity price left a price of 0.8 instead of 0.07, and shed load where eight times the
+range was too little. Widening at an unusual price for every site let an energy centre that delivered nothing sell 718 kW again
+(`test_honest_site_that_misses_promises_obeys_its_cap`).
+
+**Cost:** Up to three more attempts per solve while that lasts. A supplier with equipment may then sell 64 times its range without
+credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pays.md) is charged. After missed rows a range can still
+set a price below the scarcity price, and any range can once the solve has used a quarter of its time.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_range_does_not_shed_load`.

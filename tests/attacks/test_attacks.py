@@ -5,7 +5,7 @@ import pytest
 
 from gridquorum.market.credit import ranges
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import HEAT, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation import in_process
@@ -140,9 +140,7 @@ def test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule(scen
             bids = (entry.payload for entry in block.entries if isinstance(entry.payload, Bid))
             noticing_sites.update(bid.site for bid in bids if bid.has_notice)
 
-        # The energy centre's outage would use up the default collateral, and with it its excess draw.
-        parameters = MarketParameters(metering=MeteringParameters(deposit_micros_per_kw=10_000_000))
-        district = InProcessDistrict(scenario, parameters, INTERVAL_MS, collect_notices)
+        district = InProcessDistrict(scenario, MarketParameters(), INTERVAL_MS, collect_notices)
         district.run_until(105)
         return district, noticing_sites
 

@@ -246,9 +246,16 @@ def test_outage_that_fails_solves_pays_for_each_roll(event):
     assert district.flags == []
 
 
-@pytest.mark.parametrize("extra_kw", [400, 1500], ids=["within the metered range", "beyond it"])
-def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra_kw):
-    """At minute 14, the hospital learns that its need will rise for an hour."""
+@pytest.mark.parametrize(
+    ("extra_kw", "first_failed_interval"),
+    [(400, 2), (1500, 6)],
+    ids=["within the metered range", "beyond it"],
+)
+def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra_kw, first_failed_interval):
+    """At minute 14, the hospital learns that its need will rise for an hour.
+
+    Beyond the metered range it is cut, until the meter has shown it.
+    """
     scenario = create_scenario(1200)
     hospital = replace(scenario.sites[HOSPITAL], electricity=ConnectionLimits(5000, 0))
     district = ObservedDistrict(replace(scenario, sites=(hospital, *scenario.sites[1:])))
@@ -259,7 +266,9 @@ def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra
     district.add_event(LoadStep(("hospital",), "electricity", extra_kw, at_minute=60, duration_minutes=60))
     district.run_until(15 * 9)
     failed = [record for record in district.solves if record.failure]
-    assert {record.first_interval - START_INTERVAL for record in failed} == set(range(2, 8))
+    assert {record.first_interval - START_INTERVAL for record in failed} == set(
+        range(first_failed_interval, 8)
+    )
     assert {record.failure.sites[0] for record in failed} == {HOSPITAL}
     assert [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)] == [0] * 4
     assert not district.state.accounts.credit.suspension_end_intervals.any()
@@ -281,16 +290,13 @@ def test_false_shortage_pays_for_each_failed_solve_until_it_is_held(reading_dela
     assert charges == pytest.approx([failed_count * 300 / 4 * PRICE_CAP, 0, 0, 0], rel=0.02)
 
 
-@pytest.mark.parametrize(("magnitude", "max_failed_count"), [(0.14, 3), (0.2, 0)])
-def test_shell_forfeits_a_stake_for_each_solve_that_its_credit_lets_it_fail(magnitude, max_failed_count):
-    """The district can spare a ninth of the shell's connection, and its credit covers a sixth for a day."""
+@pytest.mark.parametrize("magnitude", [0.14, 0.2])
+def test_shell_fails_no_solve_whatever_its_credit(magnitude):
+    """The district can spare a ninth of the shell's connection."""
     attack = SiteAttack(("shell-buyer",), "false_shortage", magnitude, at_minute=14)
     district = run_district(add_shells(create_scenario(1250)), 6, attack)
-    failed_count = sum(record.failure is not None for record in district.solves)
-    assert max_failed_count - 1 <= failed_count <= max_failed_count
-    stake = district.state.roster.topology.required_deposits_micros[SHELL_BUYER] / 8e6
-    assert sum_lines(district, SHELL_BUYER, LineKind.FAILED_SOLVE) == failed_count * stake
-    assert district.state.accounts.credit.available_micros[SHELL_BUYER] <= (8 - failed_count) * stake * 1e6
+    assert [record.failure for record in district.solves] == [None] * len(district.solves)
+    assert any(record.retry_count for record in district.solves)
 
 
 def test_interval_without_a_plan_has_the_usual_price_and_a_real_shortage_is_nobodys_fault():

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation.events import DeviceOutage, SiteAttack
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks import provoked_corrections
@@ -12,7 +13,9 @@ from tests.attacks.test_money import (
     GRID,
     HOSPITAL,
     PLANT,
+    PRICE_CAP,
     SHELL_SELLER,
+    STORE,
     compute_gains,
     create_scenario,
     declare_tariff,
@@ -22,15 +25,28 @@ from tests.attacks.test_money import (
 from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import create_grid_site, create_load, create_site
 
+PHANTOM_SUPPLY = SiteAttack(("shell-seller",), "phantom_ahead", 0.03, at_minute=14, duration_minutes=60)
 
-@mark_known_bug(
-    "withdrawn supply is bought back at the cap, and the price that it lowered stays for the rest"
-)
-def test_phantom_supply_gains_the_shell_and_a_buyer_nothing():
-    """The district lacks 50 kW. The shell offers 100 kW a day ahead, and withdraws it an hour later."""
-    attack = SiteAttack(("shell-seller",), "phantom_ahead", 0.03, at_minute=14, duration_minutes=60)
-    gains, _ = compute_gains(add_shells(create_scenario(1150)), attack, 9, SHELL_SELLER)
-    assert gains[HOSPITAL] + gains[SHELL_SELLER] < 1
+
+@pytest.mark.parametrize("has_full_cap", [False, True], ids=["fallen cap", "full cap"])
+def test_phantom_supply_gains_the_shell_and_its_partner_nothing(has_full_cap):
+    """The district lacks 50 kW. The shell offers 65 kW a day ahead, and withdraws it an hour later."""
+    scenario = create_scenario(1150)
+    if has_full_cap:
+        scenario = create_scenario(1250, extra_load_kw=dict.fromkeys(range(97, 105), 100))
+    paying_gains, default_gains = compute_gains(add_shells(scenario), PHANTOM_SUPPLY, 9, SHELL_SELLER)
+    assert paying_gains[HOSPITAL] > 1000, "the attack has not moved prices"
+    assert paying_gains[SHELL_SELLER] < default_gains[SHELL_SELLER], "the shell has not defaulted"
+    for partner in (HOSPITAL, STORE, PLANT):
+        assert max(gains[partner] + gains[SHELL_SELLER] for gains in (paying_gains, default_gains)) < 1
+    assert paying_gains[PLANT] > -0.05 * paying_gains[HOSPITAL]
+
+
+def test_outage_of_metered_supply_pays_only_for_its_own_energy():
+    outage = DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=60)
+    district = run_district(create_scenario(2100), 6, outage)
+    assert max(summary.prices_micros_per_kwh[0] for summary, _ in district.bills) == PRICE_CAP * 1e6
+    assert sum_lines(district, PLANT, LineKind.WITHDRAWN_SUPPLY) == 0
 
 
 @mark_known_bug("a supplier that withholds or overprices its plant has the entries of an honest one")

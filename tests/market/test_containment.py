@@ -3,11 +3,15 @@
 import numpy as np
 import pytest
 
+from gridquorum.protocol.encoding import decode
+from gridquorum.protocol.index_sets import list_indexes
+from gridquorum.protocol.outcome import ScheduleSummary
 from gridquorum.protocol.units import HORIZON
-from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W
 from tests.market.test_credit import (
+    DEPOSIT_MICROS,
     METERED_W,
+    PLAUSIBLE_W,
     SITE,
     create_radial_district,
     give_history,
@@ -16,9 +20,6 @@ from tests.market.test_credit import (
 )
 
 MAX_RETRY_COUNT = 4
-LIE_WITHIN_METERED_RANGE = mark_known_bug(
-    "within the metered range, a false bid has the same entries as a real need or a real outage"
-)
 
 
 def run_with_retries(run_solve):
@@ -29,7 +30,6 @@ def run_with_retries(run_solve):
     return end
 
 
-@LIE_WITHIN_METERED_RANGE
 def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     district = create_radial_district()
     district.request_solve(SITE)
@@ -39,7 +39,6 @@ def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     assert district.state.accounts.penalties.due_micros == {}
 
 
-@LIE_WITHIN_METERED_RANGE
 def test_higher_draw_inside_the_range_is_held_beside_a_violator():
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
@@ -59,7 +58,6 @@ def test_site_that_leaves_after_a_harmful_bid_is_held():
     assert run_with_retries(lambda: district.run_solve(lambda: district.create_bids([2]))).failure is None
 
 
-@LIE_WITHIN_METERED_RANGE
 @pytest.mark.parametrize(
     ("site", "intervals", "power_w"),
     [(2, slice(None), 0), (2, slice(-4, None), -100_000), (SITE, slice(None), 345_000)],
@@ -78,9 +76,12 @@ def test_defaulter_is_held_in_each_solve_until_it_asks_for_one(site, intervals, 
     assert (end.failure.sites[0], end.is_retried) == (site, False)
 
 
-@mark_known_bug("a row that was cut looks like any other")
-@pytest.mark.parametrize("deposit_micros", [2_000_000_000, 0], ids=["ninth solve", "no credit"])
-def test_row_below_a_declared_need_is_marked(deposit_micros):
+def get_totals(district):
+    return decode(district.transition.documents[0].leaves[0], ScheduleSummary).totals
+
+
+@pytest.mark.parametrize("deposit_micros", [100 * DEPOSIT_MICROS, DEPOSIT_MICROS, 0])
+def test_need_beyond_the_metered_range_fails_no_solve_and_its_row_is_marked(deposit_micros):
     """SITE has drawn 100 kW, and needs 500 kW for one interval, 20 hours ahead. The supply is 330 kW."""
     district = create_radial_district()
     give_history(district, deposit_micros)
@@ -88,5 +89,59 @@ def test_row_below_a_declared_need_is_marked(deposit_micros):
         column = FIRST_INTERVAL + 80 - district.open_solve().first_interval
         need_w = np.where(np.arange(HORIZON) == column, 500_000, METERED_W)
         district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = need_w
-        if district.run_solve(lambda: sign_with_notices(district)).failure is None:
-            assert district.get_schedule_w()[SITE, 0, column] == 500_000 or district.get_rows()[SITE].is_held
+        assert (
+            run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district))).failure is None
+        )
+        assert district.get_schedule_w()[SITE, 0, column] == PLAUSIBLE_W
+        assert list_indexes(district.get_rows()[SITE].cut_cells) == [column]
+        assert (get_totals(district).cut_site_count, get_totals(district).first_cut_sites) == (1, (SITE,))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_only_what_is_beyond_the_history_is_refused(seed):
+    """Two sites have histories of 100 and 300 kW. Each needs less, or more than its metered range."""
+    random, district = np.random.default_rng(seed), create_radial_district()
+    district.lower_w[3, 0] = district.upper_w[3, 0] = 300_000
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = METERED_W
+    district.lower_w[2, 0] = -LIMIT_W
+    assert district.run_solve().failure is None
+    give_history(district)
+    history_w, supply_w = np.array([[METERED_W], [300_000]]), int(random.integers(300_000, 500_000))
+    need_w = np.repeat(history_w // 2, HORIZON, 1)
+    need_w[:, 50:52] = history_w * random.choice([0.7, 1, 2, 3], (2, 1))
+    district.lower_w[[SITE, 3], 0] = district.upper_w[[SITE, 3], 0] = need_w
+    district.lower_w[2, 0] = -supply_w
+    end = run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district)))
+    least_w = np.minimum(need_w, history_w)
+    assert (end.failure is None) == (least_w.sum(0).max() <= supply_w + 10_000)
+    if end.failure is None:
+        rows_w = district.get_schedule_w()[[SITE, 3], 0]
+        assert (rows_w >= least_w).all()
+        for site, is_below in zip((SITE, 3), rows_w < need_w, strict=True):
+            assert set(np.flatnonzero(is_below)) <= set(list_indexes(district.get_rows()[site].cut_cells))
+    assert district.state.accounts.penalties.due_micros == {}
+
+
+@pytest.mark.parametrize(("site", "power_w"), [(2, 0), (SITE, 345_000)], ids=["no supply", "more draw"])
+def test_departure_with_a_notice_is_not_held(site, power_w):
+    district = create_radial_district()
+    district.lower_w[site, 0] = district.upper_w[site, 0] = power_w
+    end = district.run_solve(lambda: sign_with_notices(district))
+    assert (end.failure.sites[0], end.is_retried) == (site, False)
+
+
+@pytest.mark.parametrize("is_needed", [True, False], ids=["supplier", "accomplice"])
+def test_returning_site_cancels_a_claim_only_if_it_closes_the_gap(is_needed):
+    """Site 3 is silent while SITE bids 370 kW. Then site 3 supplies the rest, or SITE takes its bid back."""
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
+    district.request_solve(SITE)
+    assert run_with_retries(lambda: district.run_solve(lambda: district.create_bids([3]))).failure
+    assert (district.outcome.missed_solve.sites, len(district.state.accounts.claims)) == ((3,), 1)
+    if is_needed:
+        district.lower_w[3, 0] = -100_000
+    else:
+        district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
+    district.request_solve(3)
+    assert district.run_solve().failure is None
+    assert len(district.state.accounts.claims) == (not is_needed)

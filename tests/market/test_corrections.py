@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.gateway.timeline import Timeline
+from gridquorum.market.solve import containment
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Trigger
@@ -371,7 +372,8 @@ def test_a_drift_solve_gives_way_to_the_correction_of_the_same_step():
     assert [end.trigger for end in district.solve_ends[solve_count:]] == [Trigger.CORRECTION]
 
 
-def test_a_correction_does_not_end_a_streak_of_failed_rolls():
+def test_a_correction_does_not_end_a_streak_of_failed_rolls(monkeypatch):
+    monkeypatch.setattr(containment, "MAX_CONTAINMENT_COUNT", 0)  # As if the meter had shown that need.
     district, timeline = (
         start_infeasible_district("feeder", 98, events=(create_step(300, 35, 45),)),
         Timeline(),

@@ -185,36 +185,12 @@ def create_radial_district():
     return district
 
 
-def test_solve_is_retried_only_once_and_holds_no_responsive_site():
-    district = create_radial_district()
-    assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
-    end = run_with_firm_bid(district, [[385_000], [0]])
-    assert (end.failure.sites[0], end.is_retried, district.state.schedule.plan.solve) == (SITE, False, 1)
-    assert district.state.accounts.penalties.due_micros == {}
-
-
 def sign_with_notices(district):
     bids = (entry.payload for entry in district.create_bids())
     return [district.sign(replace(bid, has_notice=True), bid.site) for bid in bids]
 
 
-@pytest.mark.parametrize(("deposit_count", "expected_count"), [(1, 8), (2, 16)])
-def test_need_beyond_the_metered_range_fails_one_solve_for_each_stake(deposit_count, expected_count):
-    """SITE has drawn 100 kW, and needs 500 kW for one interval, 20 hours ahead."""
-    district = create_radial_district()
-    give_history(district, deposit_count * DEPOSIT_MICROS)
-    for _ in range(expected_count + 1):
-        column = FIRST_INTERVAL + 80 - district.open_solve().first_interval
-        need_w = np.where(np.arange(HORIZON) == column, 500_000, METERED_W)
-        district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = need_w
-        end = district.run_solve(lambda: sign_with_notices(district))
-        assert end.failure.sites[0] == SITE
-    assert (len(district.state.accounts.claims), end.is_retried) == (expected_count, True)
-    assert district.run_solve().failure is None
-    assert district.get_schedule_w()[SITE, 0].max() == PLAUSIBLE_W
-
-
-def test_supply_beyond_the_metered_range_is_never_backed():
+def test_supply_beyond_the_metered_range_is_refused():
     district = create_radial_district()
     assert run_with_firm_bid(district, [[0] * 95 + [-100_000], [0] * 96]).is_retried
 
@@ -240,6 +216,7 @@ def test_violator_does_not_make_a_retry_restore_withdrawn_supply():
 def test_real_shortage_is_not_retried_and_names_the_site_that_moved():
     district = create_radial_district()
     district.lower_w[2] = 0
+    district.request_solve(2)
     for _ in range(12):
         end = district.run_solve()
         assert (end.failure.sites, end.is_retried, district.outcome.flags) == ((2,), False, ())

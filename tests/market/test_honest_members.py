@@ -3,16 +3,17 @@
 from copy import copy
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import ConnectionLimits
 from tests.attacks.attack_run import ObservedDistrict
-from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district, sum_lines
+from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, delay_readings, run_district, sum_lines
 from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
 from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, start_district
@@ -20,8 +21,8 @@ from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, 
 SUSPECTS_BY_SIZE = mark_known_bug("unless a shortfall matches a gap, every large enough site is a suspect")
 
 
-@mark_known_bug("a draw beyond the row pays the adder, even if the ledger has cut that row")
-def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch):
+@pytest.mark.parametrize("reading_delay_ms", [0, 5 * MINUTE_MS], ids=["timely readings", "late readings"])
+def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch, reading_delay_ms):
     """From minute 14 on, the hospital declares 1,500 kW more for interval 12. The district lacks it."""
     monkeypatch.setattr(ranges, "MIN_HISTORY_INTERVAL_COUNT", 1)
     scenario = create_scenario(1800)
@@ -30,7 +31,10 @@ def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch):
     district.run_until(14)
     scenario.forecast.columns["extra"][12] = 1500
     district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=False)
-    district.run_until(15 * 13 + 1)
+    if reading_delay_ms:
+        delay_readings(district, HOSPITAL, reading_delay_ms)
+    district.run_until(15 * 14 + 4)
+    assert sum_lines(district, HOSPITAL, LineKind.DEVIATION, LineKind.CORRECTION) > 0, "it was not cut"
     assert sum_lines(district, HOSPITAL, LineKind.DEVIATION_ADDER) == 0
 
 

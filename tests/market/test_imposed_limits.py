@@ -315,8 +315,8 @@ def test_electricity_range_does_not_keep_a_plant_from_ending_a_heat_shortage(
     ("plant", "cost_per_kwh", "adder_micros"),
     [
         *((plant, 3, 120_000) for plant in ("boiler", *COUPLED_PLANTS)),
-        pytest.param("boiler", 0.8, 120_000, marks=mark_known_bug("the price is below the scarcity price")),
-        pytest.param("boiler", 3, 3_000_000, marks=mark_known_bug("a range grows at most eightfold")),
+        ("boiler", 0.8, 120_000),
+        ("boiler", 3, 3_000_000),
     ],
 )
 def test_range_does_not_shed_load(plant, cost_per_kwh, adder_micros):

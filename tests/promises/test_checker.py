@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
@@ -355,11 +356,17 @@ def test_progress_without_a_quorum(history):
 class RecordingDistrict(ExactDistrict):
     """Keeps its entries and bills in the checker's forms. All of its entries are accepted."""
 
-    def __init__(self):
+    def __init__(self, is_cut=False):
         self.blocks, self.documents = {}, []
         super().__init__(0)
+        cut_sites = (tuple(range(GRID)) * is_cut,) * 2
+        positions = {key: replace(item, cut_sites=cut_sites) for key, item in self.accounts.positions.items()}
+        self.accounts = replace(self.accounts, positions=positions)
         self.positions = {
-            interval: SimpleNamespace(trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w)])
+            interval: SimpleNamespace(
+                trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w)],
+                is_cut=np.full(item.power_w.shape, is_cut),
+            )
             for interval, item in self.accounts.positions.items()
         }
 
@@ -384,8 +391,9 @@ class RecordingDistrict(ExactDistrict):
 
 @pytest.mark.parametrize(("site", "kind"), [(0, bills.DEVIATION_ADDER), (GRID, bills.RENT)])
 @pytest.mark.parametrize("error_micros", [-1, 1])
-def test_wrong_fee_or_rent_in_a_bill_with_a_correction(site, kind, error_micros):
-    district = RecordingDistrict()
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_wrong_fee_or_rent_in_a_bill_with_a_correction(site, kind, error_micros, is_cut):
+    district = RecordingDistrict(is_cut)
     # The last reading that arrives is 5 minutes into the second interval.
     for count in (0, 0, 0, 3, 0):
         district.run_interval({site: count})

@@ -11,6 +11,7 @@ COMMON_FIELDS: Final = {
     "site_id": "The site's id, as on its card.",
     "start": "The start of the 15-minute interval, or of the first one.",
     "is_held": "Whether the solve accepted no bid of the site, which therefore keeps its earlier plan.",
+    "is_cut": "Whether the row draws all that the meter's history allows, so that the need may be higher.",
     "prices_per_kwh": "The district's shadow prices for 96 intervals from `start`, before any cap.",
     "feeder_prices_per_kwh": "The shadow prices of each congested feeder, by its name.",
     "price_per_kwh": "The price that bills use, which is the shadow price within its cap.",
@@ -80,6 +81,8 @@ FIELDS_BY_MODEL: Final = {
         "end": "When it runs out.",
         "held_site_count": "The sites without an accepted bid in it, apart from those that have left.",
         "held_site_ids": "The first 16 of them.",
+        "cut_site_count": "The sites whose rows are cut to what their meter history allows.",
+        "cut_site_ids": "The first 16 of the cut sites.",
     },
     "SolvesAnswer": {
         "solves": "The latest solves, the newest first.",

@@ -96,6 +96,7 @@ class Row(Struct):
 
     site_id: str
     is_held: bool
+    is_cut: bool
     power_kw: ByMarket[list[float]]
 
 
@@ -140,6 +141,8 @@ class ScheduleInForce(Struct):
     end: datetime
     held_site_count: int
     held_site_ids: list[str]
+    cut_site_count: int
+    cut_site_ids: list[str]
 
 
 class PlanAnswer(Answer):
@@ -358,6 +361,7 @@ class SiteAnswer(Answer):
 
     site_id: str
     is_held: bool
+    is_cut: bool
     intervals: list[SiteInterval]
     totals: dict[str, str]
     total: str

@@ -46,7 +46,9 @@ async def read_schedule_answer(reader: Reader, height: int) -> models.ScheduleAn
 def _encode_rows(members: Members, schedule: Schedule) -> Raw:
     rows = (
         json.encode(
-            models.Row(members.sites[row.site].site_id, row.is_held, views.convert_power(row.power_w))
+            models.Row(
+                members.sites[row.site].site_id, row.is_held, row.is_cut, views.convert_power(row.power_w)
+            )
         )
         for row in schedule.rows
     )

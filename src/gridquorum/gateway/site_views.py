@@ -41,6 +41,7 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         documents.header.context.height,
         members.sites[site].site_id,
         bool((latest := documents.schedule) and latest.row and latest.row.is_held),
+        bool(latest and latest.row and latest.row.is_cut),
         intervals,
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
         unit.format_micros(totals_micros.total()),

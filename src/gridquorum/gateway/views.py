@@ -109,6 +109,8 @@ def _describe_schedule_in_force(loaded: LoadedSchedule, members: Members) -> mod
         convert_interval(loaded.summary.first_interval + HORIZON),
         loaded.totals.held_site_count,
         [members.sites[site].site_id for site in loaded.totals.first_held_sites],
+        loaded.totals.cut_site_count,
+        [members.sites[site].site_id for site in loaded.totals.first_cut_sites],
     )
 
 

@@ -1,12 +1,13 @@
 """A published schedule, its document, and the vectors at which the next solve holds silent sites."""
 
 from collections.abc import Container, Sequence
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
-from gridquorum.market.arrays import stack_vectors
+from gridquorum.market.arrays import Mask, stack_vectors
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange.zones import Premiums
 from gridquorum.market.members.topology import Topology
@@ -18,6 +19,7 @@ from gridquorum.protocol.encoding import (
     encode_power_vector,
     encode_vector64,
 )
+from gridquorum.protocol.index_sets import pack_indexes
 from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import (
     Margin,
@@ -64,6 +66,8 @@ class Plan(Record, frozen=True):
     premiums: Premiums = ()
     margins: tuple[Margin, ...] = ()
     correction: Correction | None = None
+    # Like power_w: where a bid draws all that its range allows, and less than its bounds. None if nowhere.
+    is_cut: Annotated[Mask, BY_SITE] | None = None
 
     @property
     def amended_interval(self) -> int | None:
@@ -95,6 +99,20 @@ def compute_totals(
     return ScheduleTotals(draw_w, len(held_sites), tuple(held_sites[:MAX_NAMED_HELD_SITE_COUNT]))
 
 
+def keep_cuts(plan: Plan, cut_sites: Sequence[Sequence[int]]) -> Plan:
+    """Mark `cut_sites`, which is by market, in a correction's first interval, whose mean shows no need."""
+    if not any(cut_sites):
+        return plan
+    is_cut = _expand_cuts(plan).copy()
+    for market, sites in enumerate(cut_sites):
+        is_cut[list(sites), market, 0] = True
+    return structs.replace(plan, is_cut=is_cut)
+
+
+def _expand_cuts(plan: Plan) -> Mask:
+    return np.zeros(plan.power_w.shape, np.bool_) if plan.is_cut is None else plan.is_cut
+
+
 def amend_plan(old: Plan, new: Plan) -> Plan:
     """Return `old` with the first interval of `new`. If that one is outside `old`, the horizon moves to it.
 
@@ -102,7 +120,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
     """
     first_interval = max(min(old.first_interval, new.first_interval), new.first_interval - HORIZON + 1)
 
-    def merge_columns(old_values: Int64Array, new_values: Int64Array) -> Int64Array:
+    def merge_columns(old_values: NDArray[Any], new_values: NDArray[Any]) -> NDArray[Any]:
         values = np.roll(old_values, old.first_interval - first_interval, -1)
         values[..., new.first_interval - first_interval] = new_values[..., 0]
         return values
@@ -112,6 +130,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         (feeder, merge_columns(old_premiums.get(feeder, zeros), new_premiums.get(feeder, zeros)))
         for feeder in sorted(old_premiums.keys() | new_premiums.keys())
     )
+    is_cut = merge_columns(_expand_cuts(old), _expand_cuts(new))
     return structs.replace(
         new,
         first_interval=first_interval,
@@ -120,11 +139,15 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         power_w=merge_columns(old.power_w, new.power_w),
         premiums=tuple(item for item in premiums if item[1].any()),
         margins=old.margins,
+        is_cut=is_cut if is_cut.any() else None,
     )
 
 
 def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule, Document]:
     totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites, topology.members.final_intervals)
+    cut_sites = [] if plan.is_cut is None else np.flatnonzero(plan.is_cut.any((1, 2))).tolist()
+    first_cut_sites = tuple(cut_sites[:MAX_NAMED_HELD_SITE_COUNT])
+    totals = structs.replace(totals, cut_site_count=len(cut_sites), first_cut_sites=first_cut_sites)
     summary = ScheduleSummary(
         plan.solve,
         plan.first_interval,
@@ -138,12 +161,16 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
     site_count, premiums = len(plan.rounds), dict(summary.premiums)
     # The last is for the sites without a feeder.
     feeder_premiums = Encoded.from_values(map(premiums.get, range(len(topology.feeder_sites) + 1)))
+    cells = (pack_indexes(np.flatnonzero(_expand_cuts(plan)[site]).tolist()) for site in cut_sites)
+    cut_indexes = np.zeros(site_count, np.int64)
+    cut_indexes[cut_sites] = range(1, 1 + len(cut_sites))
     rows = join_columns(
         Numbers(np.arange(site_count), [len(ScheduleRow.__struct_fields__)]),
         Numbers(np.full(site_count, plan.first_interval)),
         Numbers(plan.rounds),
         PowerVectors(plan.power_w),
         feeder_premiums.select(topology.meter_feeders[:site_count]),
+        Encoded.from_values(((), *cells)).select(cut_indexes),
     )
     document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
     corrected_interval = None if plan.correction is None else plan.correction.interval

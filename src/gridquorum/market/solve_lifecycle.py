@@ -9,26 +9,34 @@ from gridquorum.market.arrays import Mask, stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
-from gridquorum.market.credit.claims import find_backed_sites
+from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.ranges import (
     clip_to_range,
     compute_bid_ranges,
+    find_extensible_sites,
+    find_failing_ranges,
     find_suspended_sites,
-    find_trusted_sites,
 )
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
-from gridquorum.market.schedule import Correction, Plan, amend_plan, compute_held_vectors, publish_plan
+from gridquorum.market.schedule import (
+    Correction,
+    Plan,
+    amend_plan,
+    compute_held_vectors,
+    keep_cuts,
+    publish_plan,
+)
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
+from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.admission import BidTable
+from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
 from gridquorum.market.solve.drift_deadlines import plan_drift_deadlines
 from gridquorum.market.solve.failures import (
-    compute_claimed_energy,
     describe_failure,
     describe_missed_solve,
     list_lost_suppliers,
-    plan_containment,
     plan_ramp_excesses,
     plan_range_extension,
 )
@@ -134,7 +142,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     contained_sites = get_quarantined_sites(cases)
     if task.containment is not None:
-        limits = limits.remove_excess(task.containment.is_narrowed)
+        limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin)
         contained_sites += task.containment.held_sites
     errors_w = state.accounts.metering.flow_errors_w
     margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
@@ -204,13 +212,12 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     if solve.correction is None and not state.roster.parameters.min_round_count:
         state = structs.replace(state, slow_sites=solve.list_overrunning_sites())
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
-    scarcity_price, _ = compute_price_thresholds(state.roster.topology)
     if lost_sites := list_lost_suppliers(solve):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
         # A restarted agent can answer only a solve with a new number.
         state = _open_solve(state, block, structs.replace(task, lost_sites=lost_sites))
-    elif scarcity := plan_scarcity_extension(solve, _find_trusted_sites(state, block), scarcity_price):
+    elif scarcity := _plan_scarcity_extension(state, solve, block):
         extension_w, failure = scarcity
         state = _retry_with_extension(state, block, task, extension_w)
     elif is_harmful.any():
@@ -218,6 +225,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
     elif result := solve.get_result():
         plan, warm_start = result
+        if plan.correction is not None and (position := state.accounts.positions.get(plan.first_interval)):
+            plan = keep_cuts(plan, position.cut_sites)
         if plan.amended_interval is not None and state.schedule:
             plan = amend_plan(state.schedule.plan, plan)
             max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
@@ -277,13 +286,11 @@ def _await_sites(state: State, sites: tuple[int, ...], end_ms: int) -> State:
 
 
 def _withdraw_claim(state: State, plan: Plan) -> State:
-    """Nobody pays for a solve that failed without some site, if that site returns in time for `plan`."""
-    claims, missed = state.accounts.claims, state.missed_solve
-    if not (missed and claims and claims[-1].first_interval == plan.first_interval):
+    if state.missed_solve is None:
         return state
-    if not plan.rounds[list(missed.sites)].any():
-        return state
-    return structs.replace(state, accounts=structs.replace(state.accounts, claims=claims[:-1]))
+    tolerance_w = state.roster.parameters.balance_tolerance_w
+    claims = withdraw_claim(state.accounts.claims, plan, state.missed_solve.sites, tolerance_w)
+    return structs.replace(state, accounts=structs.replace(state.accounts, claims=claims))
 
 
 def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
@@ -301,23 +308,39 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         return _open_solve(state, block, structs.replace(task, has_margins=False))
     if _is_schedule_outdated(state, task) and (excesses_w := plan_ramp_excesses(solve, tolerance_w)):
         return _open_solve(state, block, structs.replace(task, ramp_excesses_w=excesses_w))
-    claimed_qwh = compute_claimed_energy(solve, tolerance_w)
-    if task.containment is None:
-        is_backed = find_backed_sites(state.roster.topology, accounts.credit, accounts.claims, claimed_qwh)
-        is_suspended = find_suspended_sites(accounts.credit, interval)
-        if containment := plan_containment(solve, is_backed, is_suspended, tolerance_w):
-            return _open_solve(state, block, structs.replace(task, containment=containment))
+    covered_count = (
+        state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
+    )
+    is_unannounced = find_unannounced_departures(solve, state.standings, covered_count, tolerance_w)
+    is_suspended = find_suspended_sites(accounts.credit, interval)
+    if containment := plan_containment(solve, is_suspended, is_unannounced, tolerance_w):
+        return _open_solve(state, block, structs.replace(task, containment=containment))
     if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
         return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
-    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, claimed_qwh > 0)
+    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w)
     return structs.replace(state, accounts=accounts)
 
 
 def _find_trusted_sites(state: State, block: BlockInput) -> Mask:
     accounts = state.accounts
-    return find_trusted_sites(
-        accounts.credit, get_flagged_sites(accounts.cases), block.time_ms // INTERVAL_MS
+    return find_extensible_sites(
+        state.roster.topology,
+        accounts.credit,
+        get_flagged_sites(accounts.cases),
+        block.time_ms // INTERVAL_MS,
+    )
+
+
+def _plan_scarcity_extension(
+    state: State, solve: Solve, block: BlockInput
+) -> tuple[Int64Array, SolveFailure] | None:
+    accounts, first_interval = state.accounts, solve.task.first_interval
+    prices = compute_highest_usual_prices(state.roster.parameters, accounts.price_history, first_interval)
+    scarcity_price, _ = compute_price_thresholds(state.roster.topology)
+    is_failing = np.asarray(find_failing_ranges(accounts.credit).any((1, 2)))
+    return plan_scarcity_extension(
+        solve, _find_trusted_sites(state, block), is_failing, prices, scarcity_price
     )
 
 

@@ -44,6 +44,8 @@ class LineKind(IntEnum):
     FEEDER_SHORTFALL = 14
     # The next meter up showed energy while the site's meter was silent, and its correction paid less for it.
     SILENT_PREMIUM = 15
+    # Supply that no meter had shown was withdrawn, and the price became scarce. Other suppliers receive it.
+    WITHDRAWN_SUPPLY = 16
 
 
 class Line(Record, frozen=True):

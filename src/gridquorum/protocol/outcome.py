@@ -303,6 +303,9 @@ class ScheduleTotals(Record, frozen=True):
     # Neither counts a site that has left.
     held_site_count: Counter
     first_held_sites: tuple[Index, ...] = ()
+    # The sites whose rows have `cut_cells`.
+    cut_site_count: Counter = 0
+    first_cut_sites: tuple[Index, ...] = ()
 
 
 class Margin(Record, frozen=True):
@@ -344,10 +347,17 @@ class ScheduleRow(Record, frozen=True):
     power_w: PowerVector
     # The summary's premiums of the site's feeder, so that an agent needs only this leaf.
     premiums: Vector64 | None = None
+    # Where the site bid all the draw that its request allowed, so that its need may be higher. Each is
+    # market * HORIZON + the column.
+    cut_cells: IndexSet = ()
 
     @property
     def is_held(self) -> bool:
         return self.round == 0
+
+    @property
+    def is_cut(self) -> bool:
+        return bool(self.cut_cells)
 
     def add_premiums(self, prices: Vector64) -> Vector64:
         """Return the site's prices, given the district's."""

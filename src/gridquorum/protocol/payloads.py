@@ -31,6 +31,7 @@ class Bid(Record, frozen=True, tag=1):
     round: Counter
     power_w: PowerVector
     # The site declares that the vector exceeds its metered range, and so draws on its credit.
+    # At the infeasible price, it also declares that any departure from its last row is meant.
     has_notice: bool = False
 
 

@@ -87,6 +87,7 @@ class AgentCore:
         self._unsigned_plan: tuple[RoundId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
         self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
+        self._infeasible_price = controller.record.compute_parameters(genesis).infeasible_price
         self._sequence = 0
         self._fallback: Fallback | None = None
         self._fallback_review_interval = 0
@@ -112,6 +113,7 @@ class AgentCore:
         self.planner.max_price = get_max_price(members.parameters)
         changes = [item for item in members.changes if isinstance(item.change, ParameterChange)]
         record.parameter_changes = max(record.parameter_changes, changes, key=len)
+        self._infeasible_price = record.compute_parameters(self.genesis).infeasible_price
         if self.site in members.final_intervals and record.exit_interval is None:
             self.controller.set_exit_interval(members.final_intervals[self.site] - HORIZON)
 
@@ -173,6 +175,11 @@ class AgentCore:
         """The notice is part of the bid, so it cannot come too late."""
         limits_w = self._unannounced_w
         has_notice = limits_w is not None and bool(((power_w < limits_w[0]) | (power_w > limits_w[1])).any())
+        # Near the infeasible price, the notice also keeps a retry from holding the site at its last row.
+        has_notice |= (
+            self._unsigned_plan is not None
+            and 2 * int(self._unsigned_plan[1].prices.max()) >= self._infeasible_price
+        )
         bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice)
         return [self.sign_payload(bid)]
 

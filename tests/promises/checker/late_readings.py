@@ -19,6 +19,8 @@ class BilledInterval:
     document: tuple
     row_w: np.ndarray
     adder: int
+    # More draw than a cut row costs no fee.
+    is_cut: np.ndarray
     # The grid connection's rent in its trades, and the terms of the last one.
     traded_rent: tuple | None
     measured_wh: np.ndarray
@@ -33,7 +35,8 @@ class BilledInterval:
             rent_micros += _compute_rent(terms, price, power_w[0]) - _compute_rent(
                 terms, price, self.row_w[0]
             )
-        return abs(power_w - self.row_w) * self.adder // QWH_PER_KWH, rent_micros
+        is_free = self.is_cut & (power_w > self.row_w)
+        return abs(power_w - self.row_w) * ~is_free * self.adder // QWH_PER_KWH, rent_micros
 
     def apply_readings(self, measured_wh, covered_ms):
         """The readings replace the estimate in proportion to the time that they add."""
@@ -68,6 +71,7 @@ def iterate_charges(district, signed, positions, documents, site):
             document,
             row_w,
             district.deviation_adder_micros_per_kwh * (not is_grid and not document.summary.is_unplanned),
+            position.is_cut[site] if position else np.zeros(2, bool),
             _compute_traded_rent(signed, position.trades, document, site) if is_grid and position else None,
             measured_wh + shifts_wh[document.interval],
             row_w * (INTERVAL_MS - covered_ms) // (4 * INTERVAL_MS),

@@ -8,11 +8,11 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
-# `power_w`, `traded_micros` and `site_prices` are by site and market, and the other arrays by market.
+# `power_w`, `traded_micros`, `site_prices` and `is_cut` are by site and market, the others by market.
 Position = namedtuple(
     "Position",
-    "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices trades",
-    defaults=((),),
+    "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices trades is_cut",
+    defaults=((), None),
 )
 # `height` published the schedule, and `price` is the district's for electricity.
 Trade = namedtuple("Trade", "solve height price power_w")
@@ -47,7 +47,8 @@ def compute_positions(district, ledger, documents):
         prices = _convert_prices(summary[2])
         feeder_prices = {feeder: _convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
-        power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
+        rows = wire.decode_rows(leaves)
+        power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
         shift_w = wire.decode_vector(summary[3])
         for column in range(wire.HORIZON):
             if (interval := summary[1] + column) in intervals:
@@ -70,6 +71,7 @@ def compute_positions(district, ledger, documents):
                     prices[:, column].tolist(),
                     billed_prices,
                     (*old.trades, trade),
+                    is_cut[..., column],
                 )
     return positions
 

@@ -25,7 +25,7 @@ PRICE_BITS = 24
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
-Row = namedtuple("Row", "site first_interval round power_w")
+Row = namedtuple("Row", "site first_interval round power_w is_cut", defaults=(None,))
 Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator")
 
@@ -49,7 +49,19 @@ def decode_vector(data):
 
 
 def decode_rows(schedule_leaves):
-    return [Row(*fields[:3], decode_vector(fields[3])) for fields in map(decode, schedule_leaves[1:])]
+    return [
+        Row(*fields[:3], decode_vector(fields[3]), _decode_cells(*fields[5:6]))
+        for fields in map(decode, schedule_leaves[1:])
+    ]
+
+
+def _decode_cells(cells=()):
+    """A bitmap, or the lengths of the runs that are in turn outside the set and in it."""
+    if isinstance(cells, bytes):
+        bits = np.unpackbits(np.frombuffer(cells, np.uint8))
+    else:
+        bits = (np.arange(len(cells)) % 2).repeat(np.array(cells, np.int64))
+    return np.pad(bits, (0, 2 * HORIZON - len(bits))).reshape(2, HORIZON) > 0
 
 
 @cache

@@ -36,6 +36,7 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
     LineKind.FAILED_SOLVE,
     LineKind.FEEDER_SHORTFALL,
     LineKind.SILENT_PREMIUM,
+    LineKind.WITHDRAWN_SUPPLY,
 }
 
 

@@ -14,6 +14,7 @@ from gridquorum.market.settlement.prices import compute_price_limits, convert_pr
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
+from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.stored_parameters import replace_parameters
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
@@ -95,7 +96,8 @@ def _fix_caps(
 
 
 def _create_plan(trade: Trade) -> Plan:
-    summary = trade.summary
+    summary, is_cut = trade.summary, np.zeros((1, MARKET_COUNT, HORIZON), np.bool_)
+    is_cut.flat[list_indexes(trade.row.cut_cells)] = True
     return Plan(
         summary.solve,
         summary.first_interval,
@@ -103,4 +105,5 @@ def _create_plan(trade: Trade) -> Plan:
         decode_power_vector(summary.shift_w),
         decode_power_vector(trade.row.power_w)[None],
         np.array([trade.row.round], np.int64),
+        is_cut=is_cut if is_cut.any() else None,
     )

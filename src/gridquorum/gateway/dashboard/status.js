@@ -98,6 +98,16 @@ function describeHeldSites({ solve, held_site_count: count, held_site_ids: siteI
   };
 }
 
+function describeCutSites({ solve, cut_site_count: count, cut_site_ids: siteIds }) {
+  return {
+    title: `${formatCount(count, "site")} ${count === 1 ? "is" : "are"} cut`,
+    paragraphs: [
+      `Solve ${solve} limited the draw of ${formatSites(siteIds, count)} by the meter's history. A cut site may draw more than its row.`,
+    ],
+    nextStep: "The owner of each tells the district whether it needs more.",
+  };
+}
+
 export function renderNotices(state, problems, latestStreak, schedule, lacksHistory) {
   const remedy = problems.find(({ code }) => code === "solve_failed")?.remedy;
   const nextStep = remedy && formatSentence(remedy);
@@ -106,6 +116,7 @@ export function renderNotices(state, problems, latestStreak, schedule, lacksHist
     latestStreak?.recovery_solve === null &&
       createNotice("failure", { ...describeStreak(latestStreak), nextStep }, "bad"),
     schedule?.held_site_count > 0 && createNotice("held", describeHeldSites(schedule), "warning"),
+    schedule?.cut_site_count > 0 && createNotice("cut", describeCutSites(schedule), "warning"),
     lacksHistory && createNotice("history", HISTORY_NOTICE, "neutral"),
     ...problems
       .filter(({ code }) => !EXPLAINED_CODES.includes(code))

@@ -76,6 +76,10 @@ export const LINE_KINDS = {
     name: "Missed row",
     text: "Your site left part of its row undelivered at an unusual price, so that energy is settled at the usual price.",
   },
+  withdrawn_supply: {
+    name: "Withdrawn supply",
+    text: "A site withdrew supply that its meter had never shown, and power became scarce. It pays what its offer saved the buyers, and the other suppliers receive that.",
+  },
   silent_premium: {
     name: "Premium while silent",
     text: "Your meter was silent while the next meter up showed extra energy, which your late readings did not pay for in full.",

@@ -4,9 +4,6 @@ A faked outage and a real one have the same bids, so both pay, as they would in 
 At the infeasible price, a bid claims that the site can do no more. The site is liable for the part of that
 claim that goes back on a trade, or that its meter does not confirm once the interval is settled. An estimate
 is the schedule, so withheld readings confirm nothing.
-
-A false need and a real one have the same bids too. So a draw beyond the metered range may fail a solve only
-while the site's credit backs it, and each such solve locks a stake until the meter has shown who was right.
 """
 
 from collections.abc import Sequence
@@ -14,19 +11,15 @@ from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
-from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION, Credit
+from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.schedule import Plan
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import Int64Array
 
 # A meter this close to a bid confirms it.
 FORECAST_ERROR_PERCENT: Final = 10
-# A stake is this fraction of the collateral that the site's connection requires.
-STAKES_PER_DEPOSIT: Final = 8
-# The price at which credit must cover claimed energy. By default that is four hours of its connection.
-BACKING_PERCENT_OF_CAP: Final = 5
 
 
 class Claim(Record, frozen=True):
@@ -39,7 +32,6 @@ class Claim(Record, frozen=True):
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
     held_w: Annotated[Int64Array, BY_SITE]
-    is_staked: Annotated[Mask, BY_SITE]
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
 
@@ -49,24 +41,24 @@ class Liability(NamedTuple):
     power_w: int
     # Whether it used under half of the power that it added. An outage that ends early is not false.
     is_false: bool
-    forfeit_micros: int
-
-
-def find_backed_sites(
-    topology: Topology, credit: Credit, claims: Sequence[Claim], claimed_qwh: Int64Array
-) -> Mask:
-    """Return the sites whose credit covers `claimed_qwh`, and is not all locked in stakes."""
-    stake_counts = sum((claim.is_staked for claim in claims), np.zeros_like(claimed_qwh))
-    cap = topology.members.parameters.billing.price_cap_micros_per_kwh
-    covered_kwh = credit.available_micros // max(cap * BACKING_PERCENT_OF_CAP // 100, 1)
-    is_free = stake_counts * _compute_stakes(topology) < credit.available_micros
-    return np.asarray((claimed_qwh > 0) & (claimed_qwh // QWH_PER_KWH <= covered_kwh) & is_free)
 
 
 def record_claim(claims: Sequence[Claim], claim: Claim) -> tuple[Claim, ...]:
     """Keep one claim per roll, so that requests for a solve cannot multiply what an outage costs."""
     is_repeat = claims and claims[-1].first_interval == claim.first_interval
     return tuple(claims) if is_repeat else (*claims, claim)
+
+
+def withdraw_claim(
+    claims: Sequence[Claim], plan: Plan, missed_sites: Sequence[int], tolerance_w: int
+) -> tuple[Claim, ...]:
+    """Nobody pays for a solve that failed without `missed_sites`, if their rows in `plan` close its gap."""
+    if not claims or (claim := claims[-1]).first_interval != plan.first_interval:
+        return tuple(claims)
+    sites = [site for site in missed_sites if plan.rounds[site]]
+    rows_w = plan.power_w[sites, claim.market, claim.interval - plan.first_interval]
+    relief_w = int(np.sign(claim.imbalance_w) * (claim.bids_w[sites] - rows_w).sum())
+    return tuple(claims[:-1] if sites and relief_w >= abs(claim.imbalance_w) - tolerance_w else claims)
 
 
 def list_liabilities(topology: Topology, claim: Claim, metered_w: Int64Array) -> list[Liability]:
@@ -89,12 +81,5 @@ def list_liabilities(topology: Topology, claim: Claim, metered_w: Int64Array) ->
     parts_w = np.diff(np.minimum(liable_w[sites].cumsum(), imbalance_w), prepend=0)
     is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
     is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
-    forfeits_micros = _compute_stakes(topology) * (claim.is_staked & is_contradicted)
-    columns = (
-        item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites], forfeits_micros[sites])
-    )
+    columns = (item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites]))
     return list(map(Liability, *columns))
-
-
-def _compute_stakes(topology: Topology) -> Int64Array:
-    return np.array(topology.required_deposits_micros, np.int64) // STAKES_PER_DEPOSIT

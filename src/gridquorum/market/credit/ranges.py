@@ -57,6 +57,8 @@ class BidRanges(Struct, frozen=True):
     metered_w: Int64Array
     # The most at which a silent or contained site is held.
     held_w: Int64Array
+    # `metered_w` without its margin.
+    history_w: Int64Array
     # The sites whose history is too short to contradict a bid. They need no declaration.
     is_new: Mask
 
@@ -69,8 +71,8 @@ class BidRanges(Struct, frozen=True):
     def add_excess(self, excess_w: Int64Array) -> "BidRanges":
         return replace(self, allowed_w=self.allowed_w + excess_w)
 
-    def remove_excess(self, is_removed: Mask) -> "BidRanges":
-        allowed_w = np.where(is_removed, self.metered_w, self.allowed_w)
+    def remove_excess(self, is_removed: Mask, has_no_margin: Mask) -> "BidRanges":
+        allowed_w = np.select((has_no_margin, is_removed), (self.history_w, self.metered_w), self.allowed_w)
         return replace(self, allowed_w=allowed_w, held_w=np.minimum(self.held_w, allowed_w))
 
 
@@ -92,20 +94,21 @@ def compute_bid_ranges(
 ) -> BidRanges:
     """`bounds_w` is the signed range, and `planned_w` has the last rows. `interval` is the current one."""
     is_new = credit.measured_counts < MIN_HISTORY_INTERVAL_COUNT
-    is_failing = credit.miss_scores > EXCESS_SCORE_LIMIT
+    is_failing = find_failing_ranges(credit)
     envelope_w = credit.envelope_w
     if is_new.any():
         is_supplemented = is_new[:, None, None] & ~is_failing
         envelope_w = np.maximum(envelope_w, measure_range(planned_w) * is_supplemented)
-    metered_w = np.minimum(add_margin(topology, envelope_w), bounds_w)
+    history_w = np.minimum(envelope_w, bounds_w)
     # The grid connection's meter shows the other sites' deviations.
-    metered_w[topology.grid_sites] = bounds_w[topology.grid_sites]
+    history_w[topology.grid_sites] = bounds_w[topology.grid_sites]
+    metered_w = np.minimum(add_margin(topology, history_w), bounds_w)
 
     is_trusted = find_trusted_sites(credit, flagged_sites, interval)
-    excess_w = _compute_excess(topology, credit, is_new) * (is_trusted[:, None, None] & ~is_failing)
+    excess_w = _compute_excess(topology, credit) * (is_trusted[:, None, None] & ~is_failing)
     allowed_w = np.minimum(metered_w + excess_w, bounds_w)
     held_w = np.where(is_failing, np.minimum(add_margin(topology, credit.delivered_w), allowed_w), allowed_w)
-    return BidRanges(allowed_w, metered_w, held_w, is_new)
+    return BidRanges(allowed_w, metered_w, held_w, history_w, is_new)
 
 
 def record_deliveries(
@@ -156,6 +159,18 @@ def find_trusted_sites(credit: Credit, flagged_sites: Collection[int], interval:
     return is_trusted
 
 
+def find_extensible_sites(
+    topology: Topology, credit: Credit, flagged_sites: Collection[int], interval: int
+) -> Mask:
+    """Return the sites whose ranges a retry may widen. One without equipment needs credit for that."""
+    is_backed = _find_equipped_sites(topology, credit) | (credit.available_micros > 0)
+    return find_trusted_sites(credit, flagged_sites, interval) & is_backed
+
+
+def find_failing_ranges(credit: Credit) -> Mask:
+    return credit.miss_scores > EXCESS_SCORE_LIMIT
+
+
 def measure_range(power_w: Int64Array) -> Int64Array:
     """Return the range of vectors whose last axis is the interval."""
     return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
@@ -175,15 +190,23 @@ def clip_to_range(power_w: Int64Array, range_w: Int64Array, out: Int64Array | No
     return np.clip(power_w, -range_w[..., SUPPLY, None], range_w[..., DRAW, None], out=out)
 
 
-def _compute_excess(topology: Topology, credit: Credit, is_new: Mask) -> Int64Array:
-    """Outages and shortages use up credit just when standby plant is needed. So losses limit the supply only
-    of a site whose meter has shown no equipment for a day."""
+def _find_equipped_sites(topology: Topology, credit: Credit) -> Mask:
+    """Return all sites but those whose meter has shown no equipment for a day."""
     connections_w = topology.connections_w.max(2)
     is_used = 100 * credit.envelope_w.max(2) > MIN_TESTED_PERCENT_OF_CONNECTION * connections_w
-    has_equipment = is_new | (is_used & (connections_w > 0)).any(1)
-    supply_micros = np.where(has_equipment, credit.collateral_micros, credit.available_micros)
+    is_equipped: Mask = (is_used & (connections_w > 0)).any(1)
+    return is_equipped | (credit.measured_counts < MIN_HISTORY_INTERVAL_COUNT)
+
+
+def _compute_excess(topology: Topology, credit: Credit) -> Int64Array:
+    """Outages and shortages use up credit just when standby plant is needed. So losses limit the supply only
+    of a site without equipment, and the draw only of one whose meter has not shown mainly supply."""
+    connections_w, is_equipped = topology.connections_w.max(2), _find_equipped_sites(topology, credit)
+    is_plant = is_equipped & (credit.envelope_w[..., SUPPLY].max(1) > credit.envelope_w[..., DRAW].max(1))
+    is_exempt = np.stack((is_equipped, is_plant), -1)
+    credit_micros = np.where(is_exempt, credit.collateral_micros[:, None], credit.available_micros[:, None])
     micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
-    covered_w = np.stack((supply_micros, credit.available_micros), -1) // micros_per_w
+    covered_w = credit_micros // micros_per_w
     total_w = connections_w.sum(1, keepdims=True).clip(1)
     covered_ppm = covered_w.clip(0, total_w) * PPM // total_w
     return np.asarray(topology.connections_w * covered_ppm[:, None] // PPM)

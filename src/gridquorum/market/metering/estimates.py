@@ -47,7 +47,10 @@ ESTIMATED_WH, DUE_WH, DEVIATION_QWH, ROW_W, PRICES, PREMIUMS = (
 # Of a grid connection: its rent less that of its billed energy, and then the fields of its `GridTerms`.
 RENT: Final = slice(PREMIUMS.stop, PREMIUMS.stop + 5)
 # Of a member on no feeder: the district's gap and throughput so far, and what its connection can carry.
-DISTRICT_GAP_WH, THROUGHPUT_WH, CONNECTION_WH, ESTIMATE_COLUMN_COUNT = range(RENT.stop, RENT.stop + 4)
+DISTRICT_GAP_WH, THROUGHPUT_WH, CONNECTION_WH = range(RENT.stop, RENT.stop + 3)
+# By market: positive if the ledger had cut the row.
+IS_CUT: Final = slice(CONNECTION_WH + 1, CONNECTION_WH + 1 + MARKET_COUNT)
+ESTIMATE_COLUMN_COUNT: Final = IS_CUT.stop
 
 # Keeps the product of an energy and a price within int64. The rest of a correction follows in later bills.
 MAX_CORRECTION_WH: Final = 1 << 30

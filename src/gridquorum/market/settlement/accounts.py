@@ -9,7 +9,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
-from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import (
     Approvals,
     Cases,
@@ -44,6 +43,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import Tariffs, get_import_prices
+from gridquorum.market.settlement.withdrawn_supply import record_withdrawals
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure
@@ -149,6 +149,7 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     if (interval := plan.amended_interval) is not None:
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
+    positions = record_withdrawals(topology, accounts.credit, old_positions, positions)
     # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
     caps = np.where(
         is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh
@@ -192,7 +193,6 @@ def record_failure(
     first_interval: int,
     power_w: Int64Array,
     held_w: Int64Array,
-    is_staked: Mask,
 ) -> Accounts:
     """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
     market, interval = failure.market, failure.interval
@@ -209,7 +209,6 @@ def record_failure(
         bids_w,
         positions_w,
         held_w,
-        is_staked,
         failure.feeder,
     )
     return replace(accounts, claims=record_claim(accounts.claims, claim))

@@ -19,6 +19,7 @@ from gridquorum.market.settlement.exposure import record_trades
 from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
+from gridquorum.market.settlement.withdrawn_supply import compute_withdrawal_lines
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, QWH_PER_WH
 
@@ -64,12 +65,16 @@ def bill_interval(
         if not _was_stopped(topology, item.site, claim)
     ]
     credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)
+    has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
+    credit = record_deliveries(topology, credit, position.power_w, metered_w, is_measured, has_failed_solve)
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
     draft.collect_feeder_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_liabilities(topology, liabilities))
+    withdrawal_micros = compute_withdrawal_lines(topology, credit, position, draft.prices, metered_w)
+    draft.add_line(LineKind.WITHDRAWN_SUPPLY, None, withdrawal_micros)
     loss_rates = draft.bill_gaps(cases, undecided_feeders)
     draft.apply_rulings(cases)
     balancing_rate, rent_rate = draft.pay_out_accounts()
@@ -78,11 +83,6 @@ def bill_interval(
     clearing = record_trades(
         topology, accounts.clearing, interval, position, metered_w, draft, reference_prices
     )
-    # A forfeited stake stays locked for the rest of the period.
-    losses_micros = clearing.settled_losses_micros.copy()
-    for liability in liabilities:
-        losses_micros[liability.site] += liability.forfeit_micros
-    clearing = replace(clearing, settled_losses_micros=losses_micros)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(
         parameters, clearing, accounts.funds.default_fund_micros + sum_amounts(recovery_micros)
@@ -137,7 +137,6 @@ def bill_interval(
         map(feeder_prices.get, topology.site_feeders),
         draft.released_weights_qwh.tolist(),
     )
-    has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
     price_history = accounts.price_history
     if is_planned:
         price_history = record_prices(parameters, price_history, interval, position.shadow_prices)
@@ -147,9 +146,7 @@ def bill_interval(
         cases=replace(cases, resolutions=()),
         funds=funds,
         metering=replace(accounts.metering, usage=draft.record_estimates(accounts.metering.usage)),
-        credit=record_deliveries(
-            topology, credit, position.power_w, metered_w, is_measured, has_failed_solve
-        ),
+        credit=credit,
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,
         claims=tuple(claim for claim in accounts.claims if claim.interval > interval),
@@ -165,10 +162,8 @@ def _was_stopped(topology: Topology, site: int, claim: Claim) -> bool:
 
 
 def _charge_liabilities(topology: Topology, liabilities: Sequence[Liability]) -> Counter[int]:
-    """Each failed solve costs its missing energy at the price cap, and at least the stake or a fee."""
+    """Each failed solve costs its missing energy at the price cap, and at least a fee."""
     cap, charges_micros = topology.members.parameters.billing.price_cap_micros_per_kwh, Counter[int]()
-    for site, power_w, _, forfeit_micros in liabilities:
-        charges_micros[site] += max(
-            power_w * cap // QWH_PER_KWH, forfeit_micros, compute_fee_micros(topology, site)
-        )
+    for site, power_w, _ in liabilities:
+        charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
     return charges_micros

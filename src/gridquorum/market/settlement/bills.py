@@ -113,7 +113,10 @@ def create_terms(
     padding = ((0, len(prices) - len(has_row)), (0, 0))
     is_bound = np.pad(has_row[:, None], padding)
     premiums = compute_premiums(prices, reference_prices, adder) * is_bound
-    return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound)
+    is_cut = np.zeros(prices.shape, np.bool_)
+    for market, sites in enumerate(position.cut_sites):
+        is_cut[list(sites), market] = True
+    return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound, is_cut)
 
 
 def compute_energy_lines(

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import astuple, replace
 
+from gridquorum.market.arrays import Mask
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.usage import METER, Usage
@@ -22,6 +23,8 @@ class Terms(NamedTuple):
     # Both are 0 without a row.
     premiums: Int64Array
     adders: Int64Array
+    # A row that the ledger has cut is below its need, so more draw costs no adder.
+    is_cut: Mask
 
 
 class DeviationCosts(NamedTuple):
@@ -34,7 +37,7 @@ def compute_deviation_costs(deviation_qwh: Int64Array, terms: Terms) -> Deviatio
     missed_qwh = (-deviation_qwh).clip(np.minimum(terms.row_w, 0), np.maximum(terms.row_w, 0))
     return DeviationCosts(
         compute_values(deviation_qwh, terms.prices),
-        compute_values(np.abs(deviation_qwh), terms.adders),
+        compute_values(np.abs(deviation_qwh) * ~(terms.is_cut & (deviation_qwh > 0)), terms.adders),
         compute_values(missed_qwh, terms.premiums).clip(0),
     )
 
@@ -47,6 +50,7 @@ def compute_corrected_costs(corrections: estimates.Corrections) -> DeviationCost
         rows[:, estimates.PRICES],
         rows[:, estimates.PREMIUMS],
         rows[:, [estimates.ADDER]],
+        rows[:, estimates.IS_CUT] > 0,
     )
     billed_qwh = rows[:, estimates.DEVIATION_QWH]
     corrected = compute_deviation_costs(billed_qwh + QWH_PER_WH * corrections.energy_wh, terms)
@@ -102,6 +106,7 @@ def record_terms(
         (estimates.PRICES, terms.prices),
         (estimates.PREMIUMS, terms.premiums),
         (estimates.ADDER, terms.adders[:, 0]),
+        (estimates.IS_CUT, terms.is_cut),
         (estimates.SILENT_PREMIUM, silent_premiums_micros),
         (estimates.GAP_PREMIUM, gap_premiums_micros),
     ):

@@ -44,8 +44,11 @@ def record_trades(
     mean_qwh = period.energy_qwh // max(interval - period.first_interval, 1)
     transfers_micros = draft.compute_rent_transfers(prices, district_prices.tolist(), mean_qwh)
     results = assess_trades(position, draft.prices, delivered_w, transfers_micros)
-    undelivered_micros = results.undelivered_losses_micros
-    results = _assess_overbids(position, draft, prices, delivered_w, transfers_micros)
+    withdrawal_micros = draft.sum_lines(LineKind.WITHDRAWN_SUPPLY)
+    undelivered_micros = results.undelivered_losses_micros + withdrawal_micros.clip(0)
+    results = _assess_overbids(
+        position, draft, prices, delivered_w, transfers_micros, -withdrawal_micros.clip(0)
+    )
     refundable_micros = results.overpayments_micros
     if draft.premiums.any():
         # A phantom bid may have set the last prices, so the trades are also valued at the reference prices.
@@ -64,6 +67,13 @@ def record_trades(
             results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros, own_micros)
         )
     results = results._replace(gains_micros=_deduct_import_costs(position, results.gains_micros))
+    # A compensated supplier may be the partner of a site that will not pay, and so may a buyer. As an
+    # overpayment, the compensation does not dilute what a buyer gives back.
+    compensations_micros = (-withdrawal_micros).clip(0)
+    results = results._replace(
+        gains_micros=results.gains_micros + compensations_micros,
+        overpayments_micros=results.overpayments_micros + compensations_micros,
+    )
     return replace(
         clearing,
         open_period=replace(period, exposure=record_results(period.exposure, results, refundable_micros)),

@@ -29,6 +29,7 @@ from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, 
 
 # Intervals times sites in one evaluation, so that its temporaries fit a core's own cache.
 BATCH_ROW_COUNT: Final = 10_000
+NO_CUT_SITES: Final = ((),) * MARKET_COUNT
 
 
 class FeederTrades(Record, frozen=True):
@@ -41,6 +42,17 @@ class FeederTrades(Record, frozen=True):
     # What its sites' trades have paid beyond the district's prices.
     rent_micros: int
     price_caps: tuple[int, ...]
+
+
+class SupplyWithdrawal(Record, frozen=True):
+    """Supply beyond a site's metered range, whose withdrawal has raised an interval's scarce price."""
+
+    site: int
+    market: int
+    sold_w: int
+    # Its part of all changes that raised the price, and of what that rise gained the buyers.
+    share_ppm: int
+    amount_micros: int
 
 
 class Position(Record, frozen=True):
@@ -70,6 +82,9 @@ class Position(Record, frozen=True):
     first_prices: tuple[int, ...] = ZERO_PAIR
     # The grid connection's latest trades while it has no tariff, which may only be late.
     tariffless_trades: tuple[RentTrade, ...] = ()
+    # By market: the sites whose rows the last plan has cut.
+    cut_sites: tuple[tuple[int, ...], ...] = NO_CUT_SITES
+    withdrawals: tuple[SupplyWithdrawal, ...] = ()
 
     @property
     def power_w(self) -> Int64Array:
@@ -197,8 +212,16 @@ def trade_plan(
             feeders,
             old.first_prices,
             tariffless_trades,
+            _list_cut_sites(plan, column),
+            old.withdrawals,
         )
     return traded
+
+
+def _list_cut_sites(plan: Plan, column: int) -> tuple[tuple[int, ...], ...]:
+    if plan.is_cut is None:
+        return NO_CUT_SITES
+    return tuple(tuple(np.flatnonzero(is_cut).tolist()) for is_cut in plan.is_cut[..., column].T)
 
 
 def revise_rents(positions: Mapping[int, Position], tariff: Tariff) -> dict[int, Position]:

@@ -129,6 +129,18 @@ def get_usual_prices(parameters: MarketParameters, history: PriceHistory, interv
     )
 
 
+def compute_highest_usual_prices(
+    parameters: MarketParameters, history: PriceHistory, first_interval: int
+) -> Int64Array:
+    """Return by market and interval, in a solve's unit, the most that is neither unusual nor scarce."""
+    intervals = range(first_interval, first_interval + HORIZON)
+    usual_prices = np.abs([get_usual_prices(parameters, history, interval) for interval in intervals]).T
+    prices = usual_prices + usual_prices // 2 + parameters.metering.deviation_adder_micros_per_kwh
+    return np.asarray(
+        (prices.clip(max=get_scarcity_cap(parameters.billing)) << PRICE_BITS) // MICROS_PER_CURRENCY
+    )
+
+
 def get_reference_prices(
     parameters: MarketParameters,
     history: PriceHistory,

@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, find_rows
 from gridquorum.market.block import Findings
-from gridquorum.market.credit.ranges import BidRanges, find_excesses
+from gridquorum.market.credit.ranges import DRAW, BidRanges, find_excesses
 from gridquorum.market.exchange.bids import read_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.history import AnswerHistory
@@ -106,6 +106,13 @@ class BidTable(Struct, frozen=True):
     @property
     def is_contained(self) -> Mask:
         return self.violation_counts >= MAX_VIOLATION_COUNT
+
+    def find_cuts(self) -> Mask | None:
+        """Return where a bid draws all that its range allows, below its bounds. All sites must be asked."""
+        allowed_w = self.limits.allowed_w[..., DRAW]
+        is_limited = (allowed_w < self.bounds_w[..., DRAW]) & (self.answered_rounds > 0)[:, None]
+        is_cut: Mask = (self.answers.power_w >= allowed_w[..., None]) & is_limited[..., None]
+        return is_cut if is_cut.any() else None
 
     def contain_sites(self, sites: list[int]) -> "BidTable":
         """Keep `sites` at their present vectors for the rest of the solve."""
@@ -252,6 +259,8 @@ class Admission:
         bounds_w = table.bounds_w.take(sites, 0)
         is_out_of_bounds = find_excesses(range_w, bounds_w)
         is_beyond_limit, is_unannounced = table.limits.find_violations(sites, range_w, candidates.has_notice)
+        # A retry may refuse the metered range's margin, but a bid within that range is no violation.
+        is_margin = is_beyond_limit & ~find_excesses(range_w, table.limits.metered_w.take(sites, 0))
         if table.is_single_interval:
             is_beyond_limit |= answers.power_w[rows, :, 1:].any((1, 2))
         is_valid = ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
@@ -269,7 +278,7 @@ class Admission:
             if is_out_of_bounds[row]:
                 self._count_violation(candidates, row, Reason.OUT_OF_BOUNDS, 1)
             elif is_beyond_limit[row]:
-                self._count_violation(candidates, row, Reason.BEYOND_LIMIT, 1)
+                self._count_violation(candidates, row, Reason.BEYOND_LIMIT, 1, is_flagged=not is_margin[row])
             elif is_unannounced[row]:
                 self._count_violation(candidates, row, Reason.MISSING_NOTICE, 1)
             elif is_non_convex[row]:
@@ -292,7 +301,13 @@ class Admission:
         return answers, range_w
 
     def _count_violation(
-        self, bids: Submissions, row: int, reason: Reason, count: int, *evidence: Entry
+        self,
+        bids: Submissions,
+        row: int,
+        reason: Reason,
+        count: int,
+        *evidence: Entry,
+        is_flagged: bool = True,
     ) -> None:
         site = int(bids.sites[row])
         if self._violation_counts[site] >= MAX_VIOLATION_COUNT:
@@ -304,7 +319,8 @@ class Admission:
             self._discarded_sites.append(site)
         else:
             self._reject(bids, row, reason)
-            self._findings.flag(site, reason)
+            if is_flagged:
+                self._findings.flag(site, reason)
             self._violation_counts[site] += count
             # In an overdue solve the others could no longer follow a jump to the held vector.
             if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_overdue:

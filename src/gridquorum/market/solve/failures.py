@@ -5,14 +5,14 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.credit.ranges import DRAW, SUPPLY, clip_to_range, measure_range
+from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
 from gridquorum.market.exchange.accuracy import select_large_supplies
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.range_extensions import plan_extension
-from gridquorum.market.solve.solve import Containment, Solve
+from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -29,7 +29,7 @@ def plan_ramp_excesses(solve: Solve, tolerance_w: int) -> tuple[int, int] | None
 
     That is so where the first interval would fail without its shift, and some site helps more in the second.
     """
-    excess_w, power_w = _find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
+    excess_w, power_w = find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
     shift_w, signs = solve.task.shift_w[:, 0], np.sign(excess_w[0])
     excess_w[0] = signs * (np.abs(excess_w[0]) + (shift_w * signs).clip(max=0)).clip(0)
     largest_w = excess_w[np.abs(excess_w).argmax(0), np.arange(MARKET_COUNT)]
@@ -44,48 +44,19 @@ def plan_ramp_excesses(solve: Solve, tolerance_w: int) -> tuple[int, int] | None
 
 def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
     """Return what a retry adds to the ranges that keep trusted sites from removing the imbalance, if any."""
-    excess_w = _find_failing_excesses(solve, tolerance_w)
-    if not _exceeds_shift(solve, excess_w, tolerance_w):
+    excess_w = find_failing_excesses(solve, tolerance_w)
+    if not exceeds_shift(solve, excess_w, tolerance_w):
         return None
     # A shortage, which is an excess of draw, needs supply.
     needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
     return plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
 
 
-def plan_containment(
-    solve: Solve, is_backed: Mask, is_suspended: Mask, tolerance_w: int
-) -> Containment | None:
-    """Return None if nothing that a retry may remove adds to the imbalance, or if the shift could end it.
-
-    A small excess suffices: a site that keeps it in the retry is a violator, and is held at its last row.
-    """
-    bids, excess_w = solve.bids, _find_failing_excesses(solve, tolerance_w)
-    signs = np.sign(excess_w)
-    site_signs = solve.exchange.zones.spread_signs(signs)
-    is_narrowed = np.stack(((signs < 0).any((0, 2)), (signs > 0).any((0, 2))), -1)
-    is_narrowed = np.repeat(is_narrowed[None], solve.site_count, 0)
-    is_narrowed[is_backed, :, DRAW] = False
-    has_excess = (measure_range(_compute_excess(solve, site_signs) * site_signs) * is_narrowed).any()
-    is_held = is_suspended & (((bids.answers.power_w - bids.held_w) * site_signs).max((1, 2)) > tolerance_w)
-    if not (_exceeds_shift(solve, excess_w, tolerance_w) and (has_excess or is_held.any())):
-        return None
-    return Containment(is_narrowed, np.flatnonzero(is_held).tolist())
-
-
-def compute_claimed_energy(solve: Solve, tolerance_w: int) -> Int64Array:
-    """Return by site all energy, in qWh, that it bid to draw beyond its metered range, if any is missing."""
-    signs = solve.exchange.zones.spread_signs(np.sign(_find_failing_excesses(solve, tolerance_w)))
-    excess_w = _compute_excess(solve, np.ones((), np.int64))
-    # A silent site claims nothing.
-    is_claiming = (excess_w * signs > 0).any((1, 2)) & (solve.bids.accepted_rounds > 0)
-    return np.asarray(excess_w.sum((1, 2)) * is_claiming)
-
-
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
     """Return the largest imbalance that caused the failure, if any. `standing_w` has the last rows."""
     if solve.failure_cause is None:
         return None
-    excess_w = _find_failing_excesses(solve, tolerance_w)
+    excess_w = find_failing_excesses(solve, tolerance_w)
     if not excess_w.any():
         excess_w[0] = solve.imbalance_w
     zone, market, offset = map(int, np.unravel_index(np.abs(excess_w).argmax(), excess_w.shape))
@@ -104,7 +75,7 @@ def describe_missed_solve(solve: Solve) -> MissedSolve | None:
     """Name the sites that an ended solve has lacked, if they broke no rule and had a choice."""
     bids = solve.bids
     sites = np.flatnonzero(
-        _find_missing_sites(solve) & ((bids.accepted_rounds > 0) | (solve.failure_cause is not None))
+        find_missing_sites(solve) & ((bids.accepted_rounds > 0) | (solve.failure_cause is not None))
     )
     # The widest, which are the likeliest to change the result.
     sites = sites[np.argsort(-bids.max_width_w[sites], kind="stable")][:MAX_NAMED_SITE_COUNT]
@@ -125,17 +96,17 @@ def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
     is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
     is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_changed).any(1)
     was_present = participation.is_expected | (participation.heard_rounds > 0)
-    return tuple(np.flatnonzero(is_large & was_present & _find_missing_sites(solve)).tolist())
+    return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
 
 
-def _find_missing_sites(solve: Solve) -> Mask:
+def find_missing_sites(solve: Solve) -> Mask:
     bids = solve.bids
     is_stale = (bids.accepted_rounds == 0) | (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
     is_missing: Mask = is_stale & ~bids.is_contained & (bids.max_width_w > 0)
     return is_missing
 
 
-def _exceeds_shift(solve: Solve, excess_w: Int64Array, tolerance_w: int) -> bool:
+def exceeds_shift(solve: Solve, excess_w: Int64Array, tolerance_w: int) -> bool:
     unshifted_w = (excess_w[0] + solve.task.shift_w) * np.sign(excess_w[0])
     return bool(excess_w[1:].any() or (unshifted_w > tolerance_w).any())
 
@@ -145,7 +116,7 @@ def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple
     imbalance from `standing_w`, then the silent ones."""
     bids, signs = (
         solve.bids,
-        solve.exchange.zones.spread_signs(np.sign(_find_failing_excesses(solve, tolerance_w))),
+        solve.exchange.zones.spread_signs(np.sign(find_failing_excesses(solve, tolerance_w))),
     )
     movement_w = ((bids.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
     is_implicated = (bids.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
@@ -160,7 +131,7 @@ def _compute_excess(solve: Solve, signs: Int64Array) -> Int64Array:
     return ((power_w - clip_to_range(power_w, solve.bids.limits.metered_w)) * signs).clip(0)
 
 
-def _find_failing_excesses(solve: Solve, tolerance_w: int) -> Int64Array:
+def find_failing_excesses(solve: Solve, tolerance_w: int) -> Int64Array:
     """Return the imbalances and overloads by zone, or 0 where they do not cause the failure.
 
     A solve can be proven infeasible before the intervals at ordinary prices have converged.

@@ -1,4 +1,4 @@
-"""Credit must neither stop a plan nor make power scarce, so a retry widens the bid ranges that do."""
+"""Credit must neither stop a plan nor set an unusual price, so a retry widens the bid ranges that do."""
 
 from typing import Final
 
@@ -12,6 +12,7 @@ from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
 
 MAX_RANGE_EXTENSION_COUNT: Final = 3
+RANGE_GROWTH_FACTOR: Final = 4
 # The ratio of a site's bounds only estimates that of its plant, so each further retry multiplies it by this.
 COUPLING_GROWTH_FACTOR: Final = 4
 
@@ -44,11 +45,12 @@ def plan_extension(
 
 
 def plan_scarcity_extension(
-    solve: Solve, is_trusted: Mask, scarcity_price: int
+    solve: Solve, is_trusted: Mask, is_failing: Mask, usual_prices: Int64Array, scarcity_price: int
 ) -> tuple[Int64Array, SolveFailure] | None:
-    """Return the extension that replaces a balanced solve, and its failure, if ranges bind at scarce prices.
+    """Return the extension that retries a balanced solve, and its failure, if ranges bind at unusual prices.
 
-    No imbalance shows what is needed, so each retry doubles those ranges.
+    No imbalance shows what is needed, so each retry multiplies those ranges. A site that `is_failing` has
+    missed its rows, so its ranges only double, and only above `scarcity_price`.
     """
     prices = solve.progress.prices
     # A later retry might not finish.
@@ -56,10 +58,15 @@ def plan_scarcity_extension(
     if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.task.correction or is_late:
         return None
     # Containment has removed an excess on purpose.
-    if solve.task.containment is not None or not (is_scarce := np.abs(prices) > scarcity_price).any():
+    if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():
         return None
-    signs = solve.exchange.zones.spread(np.sign(prices) * is_scarce)
-    if (extension_w := plan_extension(solve, is_trusted, signs, solve.bids.limits.allowed_w)) is None:
+    spread, is_failing = solve.exchange.zones.spread, is_failing[:, None, None]
+    is_high = np.where(
+        is_failing, np.abs(spread(prices)) > scarcity_price, spread(is_unusual.astype(np.int64))
+    )
+    signs = np.sign(spread(prices)) * is_high
+    needed_w = solve.bids.limits.allowed_w * np.where(is_failing, 1, RANGE_GROWTH_FACTOR - 1)
+    if (extension_w := plan_extension(solve, is_trusted, signs, needed_w)) is None:
         return None
     zone, market, offset = map(int, np.unravel_index(np.abs(prices).argmax(), prices.shape))
     # The imbalance is the power that the ranges withhold from the scarcest interval.

@@ -42,11 +42,15 @@ class CorrectionTask(Struct, frozen=True):
 
 
 class Containment(Struct, frozen=True):
-    """What the retry of an infeasible solve removes."""
+    """What `count` retries of an infeasible solve have refused. Masks are by site, market and direction."""
 
-    # By site, market and direction: where only the metered range may be bid.
+    # Where only the metered range may be bid, and where a failed attempt had a bid beyond it.
     is_narrowed: Mask
+    had_excess: Mask
+    # Where only the meter's history may be bid.
+    has_no_margin: Mask
     held_sites: list[int]
+    count: int
 
 
 class Task(Struct, frozen=True):
@@ -273,7 +277,7 @@ class Solve(Struct, frozen=True, dict=True):
         if prices is None or self.progress.phase != Phase.PUBLISHED:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
-        terms = self.margins.published, self.correction
+        terms = self.margins.published, self.correction, self.bids.find_cuts()
         earlier_count = self.warm_start.overdue_count if self.warm_start and task.is_repeat else 0
         overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
         return (

@@ -1,0 +1,89 @@
+"""What the retries of an infeasible solve refuse, so that no bid beyond a meter's history stops the planning.
+
+A real need and a false one have the same bids. The meter's history decides: a value beyond it may be refused,
+and a value within it that its site has announced may not.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.credit.ranges import clip_to_range, measure_range
+from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_missing_sites
+from gridquorum.market.solve.solve import Containment, Solve
+from gridquorum.market.standing import SiteDeclarations
+from gridquorum.protocol.outcome import FailureCause
+from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.units import DAY_MS, HORIZON, Int64Array
+
+MAX_CONTAINMENT_COUNT: Final = 3
+# A plan's mean draw has risen if it exceeds the last row's by this fraction of the metered range.
+RISE_DIVISOR: Final = 16
+
+
+def plan_containment(
+    solve: Solve, is_suspended: Mask, is_unannounced: Mask, tolerance_w: int
+) -> Containment | None:
+    """Return None if nothing that a retry may refuse adds to the imbalance, or if the shift could end it.
+
+    The first retry removes every excess in the failing direction. The ranges' margins go last, and only those
+    of the sites that had such an excess, or all if the solve has a violator.
+    """
+    bids, excess_w = solve.bids, find_failing_excesses(solve, tolerance_w)
+    no_ranges = np.zeros_like(bids.bounds_w, np.bool_)
+    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, [], 0)
+    if last.count >= MAX_CONTAINMENT_COUNT or not exceeds_shift(solve, excess_w, tolerance_w):
+        return None
+    power_w, signs = bids.answers.power_w, solve.exchange.zones.spread_signs(np.sign(excess_w))
+
+    def find_excesses(range_w: Int64Array) -> Mask:
+        beyond_w = power_w - clip_to_range(power_w, range_w)
+        return measure_range(beyond_w * (beyond_w * signs > 0)) > 0
+
+    has_excess, has_no_margin = find_excesses(bids.limits.metered_w), last.has_no_margin
+    is_adding = ((power_w - bids.held_w) * signs).max((1, 2)) > tolerance_w
+    is_unannounced = is_unannounced & ~has_excess.any((1, 2))
+    held_sites = np.flatnonzero((is_suspended | is_unannounced) & is_adding).tolist()
+    if not (has_excess.any() or held_sites):
+        has_violator = (is_suspended & (bids.violation_counts > 0)).any()
+        is_in_margin = find_excesses(bids.limits.history_w) & (last.had_excess | has_violator)
+        # The solve is repeated when a silent site returns, which may make a further cut needless.
+        if (
+            not is_in_margin.any()
+            or bids.max_width_w[find_missing_sites(solve)].sum() >= np.abs(excess_w).max()
+        ):
+            return None
+        has_no_margin = has_no_margin | is_in_margin
+    return Containment(
+        last.is_narrowed | (measure_range(excess_w).max(0) > 0),
+        last.had_excess | has_excess,
+        has_no_margin,
+        sorted({*last.held_sites, *held_sites}),
+        last.count + 1,
+    )
+
+
+def find_unannounced_departures(
+    solve: Solve, standings: Sequence[SiteDeclarations], covered_count: int, tolerance_w: int
+) -> Mask:
+    """Return the sites that cause a shortage by going back on their rows, without a notice or a request.
+
+    The rows cover the solve's first `covered_count` intervals. More draw in single intervals is no departure,
+    since a site may store energy ahead of a shortage.
+    """
+    bids, is_departing = solve.bids, np.zeros(solve.site_count, np.bool_)
+    if solve.failure_cause != FailureCause.INFEASIBLE:
+        return is_departing
+    is_short = solve.exchange.zones.spread_signs(np.sign(find_failing_excesses(solve, tolerance_w))) > 0
+    rise_w = (bids.answers.power_w - bids.held_w) * (np.arange(HORIZON) < covered_count)
+    has_withdrawn = (np.minimum(rise_w, -bids.held_w) * is_short).max(-1) > tolerance_w
+    has_risen = RISE_DIVISOR * rise_w.sum(-1) > HORIZON * bids.limits.metered_w.max(-1)
+    # An older bid may answer ordinary prices, at which it needs no notice.
+    is_current = bids.answered_rounds == solve.round - 1
+    for site in np.flatnonzero((has_withdrawn | (has_risen & is_short.any(-1))).any(1) & is_current).tolist():
+        bid = bids.entries.get_entry(site).payload
+        has_requested = standings[site].request_debt_end_ms + DAY_MS > solve.time_ms
+        is_departing[site] = isinstance(bid, Bid) and not (bid.has_notice or has_requested)
+    return is_departing
