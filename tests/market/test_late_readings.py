@@ -228,6 +228,17 @@ def test_coarse_registers_open_no_case(seed, resolution_wh):
     assert district.flags == []
 
 
+@pytest.mark.parametrize("seed", range(4, 8))
+def test_late_readings_of_coarse_registers_open_no_case(seed):
+    district, generator = (
+        ExactDistrict(seed, resolution_wh=10_000, scale_w=40_000),
+        np.random.default_rng(seed),
+    )
+    for _ in range(50):
+        district.run_interval(dict(enumerate(generator.choice([0, 7, 7, 7, 7, 7], 5).tolist())))
+    assert district.flags == []
+
+
 def test_theft_behind_coarse_registers_opens_a_case():
     district = ExactDistrict(0, resolution_wh=1_000, scale_w=80_000)
     district.true_wh[0, 8:] = district.true_wh[0, 8:] * 3 // 4

@@ -154,6 +154,8 @@ def _narrow_check_meter_slack(topology: Topology, feeders: Balances, sample: Sam
     deliveries, count, slack_wh = sample.deliveries, topology.site_count, sample.slack_wh.copy()
     error_ppm = 2 * topology.parameters.meter_tolerance_ppm + gaps.LOSS_UNCERTAINTY_PPM
     bounds_wh = feeders.sum_meters((slack_wh + deliveries.gross_wh * error_ppm // PPM) * (feeders.signs < 0))
+    # Its estimate has its sites' rounding, and breaks the run of intervals in which its own cancels.
+    bounds_wh += feeders.sum_meters(sample.rounding_wh)
     errors_wh = (compute_feeder_flows(topology, deliveries.net_wh[:count]) - deliveries.net_wh)[count:]
     slack_wh[:, count:] = (bounds_wh[:, 1:] + SIGNS * errors_wh).clip(0, slack_wh[:, count:])
     return slack_wh
