@@ -144,7 +144,7 @@ class Driver:
         previous_w = None if self.previous_w is None else self.previous_w[site]
         limits_w = self.state.solve.bids.limits.allowed_w[site] * [-1, 1]
         return self.planners[site].create_problem(
-            self.interval, self.shift_w[ELECTRICITY] != 0, previous_w, limits_w
+            self.interval, np.sign(self.shift_w[ELECTRICITY]), previous_w, limits_w
         )
 
     def solve_step(self, site, reference_w, step_w, prices):
