@@ -8,6 +8,6 @@
 
 **Fix.** Such entries, and a meter's own replays, have a separate quota for each key. A queue also no longer sends readings whose numbers a rejection has shown to be used up, so that valid ones do not wait behind them.
 
-**Cost.** A key can add 256 bytes a second in each of its quotas, and an eighth of that if the entries are rejected. Readings that are replays only by their time still drain slowly beyond the burst, and later ones in the same queue wait for them.
+**Cost.** A key can add 256 bytes a second in each of its quotas, and an eighth of that if the entries are rejected.
 
 **Test.** `tests/validator/test_relay_quotas.py`: `test_replayed_readings_use_up_no_quota_of_valid_entries`. `tests/meter/test_service.py`: `test_forwarded_readings_whose_numbers_are_used_up_do_not_delay_a_valid_one`.

@@ -117,5 +117,5 @@ def test_flood_of_replayed_bids_hardly_enlarges_the_header(is_alternating, max_s
     assert outcome.rejections[1:] == tuple(Rejection(index, *item) for index, item in enumerate(expected, 6))
     listed = [(item.entry_index, item.site, item.reason) for item in outcome.listed_rejections]
     assert (size := len(encode((listed, outcome.packed_rejections)))) < max_size
-    # A bid has neither `next_sequence` nor `first_height`, and each None takes one byte.
-    assert len(encode((outcome.listed_rejections, outcome.packed_rejections))) == size + 2 * len(listed)
+    # A bid has no `next_sequence`, `first_height` or `min_time_ms`, and each None takes one byte.
+    assert len(encode((outcome.listed_rejections, outcome.packed_rejections))) == size + 3 * len(listed)

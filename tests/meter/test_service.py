@@ -147,6 +147,19 @@ def test_copies_that_start_in_one_millisecond_do_not_equivocate(bench, monkeypat
     assert set(bench.district.list_reasons(entries)) <= {Reason.REPLAY}
 
 
+def test_queued_readings_that_precede_a_standbys_do_not_delay_a_valid_one(bench, monkeypatch):
+    monkeypatch.setattr(reading_queue, "MAX_IN_FLIGHT_READING_COUNT", 2)
+    service, standby = bench.create_service("meter"), bench.create_service("standby")
+    for _ in range(20):
+        bench.add_sample(service)
+    bench.add_sample(standby)
+    bench.drain(standby)
+    bench.reasons.clear()
+    bench.add_sample(service)
+    assert bench.drain(service) == []
+    assert bench.reasons[-1] is None and len(bench.reasons) <= 6
+
+
 def test_copies_that_are_told_the_same_next_sequence_do_not_equivocate(bench):
     services = [bench.create_service(name) for name in ("first", "second", "third")]
     for service in services:

@@ -57,6 +57,8 @@ class SubmitResult(NamedTuple):
     first_height: int | None = None
     # The ledger calls a bid's copy a DUPLICATE whether or not it has accepted the first one.
     is_bid_copy: bool = False
+    # If a reading was a REPLAY by its time: the ledger rejects each one of its meter before this time.
+    min_time_ms: int | None = None
 
     @property
     def is_saved(self) -> bool:
@@ -72,7 +74,15 @@ def verify_receipt(receipt: Receipt, header: Header, entry: Entry) -> SubmitResu
         return SubmitResult(height, index, None)
     next_sequence = rejection.next_sequence if (rejection.next_sequence or 0) <= MAX_NEXT_SEQUENCE else None
     is_bid_copy = rejection.reason == Reason.DUPLICATE and isinstance(entry.payload, Bid)
-    return SubmitResult(height, index, rejection.reason, next_sequence, rejection.first_height, is_bid_copy)
+    return SubmitResult(
+        height,
+        index,
+        rejection.reason,
+        next_sequence,
+        rejection.first_height,
+        is_bid_copy,
+        rejection.min_time_ms,
+    )
 
 
 def _lacks_details(result: SubmitResult, header: Header, entry: Entry) -> bool:

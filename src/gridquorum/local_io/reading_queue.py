@@ -63,6 +63,8 @@ class ReadingQueue:
         self.on_replay: Callable[[int], None] = lambda _: None
         # By meter key: the latest such number.
         self._next_sequences: dict[PublicKey, int] = {}
+        # By meter key: the earliest time that the ledger still accepts.
+        self._min_times_ms: dict[PublicKey, int] = {}
         self.saved_height = 0
         # The cause and remedy of the latest rejection, until a reading is saved.
         self.rejection: str | None = None
@@ -136,9 +138,10 @@ class ReadingQueue:
         if signed:
             async with self.meter_locks[signed.entry.public_key]:
                 pass
-        # A used number can only be rejected, which is slow under a relay's quota and delays later readings.
-        if signed and signed.reading.sequence >= self._next_sequences.get(signed.entry.public_key, 0):
+        if signed and not self._is_replay(signed):
             result = await client.submit(signed.entry)
+            if result.min_time_ms is not None:
+                self._min_times_ms[signed.entry.public_key] = result.min_time_ms
             if result.next_sequence is not None:
                 self._next_sequences[signed.entry.public_key] = result.next_sequence
                 self.on_replay(result.next_sequence)
@@ -149,6 +152,13 @@ class ReadingQueue:
             self._names.remove(name)
         self._in_flight_names.remove(name)
         self._changed.set()
+
+    def _is_replay(self, signed: SignedReading) -> bool:
+        """Its rejection would be slow under a relay's quota, and delay later readings."""
+        key, reading = signed.entry.public_key, signed.reading
+        return reading.sequence < self._next_sequences.get(
+            key, 0
+        ) or reading.time_ms < self._min_times_ms.get(key, 0)
 
     def _record_result(self, name: str, result: SubmitResult) -> None:
         self._progress_s = time.monotonic()

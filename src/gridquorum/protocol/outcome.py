@@ -97,6 +97,8 @@ class Rejection(Record, frozen=True):
     next_sequence: Counter | None = None
     # Of a copy, unless it is a bid or a reading: the block that has judged the first one.
     first_height: Counter | None = None
+    # Of a reading that is a REPLAY only by its time: the earliest time that the meter's next one may have.
+    min_time_ms: Counter | None = None
 
 
 class Clearance(IntEnum):

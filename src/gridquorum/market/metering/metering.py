@@ -46,6 +46,7 @@ from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int6
 
 # The reported time of a suspended meter, for which no interval waits.
 NEVER_MS: Final = (1 << 63) - 1
+_ORDER_COLUMNS: Final = [NEXT_SEQUENCE, LAST_TIME_MS]
 
 
 class Metering(Record, frozen=True, dict=True):
@@ -106,7 +107,7 @@ def apply_readings(
     table, drift, usage = metering.table.copy(), metering.drift, metering.usage
     verdicts = judge_readings(table, meters, readings, time_ms, height, topology.genesis.first_interval)
     reasons, spans, violations = verdicts.reasons, verdicts.spans, verdicts.violations
-    rejections = _list_rejections(topology, readings, meters, reasons, table[meters, NEXT_SEQUENCE])
+    rejections = _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][meters])
     held_meters = [metering.meter_by_key[key] for key in metering.holds if key in metering.meter_by_key]
     holds, billed_spans = pass_advances(
         metering.holds, verdicts.advances, held_meters, lambda meter: metering.meters[meter].card.key
@@ -151,7 +152,7 @@ def apply_backlog(
         usage=add_spans(metering.usage, spans),
         holds=holds,
         retired_meters={**metering.retired_meters, key: replace(retired, table=table)},
-    ), _list_rejections(topology, readings, rows + index, reasons, table[rows, NEXT_SEQUENCE])
+    ), _list_rejections(topology, readings, rows + index, reasons, table[:, _ORDER_COLUMNS][rows])
 
 
 def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
@@ -269,22 +270,24 @@ def _list_rejections(
     readings: ReadingColumns,
     meters: Int64Array,
     reasons: Int64Array,
-    next_sequences: Int64Array,
+    minimums: Int64Array,
 ) -> list[Rejection]:
-    """The arrays are by reading."""
-    is_accepted, next_sequences = reasons == ACCEPTED, next_sequences.clip(max=MAX_COUNTER)
-    refusals = (
-        column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons, next_sequences)
-    )
-    return [
-        Rejection(
-            index,
-            topology.get_meter_site(meter),
-            Reason(reason),
-            sequence if reason == Reason.REPLAY else None,
+    """The arrays are by reading. `minimums` has its meter's _ORDER_COLUMNS."""
+    rows, rejections = reasons != ACCEPTED, []
+    columns = readings.indexes, readings.sequences, meters, reasons, minimums.clip(max=MAX_COUNTER)
+    refusals = zip(*(column[rows].tolist() for column in columns), strict=True)
+    for index, sequence, meter, reason, (next_sequence, min_time_ms) in refusals:
+        is_replay = reason == Reason.REPLAY
+        rejections.append(
+            Rejection(
+                index,
+                topology.get_meter_site(meter),
+                Reason(reason),
+                next_sequence if is_replay else None,
+                min_time_ms=min_time_ms if is_replay and sequence >= next_sequence else None,
+            )
         )
-        for index, meter, reason, sequence in zip(*refusals, strict=True)
-    ]
+    return rejections
 
 
 def _add_secrets(
