@@ -13,11 +13,13 @@
 - The new test also showed that each solve had to find a slow site again, and held it if its first bid missed the grace period. The next solve now awaits it from round 1.
 - Only repeats count towards the limit of three, so a solve that drift has shortened is always refined.
 
-In 12 runs with a site that took 2.5 or 4.5 s, and three load steps each, the slowest step was planned after 54 s.
+In 12 runs with a site that took 2.5 or 4.5 s, and three load steps each, the slowest step was planned after 54 s. In 60 random runs with a slow, irregular or silent site, most of them across a
+quarter-hour, it was 56 s. On real processes, with a grid agent that took 4.5 s, three steps took 62, 108 and 64 s before, and 36, 54 and 54 s after.
 
 **Rejected:** Restarting the open solve with the new shift discards the slow site's answers, and drift that keeps coming would postpone every plan.
 
-**Still open:** A meter that has spent its allowance of 24 solves waits up to 45 s before its drift is due, which leaves too little for a slow site.
+**Still open:** A meter that has spent its allowance of 24 solves waits up to 45 s before its drift is due, which leaves too little for a slow site. Counting that wait would let one lying meter make
+every drift solve overdue at once. Its test is expected to fail.
 
 **Cost:** A shortened solve may be overdue, and its prices were up to 11% off until its repeat. That applies to any solve that needs over 15 s while drift is waiting. If a slow site falls silent, the next solve
 waits 10 s for it. The state has three more fields, and a failure one more cause.

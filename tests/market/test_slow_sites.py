@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from gridquorum.market.metering import drift_trigger
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import (
@@ -192,4 +193,11 @@ def test_repeat_of_an_overdue_solve_gives_way_to_drift():
         (Trigger.REQUEST, FailureCause.SUPERSEDED),
         (Trigger.DRIFT, None),
     ]
+    assert max(latencies_s) < 60
+
+
+@mark_known_bug("a meter without allowance waits for 45 s, which leaves too little time for a slow site")
+def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(monkeypatch):
+    monkeypatch.setattr(drift_trigger, "ALLOWANCE_BURST_COUNT", 1)
+    _, latencies_s = run_load_steps("grid", 4500, (120, 126))
     assert max(latencies_s) < 60
