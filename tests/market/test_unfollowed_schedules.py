@@ -4,12 +4,12 @@ from copy import copy
 
 import pytest
 
+from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district
-from tests.known_bugs import mark_known_bug
 from tests.market.district import District
 from tests.market.metered_district import START_INTERVAL
 
@@ -53,9 +53,8 @@ def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_c
     assert district.run_solve().failure is None
 
 
-@mark_known_bug("the confirming block's time is no bound on when sites see that block")
-def test_halt_before_the_confirming_block_is_final_binds_the_row_that_sites_follow(monkeypatch):
-    """At minute 13, a solve raises the plant's row from 700 to 850 kW."""
+def run_halt(monkeypatch, is_confirmation_seen, delay_ms=0):
+    """At minute 13, a solve raises the plant's row from 700 to 850 kW. A halt of 17 minutes follows."""
     scenario = create_scenario(1500, plant_cost=0.5)
     district = run_district(scenario, 0, end_minute=13)
     old_solve, run_agents = district.state.schedule.plan.solve, district._run_agents
@@ -71,10 +70,33 @@ def test_halt_before_the_confirming_block_is_final_binds_the_row_that_sites_foll
         patch.setattr(district, "_run_agents", halt_at_confirmation)
         district.run_until(13.1)
         district.run_until(14.5)
-    district.time_ms = (START_INTERVAL + 2) * INTERVAL_MS - 1000
+    if is_confirmation_seen:
+        run_agents(*halt.value.args)
+    if delay_ms:
+        district.time_ms += delay_ms
+        district._commit([])
+    root, district.time_ms = district.state.root, (START_INTERVAL + 2) * INTERVAL_MS - 1000
     for reading in district.physics.advance(district.time_ms):
         district.submit(reading.entry)
     followed_w = district.physics.compute_power_w()[PLANT, 0]
     run_agents(*halt.value.args)
     district.run_until(31)
-    assert district.bills[1][1][PLANT].scheduled_w[0] == pytest.approx(followed_w, abs=2000)
+    return root, followed_w, *district.bills[1]
+
+
+def test_halt_after_a_confirmation_costs_no_fee_whichever_row_the_sites_follow(monkeypatch):
+    """The ledger is the same in both runs, so no rule can bind the row that is followed."""
+    roots = set()
+    for is_confirmation_seen, output_kw in ((False, 700), (True, 850)):
+        root, followed_w, summary, bills = run_halt(monkeypatch, is_confirmation_seen)
+        roots.add(root)
+        assert followed_w == pytest.approx(-1000 * output_kw, abs=2000)
+        price = summary.prices_micros_per_kwh[0]
+        lines = [line for line in bills[PLANT].lines if line.kind not in (LineKind.RENT, LineKind.BALANCING)]
+        assert sum(line.amount_micros for line in lines) == pytest.approx(followed_w * price / 4000, rel=0.01)
+    assert len(roots) == 1
+
+
+def test_halt_long_after_a_confirmation_waives_no_fee(monkeypatch):
+    *_, summary, _ = run_halt(monkeypatch, is_confirmation_seen=False, delay_ms=11_000)
+    assert not summary.is_fee_waived

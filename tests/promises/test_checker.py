@@ -377,7 +377,9 @@ class RecordingDistrict(ExactDistrict):
         )
         if len(self.bills) > len(self.documents):
             summary = self.summaries[-1]
-            terms = SimpleNamespace(prices=summary.prices_micros_per_kwh, is_unplanned=False)
+            terms = SimpleNamespace(
+                prices=summary.prices_micros_per_kwh, is_unplanned=False, is_fee_waived=False
+            )
             leaves = [bills.Bill(*decode(encode(bill))) for bill in self.bills[-1]]
             self.documents.append(bills.BillsDocument(summary.interval, self.height, [], leaves, terms))
         return reasons

@@ -77,6 +77,8 @@ class State(Record, frozen=True):
     drift_wait_start_ms: int | None = None
     # The slow sites of the last solve, if one of them missed a whole paced round.
     slow_sites: tuple[int, ...] = ()
+    # The time of the block that confirmed the last schedule.
+    confirmation_ms: int = 0
 
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""

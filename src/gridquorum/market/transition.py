@@ -37,6 +37,7 @@ from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve_lifecycle import advance_solve
 from gridquorum.market.solve_triggers import expedite_due_solve, get_next_solve, start_due_solve
 from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
+from gridquorum.market.unseen_rows import waive_unseen_rows
 from gridquorum.market.verdicts import is_fresh, record_verdicts, select_fresh_entries
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
@@ -81,7 +82,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
     parent_cases = state.accounts.cases
-    state = _confirm_schedule(state, block.time_ms, findings)
+    state = _confirm_schedule(waive_unseen_rows(state, block.time_ms), block.time_ms, findings)
     if state.is_migrated:
         findings.capped_prices = list_migrated_prices(
             state.accounts.positions, state.accounts.unsettled_interval
@@ -167,7 +168,7 @@ def _confirm_schedule(state: State, time_ms: int, findings: Findings) -> State:
         old_position = state.accounts.positions[binding_interval]
         accounts = book_correction(state.roster.topology, accounts, old_position, correction, time_ms)
     findings.capped_prices = list_capped_prices(accounts.positions, schedule.plan.first_interval)
-    return structs.replace(state, schedule=schedule, accounts=accounts)
+    return structs.replace(state, schedule=schedule, accounts=accounts, confirmation_ms=time_ms)
 
 
 def _advance_accounts(

@@ -162,6 +162,8 @@ class BillsSummary(Record, frozen=True):
     feeder_rent_micros: int = 0
     # Each feeder whose own price has been scarce, with its caps by market; 0 for none.
     feeder_caps_micros_per_kwh: tuple[tuple[Index, tuple[int, ...]], ...] = ()
+    # A halt may have hidden the rows from the sites, so no deviation pays an adder or forfeits a premium.
+    is_fee_waived: bool = False
 
 
 class BillsReference(Record, frozen=True):

@@ -23,7 +23,9 @@ Account = namedtuple(
     "Account", "uninvoiced invoices required arrears payment payable called due_ms", defaults=(0, 0)
 )
 Summary = namedtuple(
-    "Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps"
+    "Summary",
+    "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps is_fee_waived",
+    defaults=(False,),
 )
 BillsDocument = namedtuple(
     "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)
@@ -48,10 +50,25 @@ def collect_bills(district, history, ledger, verdict):
             verdict.fail("identical", f"the bills that were served for height {height} are not the header's")
             continue
         fields = decode(leaves[0])
-        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18)))
+        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19)))
         bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
         documents.append(BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary))
     return documents
+
+
+def check_waivers(ledger, documents, verdict):
+    """A waiver needs a halt within 10 s of a confirmation, which covers the first minute of the interval."""
+    headers = [ledger.get_header(height) for height in sorted(ledger.blocks)]
+    confirming_heights = {solve.last_height + 1 for solve in ledger.solves.values() if solve.is_published}
+    confirmation_ms, waived_intervals = 0, set()
+    for header, successor in pairwise(headers):
+        confirmation_ms = header.time_ms if header.height in confirming_heights else confirmation_ms
+        if header.time_ms <= confirmation_ms + 10_000:
+            last_interval = (successor.time_ms - 60_000) // wire.INTERVAL_MS
+            waived_intervals.update(range(header.time_ms // wire.INTERVAL_MS + 1, last_interval + 1))
+    for document in documents:
+        if document.summary.is_fee_waived and document.interval not in waived_intervals:
+            verdict.fail("billed", f"interval {document.interval} waives its fees without a halt")
 
 
 def check_bills(district, signed, positions, documents, timeline, verdict):
@@ -171,7 +188,7 @@ def _list_errors(district, signed, position, summary, bill):
     for kind, market, amount_micros in bill.lines:
         amounts_micros[kind, market] += amount_micros
     is_grid = district.sites[bill.site].is_grid_connection
-    has_row = not (is_grid or summary.is_unplanned)
+    has_row = not (is_grid or summary.is_unplanned or summary.is_fee_waived)
     adder = has_row * district.deviation_adder_micros_per_kwh
     if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
         errors.append("congestion rent that does not go from the grid connection to the members")

@@ -70,7 +70,8 @@ def iterate_charges(district, signed, positions, documents, site):
         current = BilledInterval(
             document,
             row_w,
-            district.deviation_adder_micros_per_kwh * (not is_grid and not document.summary.is_unplanned),
+            district.deviation_adder_micros_per_kwh
+            * (not (is_grid or document.summary.is_unplanned or document.summary.is_fee_waived)),
             position.is_cut[site] if position else np.zeros(2, bool),
             _compute_traded_rent(signed, position.trades, document, site) if is_grid and position else None,
             measured_wh + shifts_wh[document.interval],

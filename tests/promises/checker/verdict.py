@@ -104,6 +104,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     documents = bills.collect_bills(district, history, ledger, verdict)
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
     positions = compute_positions(district, ledger, documents)
+    bills.check_waivers(ledger, documents, verdict)
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
     bills.check_deposits(documents, verdict)
     bills.check_settlement_order(district, ledger, verdict)

@@ -73,7 +73,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
         adder, has_row = (
             topology.parameters.deviation_adder_micros_per_kwh,
-            is_member and position.row_count > 0,
+            is_member and position.row_count > 0 and not summary.is_fee_waived,
         )
         reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
         terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)

@@ -114,6 +114,7 @@ def bill_interval(
         reference_prices,
         draft.feeder_rent_micros,
         tuple((feeder, item.price_caps) for feeder, item in position.feeders.items() if any(item.price_caps)),
+        position.is_fee_waived,
     )
     feeder_prices: dict[int | None, FeederPrices] = {
         feeder: FeederPrices(item.prices_micros_per_kwh, item.shadow_prices)

@@ -178,7 +178,9 @@ class Draft:
         self._is_dismissed = funds.is_district_gap_dismissed
         self.released_weights_qwh = np.zeros(site_count, np.int64)
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
-        has_row = self._is_member & (np.arange(site_count) < position.row_count)
+        has_row = (
+            self._is_member & (np.arange(site_count) < position.row_count) & (not position.is_fee_waived)
+        )
         adder = topology.parameters.deviation_adder_micros_per_kwh
         # The last, lowest and highest billed prices by site; and the last ones by check meter.
         meter_prices = position.spread_prices(topology.meter_feeders)

@@ -85,6 +85,8 @@ class Position(Record, frozen=True):
     # By market: the sites whose rows the last plan has cut.
     cut_sites: tuple[tuple[int, ...], ...] = NO_CUT_SITES
     withdrawals: tuple[SupplyWithdrawal, ...] = ()
+    # See `market/unseen_rows.py`.
+    is_fee_waived: bool = False
 
     @property
     def power_w(self) -> Int64Array:
@@ -214,6 +216,7 @@ def trade_plan(
             tariffless_trades,
             _list_cut_sites(plan, column),
             old.withdrawals,
+            old.is_fee_waived,
         )
     return traded
 
