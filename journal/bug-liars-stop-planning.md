@@ -10,8 +10,10 @@ the credit for its own draw.
 
 **Fix.** The district's brief decides: values inconsistent with a site's meter history are refused.
 
-- Stakes are gone. `market/solve/containment.py` plans up to three retries: without excesses, without the bids of suspended or unannounced sites, and without the
+- Stakes are gone. `market/solve/containment.py` plans up to four retries: without excesses, without the bids of suspended or unannounced sites, and without the
   ranges' margins. The last two restore the rules of 0.1.0 that its deleted tests assert.
+- `adaptive` drifts too slowly for admission, which compares four answers, and made solves time out. As in 0.1.0, a site whose last answer contradicts its first is held, before any other retry.
+  Its feasible failures had a second cause: a retry for a surplus limited all supply, so standby boilers could not end the shortage that followed. A reversed imbalance now lifts those limits.
 - The margin is narrowed, and the site is not held, so that an honest site still signs a row that it can follow. A bid within the metered range stays no violation.
 - A signed row at its draw limit is *cut*, in the row, the summary, the API and the dashboard. More draw there pays no fee. That cannot be abused for long: it takes a new peak
   on the meter, which raises the limit. A correction keeps the mark, and so do estimates, so late readings give the same bill.
@@ -32,7 +34,7 @@ the credit for its own draw.
 is metered, and pays for each. A need within the history may not be refused, and it has the same entries, so no rule can end that. A need that fails solves is not cut, and
 pays the fee on its old row.
 
-**Cost.** A real need beyond the history is cut in the first solve of a shortage, whatever the collateral. Each such solve takes up to three more attempts. A row has one more field.
+**Cost.** A real need beyond the history is cut in the first solve of a shortage, whatever the collateral. Each such solve takes up to four more attempts. A row has one more field, and a solve keeps each site's first answer.
 A program that withdraws supply with neither a notice nor a request is held at its last row.
 
 **Tests.** `tests/market/test_containment.py`, `test_need_that_was_declared_and_metered_pays_no_deviation_fee`, `test_shell_fails_no_solve_whatever_its_credit`, `tests/audit/test_cut_rows.py`, and

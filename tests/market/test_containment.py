@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.index_sets import list_indexes
@@ -74,6 +75,38 @@ def test_defaulter_is_held_in_each_solve_until_it_asks_for_one(site, intervals, 
     district.request_solve(site)
     end = district.run_solve()
     assert (end.failure.sites[0], end.is_retried) == (site, False)
+
+
+def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once():
+    """Site 2 supplies less the higher the price, which fits no convex cost."""
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 320_000
+    district.request_solve(2)
+    district.open_solve()
+    district.commit(district.create_bids())
+    bids = district.state.solve.bids
+    # As after enough rounds for its first answer to leave the history that admission checks.
+    history = bids.history.discard(np.arange(len(district.sites)) == 2)
+    district.state = replace(
+        district.state, solve=replace(district.state.solve, bids=replace(bids, history=history))
+    )
+    district.lower_w[2, 0] = district.upper_w[2, 0] = -200_000
+    assert district.run_solve().is_retried
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
+    assert district.run_solve().failure is None
+    assert district.get_rows()[2].is_held
+    assert district.state.accounts.penalties.due_micros == {}
+
+
+def test_retry_for_a_surplus_does_not_keep_standby_plant_from_ending_a_shortage():
+    """Site 4 floods the district. In the retry, site 2 has failed, and site 3 runs for the first time."""
+    district = create_radial_district()
+    district.lower_w[4, 0] = district.upper_w[4, 0] = -LIMIT_W
+    district.open_solve()
+    assert district.run_solve(lambda: sign_with_notices(district)).failure.imbalance_w < 0
+    district.lower_w[2, 0], district.lower_w[3, 0] = 0, -400_000
+    assert run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district))).failure is None
+    assert district.get_schedule_w()[3:5, 0, 0] == pytest.approx([-290_000, -10_000], abs=10_000)
 
 
 def get_totals(district):

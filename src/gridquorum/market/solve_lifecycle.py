@@ -300,6 +300,15 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
+    covered_count = (
+        state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
+    )
+    is_unannounced = find_unannounced_departures(solve, state.standings, covered_count, tolerance_w)
+    is_suspended = find_suspended_sites(accounts.credit, interval)
+    containment = plan_containment(solve, is_suspended, is_unannounced, tolerance_w)
+    # A site that contradicts itself would use up the time for the other retries.
+    if containment is not None and solve.bids.find_contradictions()[containment.held_sites].any():
+        return _open_solve(state, block, structs.replace(task, containment=containment))
     if (
         extension_w := plan_range_extension(solve, _find_trusted_sites(state, block), tolerance_w)
     ) is not None:
@@ -308,12 +317,7 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         return _open_solve(state, block, structs.replace(task, has_margins=False))
     if _is_schedule_outdated(state, task) and (excesses_w := plan_ramp_excesses(solve, tolerance_w)):
         return _open_solve(state, block, structs.replace(task, ramp_excesses_w=excesses_w))
-    covered_count = (
-        state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
-    )
-    is_unannounced = find_unannounced_departures(solve, state.standings, covered_count, tolerance_w)
-    is_suspended = find_suspended_sites(accounts.credit, interval)
-    if containment := plan_containment(solve, is_suspended, is_unannounced, tolerance_w):
+    if containment is not None:
         return _open_solve(state, block, structs.replace(task, containment=containment))
     if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
         return _open_solve(state, block, unshifted_task)

@@ -12,7 +12,7 @@ from gridquorum.market.arrays import Mask, find_rows
 from gridquorum.market.block import Findings
 from gridquorum.market.credit.ranges import DRAW, BidRanges, find_excesses
 from gridquorum.market.exchange.bids import read_answers
-from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.convexity import Answers, find_non_convex
 from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
@@ -71,6 +71,9 @@ class BidTable(Struct, frozen=True):
     answers: Answers
     previous: Answers
     has_previous: Mask
+    # By site: its earliest answer that a full round has ended with.
+    first: Answers
+    has_first: Mask
     # If so, a bid must be 0 after its first interval.
     is_single_interval: bool = False
 
@@ -94,6 +97,8 @@ class BidTable(Struct, frozen=True):
             answers=held,
             previous=held,
             has_previous=zeros > 0,
+            first=held,
+            has_first=zeros > 0,
             is_single_interval=is_single_interval,
         )
 
@@ -106,6 +111,22 @@ class BidTable(Struct, frozen=True):
     @property
     def is_contained(self) -> Mask:
         return self.violation_counts >= MAX_VIOLATION_COUNT
+
+    def record_first_answers(self) -> "BidTable":
+        is_new = (self.answered_rounds > 0) & ~self.has_first
+        if len(self.sites) < len(is_new) or not is_new.any():
+            return self
+        first = self.answers
+        if self.has_first.any():
+            first = self.first.replace_rows(is_new, first.select(is_new))
+        return structs.replace(self, first=first, has_first=self.has_first | is_new)
+
+    def find_contradictions(self) -> Mask:
+        """Return the sites whose last answer fits no convex cost with their first. All sites must be asked.
+
+        Admission compares only recent answers, and so does an agent, so this proves no violation.
+        """
+        return find_non_convex(self.answers, self.first) & self.has_first & (self.answered_rounds > 0)
 
     def find_cuts(self) -> Mask | None:
         """Return where a bid draws all that its range allows, below its bounds. All sites must be asked."""
@@ -207,7 +228,7 @@ class Admission:
             answers=self._answers,
             previous=table.answers,
             has_previous=table.accepted_rounds[table.sites] > 0,
-        )
+        ).record_first_answers()
         return bids.discard_vectors(self._discarded_sites) if self._discarded_sites else bids
 
     def _select_newest(

@@ -18,7 +18,7 @@ from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import DAY_MS, HORIZON, Int64Array
 
-MAX_CONTAINMENT_COUNT: Final = 3
+MAX_CONTAINMENT_COUNT: Final = 4
 # A plan's mean draw has risen if it exceeds the last row's by this fraction of the metered range.
 RISE_DIVISOR: Final = 16
 
@@ -45,8 +45,13 @@ def plan_containment(
     has_excess, has_no_margin = find_excesses(bids.limits.metered_w), last.has_no_margin
     is_adding = ((power_w - bids.held_w) * signs).max((1, 2)) > tolerance_w
     is_unannounced = is_unannounced & ~has_excess.any((1, 2))
-    held_sites = np.flatnonzero((is_suspended | is_unannounced) & is_adding).tolist()
-    if not (has_excess.any() or held_sites):
+    held_sites = np.flatnonzero(
+        (is_suspended | is_unannounced | bids.find_contradictions()) & is_adding
+    ).tolist()
+    # Once the imbalance has reversed, an earlier retry's limits keep standby plant from ending it.
+    is_failing = measure_range(excess_w).max(0) > 0
+    is_narrowed = last.is_narrowed & ~is_failing[:, ::-1] | is_failing | last.had_excess
+    if not (has_excess.any() or held_sites or (last.is_narrowed & ~is_narrowed).any()):
         has_violator = (is_suspended & (bids.violation_counts > 0)).any()
         is_in_margin = find_excesses(bids.limits.history_w) & (last.had_excess | has_violator)
         # The solve is repeated when a silent site returns, which may make a further cut needless.
@@ -57,7 +62,7 @@ def plan_containment(
             return None
         has_no_margin = has_no_margin | is_in_margin
     return Containment(
-        last.is_narrowed | (measure_range(excess_w).max(0) > 0),
+        is_narrowed,
         last.had_excess | has_excess,
         has_no_margin,
         sorted({*last.held_sites, *held_sites}),

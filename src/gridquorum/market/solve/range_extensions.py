@@ -40,6 +40,9 @@ def plan_extension(
     share_ppm = (share_ppm * COUPLING_GROWTH_FACTOR**extension_count).clip(max=PPM)
     extension_w = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
     is_eligible = is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0)
+    if (containment := solve.task.containment) is not None:
+        # The retry would remove it again.
+        extension_w *= ~containment.is_narrowed
     added_w: Int64Array = np.minimum(extension_w, bounds_w - allowed_w) * is_eligible[:, None, None]
     return added_w if added_w.any() else None
 
