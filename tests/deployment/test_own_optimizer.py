@@ -141,3 +141,23 @@ def test_optimizer_that_exits_ends_the_agent_with_a_failure(root, statement, exp
         assert expected_error in json.dumps(agent.read_log())
     finally:
         agent.kill()
+
+
+def test_optimizer_can_terminate_its_own_worker(root):
+    directory = root / "cold-store"
+    (directory / "plant.py").write_text(
+        "import multiprocessing, sys, time\ndef work(event):\n    event.set()\n    time.sleep(20)\n"
+        "def Plant():\n    context = multiprocessing.get_context('fork')\n"
+        "    (worker := context.Process(target=work, args=[event := context.Event()])).start()\n"
+        "    event.wait(), worker.terminate(), worker.join()\n    sys.exit(f'exit code {worker.exitcode}')\n"
+    )
+    (directory / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
+    agent = processes.Service("site", directory)
+    agent.config.write_text(f'optimizer = "plant:Plant"\n{founders.SITE_CONFIG}')
+    founders.run_command("site", "init", agent.config)
+    agent.start()
+    try:
+        agent.process.wait(processes.TIMEOUT_S)
+        assert "exit code -15" in json.dumps(agent.read_log())
+    finally:
+        agent.kill()

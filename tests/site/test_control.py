@@ -42,7 +42,7 @@ class Site:
 
     def set_minute(self, minute):
         self.time_ms = START * INTERVAL_MS + round(minute * 60_000)
-        self.controller.set_interval(self.time_ms // INTERVAL_MS)
+        self.controller.set_time(self.time_ms)
 
     def measure(self, device, age_minutes=0, **values):
         time = datetime.datetime.fromtimestamp(self.time_ms / 1000 - 60 * age_minutes, datetime.UTC)

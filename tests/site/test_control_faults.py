@@ -370,3 +370,15 @@ def test_late_measurements_count_all_set_points_since_however_many_are_under_way
         site.set_minute(time_s / 60)
         site.measure("storage", 6, stored_kwh=200 - 200 / 0.95 * (time_s - 360) / 3600)
     assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 100 / 0.95], abs=0.05)
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_measurement_counts_once_after_a_step_back_across_a_boundary(is_corrected):
+    """Either the step is undone, or it has itself corrected the clock."""
+    site = Site(BATTERY)
+    site.set_minute(16)
+    site.measure("storage", stored_kwh=150)
+    for minute in (11, 16.1 if is_corrected else 15):
+        site.set_minute(minute)
+    expected_kwh = 150 - 200 / 0.95 * (14 if is_corrected else 30) / 60
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)

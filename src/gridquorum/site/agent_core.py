@@ -219,7 +219,7 @@ class AgentCore:
         return True
 
     def advance_time(self) -> None:
-        self.controller.set_interval(self.clock.get_time_ms() // INTERVAL_MS)
+        self.controller.set_time(self.clock.get_time_ms())
 
     def request_solve(self, header: Header) -> Entry | None:
         """Return a request if an input has changed or the site is held. `header` is the latest one."""

@@ -70,6 +70,19 @@ class Controller:
             record.height > record.complete_height and record.commitments[-1].binding_interval > self.interval
         )
 
+    def set_time(self, time_ms: int) -> None:
+        previous_interval, interval = self.interval, time_ms // INTERVAL_MS
+        has_checkpoint = self.record.is_step_undone(interval)
+        self.set_interval(interval)
+        if has_checkpoint or self.interval <= previous_interval:
+            return
+        # A step ahead that passes a measurement undoes a step back, which had made it the present state.
+        for index, record in enumerate(self.record.devices.values()):
+            state, measured_ms = record.measured_state or (0.0, 0)
+            if (previous_interval + 1) * INTERVAL_MS <= measured_ms <= time_ms:
+                self._record_state(index, state, measured_ms)
+                self.on_change()
+
     def set_interval(self, interval: int) -> None:
         if (interval := max(interval, self._min_interval)) == self.interval:
             return

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import pkgutil
 import signal
 import socket
@@ -151,7 +152,8 @@ def _serve_calls(connection: Connection) -> None:
     set_parent_death_signal()
     # A terminal and systemd signal the whole group, and the agent must stop first.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, lambda *_: None)
+        previous_handler = signal.signal(signal_number, lambda *_: None)
+        os.register_at_fork(after_in_child=partial(signal.signal, signal_number, previous_handler))
     logging.basicConfig(level=logging.INFO)
     handler = _CallHandler()
     with contextlib.suppress(EOFError, ConnectionError):
