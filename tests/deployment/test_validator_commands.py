@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.health import clock
 from gridquorum.network import SystemClock
 from gridquorum.protocol.errors import SafetyError, ServiceError
@@ -181,3 +182,22 @@ def test_failed_write_of_the_clock_file_is_one_message(config, monkeypatch):
     monkeypatch.setattr(clock, "replace_file", fail_write)
     with pytest.raises(ServiceError, match=r"cannot write clock\.json: No space left on device; free space"):
         asyncio.run(service.run_validator(load_validator_setup(config)))
+
+
+@pytest.mark.parametrize("command", [("restore-segments",), ("move-segments", "--below-height", 1)])
+def test_segments_are_changed_only_by_the_owner_of_the_data_directory(root, config, monkeypatch, command):
+    run_command("validator", "init", config)
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    assert "the user that owns" in run_command("validator", *command, config, root / "cold", exit_code=2)
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_file_that_root_stores_stays_readable_for_its_service(tmp_path, exists):
+    if os.geteuid() != 0:
+        pytest.skip("needs root")
+    path = tmp_path / "marker"
+    if exists:
+        path.touch()
+    os.chown(path if exists else tmp_path, 1234, 1235)
+    replace_file(path, b"seat", PRIVATE_MODE)
+    assert (path.stat().st_uid, path.stat().st_gid) == (1234, 1235)

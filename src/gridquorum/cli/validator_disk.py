@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from gridquorum.cli.services import ConfigPath
+from gridquorum.config.durable_files import check_directory_owner
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -100,6 +101,7 @@ def _open_data_directory(config_path: Path) -> Iterator[tuple["FileDisk", "Genes
         explain_storage_errors(setup.data_directory),
         closing(FileDisk(setup.data_directory, is_owner=False)) as disk,
     ):
+        check_directory_owner(setup.data_directory)
         yield disk, setup.genesis
 
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
-from gridquorum.protocol.errors import ServiceError
+from gridquorum.protocol.errors import InputError, ServiceError
 
 PRIVATE_MODE: Final = 0o600
 PUBLIC_MODE: Final = 0o644
@@ -20,7 +20,21 @@ def create_file(path: Path, data: bytes, mode: int) -> None:
 
 
 def replace_file(path: Path, data: bytes, mode: int) -> None:
-    _write_file(path, data, mode, os.replace)
+    _write_file(path, data, mode, _replace_keeping_owner)
+
+
+def check_directory_owner(directory: Path) -> None:
+    """Another user's files, such as root's, would be unreadable for the service that owns `directory`."""
+    if directory.stat().st_uid != os.geteuid():
+        raise InputError(f"{directory}: run this as the user that owns the directory")
+
+
+def _replace_keeping_owner(temporary_name: str, path: Path) -> None:
+    """Root may repeat an `init`, whose files a service's user must still read."""
+    if os.geteuid() == 0:
+        status = (path if path.exists() else path.parent).stat()
+        os.chown(temporary_name, status.st_uid, status.st_gid, follow_symlinks=False)
+    os.replace(temporary_name, path)
 
 
 def _write_file(path: Path, data: bytes, mode: int, publish: Callable[[str, Path], None]) -> None:

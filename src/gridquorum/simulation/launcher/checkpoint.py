@@ -12,6 +12,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 from gridquorum.simulation.launcher.output import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.physics.district import PhysicalState
 from gridquorum.simulation.report import EventReport, FlagReport, IntervalReport, SolveReport
@@ -51,8 +52,11 @@ def write_checkpoint(output_directory: Path, checkpoint: Checkpoint) -> None:
 def read_checkpoint(output_directory: Path) -> Checkpoint:
     path = output_directory / CHECKPOINT_FILE_NAME
     try:
-        return msgspec.msgpack.decode(path.read_bytes(), type=Checkpoint)
+        checkpoint = msgspec.msgpack.decode(path.read_bytes(), type=Checkpoint)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}; a run can resume only after its first solve") from error
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: {error}") from error
+    if (version := checkpoint.header.rules_version) != RULES_VERSION:
+        raise InputError(f"{path}: the run has other rules; resume it with {describe_rules(version)}")
+    return checkpoint

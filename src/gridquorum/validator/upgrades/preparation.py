@@ -1,6 +1,5 @@
 """Prepares a validator for this release, while the earlier one may still run on its data directory."""
 
-import os
 import sys
 from contextlib import closing, suppress
 from pathlib import Path
@@ -8,7 +7,7 @@ from typing import Final
 
 import msgspec
 
-from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.durable_files import PRIVATE_MODE, check_directory_owner, replace_file
 from gridquorum.config.installation import Installation, inspect_earlier_installation, inspect_installation
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.kernels import load_kernels
@@ -58,9 +57,7 @@ def open_earlier_release(data_directory: Path, genesis: Genesis) -> EarlierRelea
 def prepare_upgrade(data_directory: Path, genesis: Genesis, earlier_directory: Path) -> int | None:
     """Rehearse the migration, and record both installations. Return its height; None if it is done."""
     earlier = inspect_earlier_installation(earlier_directory)
-    # Another owner's file, such as root's, would be unreadable for the validator.
-    if data_directory.stat().st_uid != os.geteuid():
-        raise InputError(f"{data_directory}: run this as the user that owns the data directory")
+    check_directory_owner(data_directory)
     height = _rehearse_migration(data_directory, genesis, earlier)
     if height is not None:
         load_kernels(data_directory)

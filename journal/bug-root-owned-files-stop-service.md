@@ -1,0 +1,16 @@
+# Commands that root ran left files which the service could not read
+
+**Found by:** the operator tester, a model.
+
+**Symptom:** After `validator init --owner-key` the validator failed at its next start, and after `restore-segments` at
+its next read.
+
+**Cause:** The new files were root's, with mode 0600.
+
+**Fix:** A file that root replaces keeps its owner, and a new one takes its directory's, which also covers `site init`.
+The commands for segments refuse another user, as `validator upgrade` does.
+
+**Test:** `tests/deployment/test_validator_commands.py`, `test_file_that_root_stores_stays_readable_for_its_service` and
+`test_segments_are_changed_only_by_the_owner_of_the_data_directory`.
+
+**Cost:** None measured.
