@@ -201,3 +201,10 @@ def test_file_that_root_stores_stays_readable_for_its_service(tmp_path, exists):
     os.chown(path if exists else tmp_path, 1234, 1235)
     replace_file(path, b"seat", PRIVATE_MODE)
     assert (path.stat().st_uid, path.stat().st_gid) == (1234, 1235)
+
+
+def test_damaged_record_of_an_upgrade_names_its_remedy(config, caplog):
+    run_command("validator", "init", config)
+    (config.parent / "data" / "upgrade.json").touch()
+    run_command("validator", "run", config, exit_code=2)
+    assert "remove the file" in caplog.text

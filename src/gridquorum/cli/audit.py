@@ -51,26 +51,24 @@ def run_audit(
     start_s = time.monotonic()
     job_count = job_count or count_cores()
     references = [] if min_height is None else [Reference("--min-height", min_height)]
+    earlier = [inspect_earlier_installation(path) for path in earlier_directories or ()]
     with show_progress("Auditing") as on_progress:
         if genesis_path is None:
             from gridquorum.simulation.run_audit import audit_run
 
-            if references or reference_paths or from_height > 1 or earlier_directories:
-                raise InputError(
-                    "--min-height, --compare, --from-height and --earlier-release need --genesis"
-                )
+            if references or reference_paths or from_height > 1:
+                raise InputError("--min-height, --compare and --from-height need --genesis")
             if not (directory / GENESIS_FILE_NAME).exists():
                 raise InputError(
                     f"{directory}: has no {GENESIS_FILE_NAME}, so it is not a simulation's output; "
                     "a validator's data directory needs --genesis and --fingerprint"
                 )
-            result = audit_run(directory, fingerprint, job_count, on_progress)
+            result = audit_run(directory, fingerprint, job_count, on_progress, earlier)
         elif fingerprint is None:
             raise InputError("--genesis needs --fingerprint, from a source other than the audited validator")
         else:
             genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
-            earlier = [inspect_earlier_installation(path) for path in earlier_directories or ()]
             result = audit_data_directory(
                 genesis, directory, references, job_count, on_progress, from_height, earlier
             )

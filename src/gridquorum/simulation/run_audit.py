@@ -2,6 +2,7 @@
 
 import csv
 import datetime
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -14,6 +15,7 @@ from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.tasks import Monitor, Task
 from gridquorum.client import Schedule
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
+from gridquorum.config.installation import Installation
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
@@ -47,7 +49,11 @@ def load_run(directory: Path, fingerprint: str | None = None) -> Run:
 
 
 def audit_run(
-    directory: Path, fingerprint: str | None, job_count: int, on_progress: ProgressCallback = lambda _: None
+    directory: Path,
+    fingerprint: str | None,
+    job_count: int,
+    on_progress: ProgressCallback = lambda _: None,
+    earlier: Sequence[Installation] = (),
 ) -> AuditResult:
     genesis, report, directories = load_run(directory, fingerprint)
     source = str(directory / output.REPORT_FILE_NAME)
@@ -65,7 +71,7 @@ def audit_run(
         if solve.outcome == "published" and 0 < solve.height <= copies[0].height
         if is_sampled(solve.solve, max(report.sample_spacing, 1))
     ]
-    result = audit_ledger(genesis, copies, [reference], job_count, on_progress, tasks)
+    result = audit_ledger(genesis, copies, [reference], job_count, on_progress, tasks, earlier=earlier)
     if not result.findings.faults:
         result.findings.faults += _compare_report(genesis, report, result.findings, source)
     return result

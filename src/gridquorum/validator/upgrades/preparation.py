@@ -36,7 +36,12 @@ class PreparedUpgrade(msgspec.Struct, frozen=True):
 
 def read_prepared_upgrade(data_directory: Path) -> PreparedUpgrade | None:
     path = data_directory / _FILE_NAME
-    return read_versioned_file(path, _KIND).decode_content(PreparedUpgrade) if path.exists() else None
+    try:
+        return read_versioned_file(path, _KIND).decode_content(PreparedUpgrade) if path.exists() else None
+    except InputError as error:
+        raise InputError(
+            f"{error}; if it is damaged, remove the file and repeat `validator upgrade`"
+        ) from error
 
 
 def write_prepared_upgrade(data_directory: Path, upgrade: PreparedUpgrade) -> None:
