@@ -1,6 +1,7 @@
 """Founds a small district through the commands, with each party in its own directory."""
 
 import datetime
+import random
 import shutil
 import socket
 import time
@@ -72,6 +73,11 @@ tls_key = "tls.key"
 data_directory = "data"
 listen_host = "127.0.0.1"
 """
+# Linux assigns none of these by itself. Parallel tests share them by an abstract socket for each.
+TEST_PORTS = range(27_000, 32_768)
+MAX_PORT_LOCK_COUNT = 128
+
+_port_locks = []
 
 
 def run_command(*arguments, exit_code=0):
@@ -81,10 +87,22 @@ def run_command(*arguments, exit_code=0):
 
 
 def find_free_ports(count):
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    ports = [listener.getsockname()[1] for listener in listeners]
-    for listener in listeners:
-        listener.close()
+    """Each stays free until a test binds it, and while its process is down."""
+    ports = []
+    for port in random.SystemRandom().sample(TEST_PORTS, len(TEST_PORTS)):
+        if len(ports) == count:
+            break
+        lock = socket.socket(socket.AF_UNIX)
+        try:
+            lock.bind(f"\0gridquorum test port {port}")
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            lock.close()
+        else:
+            ports.append(port)
+            _port_locks.append(lock)
+    while len(_port_locks) > MAX_PORT_LOCK_COUNT:
+        _port_locks.pop(0).close()
     return ports
 
 
