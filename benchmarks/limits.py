@@ -84,7 +84,12 @@ def run_day(options, day):
 
     with ExitStack() as patches:
         if "margins" in options.without:
-            without_margins = lambda *arguments: margins.compute_margins(*arguments).remove()  # noqa: E731
+
+            def without_margins(topology, limits_w, errors_w, shift_w, _):
+                return margins.compute_margins(
+                    topology, limits_w, errors_w, shift_w, margins.MarginCuts(tuple(limits_w))
+                )
+
             patches.enter_context(mock.patch.object(solve_lifecycle, "compute_margins", without_margins))
         if "corrections" in options.without:
             patches.enter_context(mock.patch.object(solve_triggers, "find_due_correction", lambda *_: None))

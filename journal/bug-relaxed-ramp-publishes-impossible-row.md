@@ -14,8 +14,8 @@ states in `OpenSolve.ramp_excesses_w` the market, the direction and the amount b
 **Rejected or failed:** A higher cost of the excess would set a scarcity price. With the retry after containment, a load
 beyond the ramp was held, and the boiler never followed it.
 
-**Cost:** One more retry, and a new field in the header. In that retry each generator of the failing market may use the
-whole amount, so together they can pass their ramps by more than is needed.
+**Cost:** One more retry, and a new field in the header. bug-ramps-passed-by-more-than-shortage.md divides the amount
+among the generators.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_failed_solves_do_not_relax_a_ramp_that_did_not_cause_them` and
 `test_relaxed_ramp_is_passed_only_by_the_shortage_and_only_in_its_market`.

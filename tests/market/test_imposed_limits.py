@@ -1,7 +1,7 @@
 """What the market imposes never stops an honest district's planning, sets its prices or passes a limit."""
 
 import copy
-from itertools import product
+from itertools import groupby, product
 
 import numpy as np
 import pytest
@@ -13,7 +13,6 @@ from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -239,6 +238,8 @@ def test_planning_resumes_after_a_load_change_beyond_the_only_supplier_s_ramp(de
         outputs_kw.append(-district.physics.compute_power_w()[2, HEAT] / 1000)
     assert np.abs(np.diff(outputs_kw)).max() <= ramp_kw + 0.01
     assert outputs_kw[-1] == pytest.approx(400 + delta_kw, rel=0.06)
+    is_published = [end.failure is None for end in district.solve_ends if not end.is_retried]
+    assert len(list(groupby(is_published))) == 3, "solves fail again after the first relaxed plan"
     assert district.state.schedule.plan.first_interval == district.time_ms // INTERVAL_MS + 1
 
 
@@ -348,7 +349,6 @@ def test_shift_does_not_set_a_scarcity_price_below_the_cap(cost_per_kwh):
         assert get_prices(district)[HEAT].max() < 0.1
 
 
-@mark_known_bug("each generator may pass its ramp by the whole shortage")
 def test_generators_together_pass_their_ramps_only_by_the_shortage():
     boiler = create_boiler_site(1000, ramp_kw=20)
     standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
@@ -358,3 +358,20 @@ def test_generators_together_pass_their_ramps_only_by_the_shortage():
         agent.planner.record_state(0, agent.controller.interval, 0.0)
     district.run_until(0)
     assert -district.state.schedule.plan.power_w[2:4, HEAT, 0].sum() <= 140_000 + 2 * TOLERANCE_W
+
+
+@pytest.mark.parametrize("is_one_site", [False, True])
+def test_generator_passes_its_ramp_by_the_share_that_another_cannot_supply(is_one_site):
+    large, small = (create_boiler_site(max_kw, ramp_kw=20).devices[0] for max_kw in (1000, 40))
+    standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
+    devices = ((large, small), ()) if is_one_site else ((large,), (small,))
+    first, second = (
+        create_site(f"boiler-{index}", *item, heat=(0, 1040)) for index, item in enumerate(devices)
+    )
+    district = start_district((*create_heat_sites(first, 540), second, standby))
+    for agent in district.agents[2:4]:
+        for index in range(len(agent.planner.timelines)):
+            agent.planner.record_state(index, agent.controller.interval, 0.0)
+    district.run_until(0)
+    assert list_final_failures(district) == []
+    assert -district.state.schedule.plan.power_w[2:4, HEAT, 0].sum() <= 140_000 + 1.5 * TOLERANCE_W

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from gridquorum.market.exchange.zones import UNLIMITED_W
-from gridquorum.market.margins import compute_margins
+from gridquorum.market.margins import MarginCuts, compute_margins
 from gridquorum.market.metering.limit_flows import GRID_LIMIT, estimate_errors
 from gridquorum.protocol.outcome import Margin
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
@@ -48,7 +48,8 @@ def test_a_margin_that_cannot_be_kept_gives_way(kind):
     district.run_until(0.11)
     assert all(end.is_retried for end in district.solve_ends if end.failure)
     assert [end.failure is None for end in district.solve_ends[-2:]] == [False, True]
-    assert district.state.schedule.plan.margins == ()
+    feeders = [margin.feeder for margin in district.state.schedule.plan.margins]
+    assert feeders == ([None] if kind == "feeder" else [])
 
 
 def test_a_positive_shift_does_not_raise_the_import_past_the_contract():
@@ -88,7 +89,7 @@ def test_no_errors_take_more_than_a_tenth_of_a_limit():
     }
     limits_w[FEEDER_LIMIT][..., 5] = 0
     margins = compute_margins(
-        district.topology, limits_w, errors_w + (1 << 40), np.zeros(VECTOR_SHAPE, np.int64)
+        district.topology, limits_w, errors_w + (1 << 40), np.zeros(VECTOR_SHAPE, np.int64), MarginCuts()
     )
     assert not margins.margins_w[GRID_LIMIT].any()
     assert np.array_equal(margins.margins_w[FEEDER_LIMIT], limits_w[FEEDER_LIMIT] // 10)

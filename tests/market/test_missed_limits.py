@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.settlement.positions import compute_shadow_prices
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import FeederRestriction
@@ -11,12 +12,13 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
-from tests.known_bugs import mark_known_bug
+from gridquorum.site.specification import CurtailableLoad
 from tests.market import test_drift
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
     GRID,
+    LIMIT_KINDS,
     LIMIT_KW,
     create_limited_scenario,
     get_planned_flows_kw,
@@ -59,7 +61,6 @@ def test_correction_uses_all_flexibility_that_it_needs():
     assert district.physics.compute_power_w()[1, 0] < 4000, "the depot still charges"
 
 
-@mark_known_bug("a solve that cannot keep one margin is retried without any")
 def test_tight_feeder_keeps_the_margin_of_another():
     scenario = create_limited_scenario("feeder", feeder_loss_fraction=0.02)
     tight = create_limited_scenario("feeder", plant_kw=645)
@@ -68,6 +69,20 @@ def test_tight_feeder_keeps_the_margin_of_another():
     district = InProcessDistrict(replace(scenario, sites=(*scenario.sites, *sites), feeders=feeders))
     district.run_until(0.11)
     assert get_planned_flows_kw(district).max() == pytest.approx(LIMIT_KW - 20, abs=2)
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize(("load_kw", "flow_kw"), [(370, 970), (395, 980)])
+def test_margin_for_errors_sheds_no_load_at_a_scarcity_price(kind, load_kw, flow_kw):
+    """The usual error is 60 kW, of which 20 kW are the surveyed losses."""
+    load = CurtailableLoad(
+        market="electricity", profile=1.0, scale_kw=load_kw, min_fraction=0, cost_per_kwh=3
+    )
+    district = start_district(kind, (load,), feeder_loss_fraction=0.02)
+    district.state.accounts.metering.flow_errors_w[:, 0, 1] = 60_000
+    district.run_until(0.11)
+    assert get_planned_flows_kw(district) == pytest.approx(flow_kw, abs=5)
+    assert (compute_shadow_prices(district.state.schedule.plan).max() > 1_000_000) == (load_kw > 380)
 
 
 def test_drift_is_repaid_at_the_default_rescheduling_cost():

@@ -11,14 +11,24 @@ import numpy as np
 from msgspec import Struct, structs
 
 from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
 from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, UNLIMITED_W, Zones
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, estimate_errors, sum_by_limit
+from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Margin
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int64Array
 
 MAX_MARGIN_DIVISOR: Final = 10
+
+
+class MarginCuts(Record, frozen=True):
+    """The limits whose margins a solve could not keep."""
+
+    removed_limits: tuple[int, ...] = ()
+    # These keep their allowance for losses and for the shift.
+    reduced_limits: tuple[int, ...] = ()
 
 
 class Margins(Struct, frozen=True):
@@ -28,6 +38,8 @@ class Margins(Struct, frozen=True):
     limits_w: Int64Array
     margins_w: Int64Array
     published: tuple[Margin, ...]
+    # The part of `margins_w` that the usual error adds to the losses.
+    errors_w: Int64Array
 
     @property
     def grid_margins_w(self) -> Int64Array:
@@ -47,11 +59,11 @@ class Margins(Struct, frozen=True):
         excess_w: Int64Array = draw_w[:, :, None] * DIRECTION_SIGNS[:, None] - self.limits_w + self.margins_w
         return excess_w
 
-    def is_binding(self, topology: Topology, power_w: Int64Array, tolerance_w: int) -> bool:
+    def find_binding(self, topology: Topology, power_w: Int64Array, tolerance_w: int) -> Mask:
         is_reached = (
             self.find_excesses(topology, power_w) > -tolerance_w - self.limits_w // LIMIT_SLACK_DIVISOR
         )
-        return bool((is_reached & (self.margins_w > 0)).any())
+        return is_reached & (self.margins_w > 0)
 
     def replace_first_interval(self, limits_w: Int64Array, margins_w: Int64Array) -> "Margins":
         """The arguments have a row for every limit."""
@@ -64,12 +76,13 @@ class Margins(Struct, frozen=True):
         limits_w = np.where(is_first, self.limits_w, UNLIMITED_W)
         return structs.replace(self, limits_w=limits_w, margins_w=self.margins_w * is_first)
 
-    def remove(self) -> "Margins":
-        return structs.replace(self, margins_w=np.zeros_like(self.margins_w), published=())
-
 
 def compute_margins(
-    topology: Topology, limits_w: dict[int, Int64Array], errors_w: Int64Array, shift_w: Int64Array
+    topology: Topology,
+    limits_w: dict[int, Int64Array],
+    errors_w: Int64Array,
+    shift_w: Int64Array,
+    cuts: MarginCuts,
 ) -> Margins:
     """`limits_w` is by limit, and begins with GRID_LIMIT."""
     limits, stacked_w = np.array(list(limits_w), np.int64), np.stack(list(limits_w.values()))
@@ -77,9 +90,12 @@ def compute_margins(
     largest_w, usual_w = finite_w.max(-1), estimate_errors(errors_w)[limits]
     # Less than the slack that a solve leaves anyway is the rounding of registers and rows.
     usual_w *= (usual_w > largest_w // LIMIT_SLACK_DIVISOR) & (largest_w > 0)
-    losses_w = largest_w[..., DRAW] * topology.parameters.feeder_loss_ppm // PPM
-    usual_w[..., DRAW] = np.maximum(usual_w[..., DRAW], losses_w)
+    losses_w = largest_w * topology.parameters.feeder_loss_ppm // PPM
+    losses_w[..., SUPPLY] = 0
+    usual_w = np.maximum(usual_w * ~np.isin(limits, cuts.reduced_limits)[:, None, None], losses_w)
+    finite_w[np.isin(limits, cuts.removed_limits)] = 0
     margins_w = np.minimum(usual_w[..., None], finite_w // MAX_MARGIN_DIVISOR)
+    uncertain_w = (margins_w - losses_w[..., None]).clip(0)
     # The rows sum to the shift, so the connection carries its own row and the shift.
     shifted_w = (shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None]).clip(0)
     margins_w[GRID_LIMIT, ELECTRICITY] += shifted_w
@@ -88,4 +104,4 @@ def compute_margins(
         Margin(int(limits[row]) - 1 if row else None, market, *usual_w[row, market, [DRAW, SUPPLY]].tolist())
         for row, market in np.argwhere(margins_w.any((2, 3))).tolist()
     )
-    return Margins(limits, stacked_w, margins_w, published)
+    return Margins(limits, stacked_w, margins_w, published, uncertain_w)

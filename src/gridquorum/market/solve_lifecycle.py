@@ -37,9 +37,10 @@ from gridquorum.market.solve.failures import (
     describe_failure,
     describe_missed_solve,
     list_lost_suppliers,
-    plan_ramp_excesses,
     plan_range_extension,
+    relax_ramps,
 )
+from gridquorum.market.solve.margin_retries import plan_margin_reduction, plan_margin_removal
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
@@ -93,10 +94,9 @@ def start_correction(state: State, block: BlockInput, correction: CorrectionTask
     timeout_ms = min(timeout_ms, (interval + 1) * INTERVAL_MS - block.time_ms)
     accounts, shift_w = keep_target(state.accounts, interval)
     deadlines_ms = block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms
-    # Margins that the plan in force could not keep would only cost a retry.
-    has_margins = state.schedule is not None and bool(state.schedule.plan.margins)
     state, correction = open_correction(structs.replace(state, accounts=accounts), correction, block.time_ms)
-    task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, has_margins, correction)
+    # Margins that the plan in force could not keep would only cost a retry.
+    task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, state.margin_cuts, correction)
     return _open_first_attempt(state, block, task)
 
 
@@ -145,8 +145,9 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin)
         contained_sites += task.containment.held_sites
     errors_w = state.accounts.metering.flow_errors_w
-    margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
-    margins = margins if task.has_margins else margins.remove()
+    margins = compute_margins(
+        topology, list_limits(state, task.first_interval), errors_w, task.shift_w, task.margin_cuts
+    )
     correction, warm_start = None, state.warm_start
     if task.correction is not None:
         correction, margins = plan_correction(
@@ -223,6 +224,9 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     elif is_harmful.any():
         failure = describe_harmful_shift(task, is_harmful)
         state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
+    elif reduction := plan_margin_reduction(state.roster.topology, solve):
+        cuts, failure = reduction
+        state = _open_solve(state, block, structs.replace(task, margin_cuts=cuts))
     elif result := solve.get_result():
         plan, warm_start = result
         if plan.correction is not None and (position := state.accounts.positions.get(plan.first_interval)):
@@ -232,6 +236,9 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
             max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
         else:
             state = structs.replace(_withdraw_claim(state, plan), warm_start=warm_start)
+            state = structs.replace(
+                state, margin_cuts=task.margin_cuts, is_ramp_relaxed=task.ramp_retry_count > 0
+            )
             is_repeat_due = 0 < warm_start.overdue_count <= MAX_OVERDUE_REPEAT_COUNT
             state = structs.replace(state, is_repeat_due=is_repeat_due)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
@@ -313,10 +320,12 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         extension_w := plan_range_extension(solve, _find_trusted_sites(state, block), tolerance_w)
     ) is not None:
         return _retry_with_extension(state, block, task, extension_w)
-    if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
-        return _open_solve(state, block, structs.replace(task, has_margins=False))
-    if _is_schedule_outdated(state, task) and (excesses_w := plan_ramp_excesses(solve, tolerance_w)):
-        return _open_solve(state, block, structs.replace(task, ramp_excesses_w=excesses_w))
+    if cuts := plan_margin_removal(state.roster.topology, solve):
+        return _open_solve(state, block, structs.replace(task, margin_cuts=cuts))
+    # After a relaxed plan, the generators are still catching up with their rows.
+    may_relax = state.is_ramp_relaxed or _is_schedule_outdated(state, task)
+    if may_relax and (relaxed_task := relax_ramps(solve, tolerance_w)):
+        return _open_solve(state, block, relaxed_task)
     if containment is not None:
         return _open_solve(state, block, structs.replace(task, containment=containment))
     if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.margins import MarginCuts
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.restrictions import Restrictions
 from gridquorum.market.schedule import Schedule
@@ -79,6 +80,9 @@ class State(Record, frozen=True):
     slow_sites: tuple[int, ...] = ()
     # The time of the block that confirmed the last schedule.
     confirmation_ms: int = 0
+    # Of the last plan for a whole day.
+    margin_cuts: MarginCuts = MarginCuts()
+    is_ramp_relaxed: bool = False
 
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""

@@ -253,6 +253,9 @@ class LocalProblem:
                 terms[market].append(Term(control, -factor))
                 if isinstance(model.device, Grid):
                     self._grid_variables.append(control)
+        for shares in context.ramp_excess_terms.values():
+            if len(shares) > 1:
+                context.builder.add_row([*shares, Term(context.builder.add_variable(0.0, np.inf), 1.0)], 1.0)
         return fixed_kw, terms
 
 

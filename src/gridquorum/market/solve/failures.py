@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
@@ -12,7 +13,7 @@ from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.range_extensions import plan_extension
-from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -22,24 +23,30 @@ MAX_NAMED_SITE_COUNT: Final = 64
 RANGE_EXTENSION_FACTOR: Final = 2
 # A price that differs from the first by less than this fraction is as accurate as any other.
 CHANGED_PRICE_DIVISOR: Final = 20
+# A site counts as ramping if its change is more than this fraction of the largest.
+RAMPING_SITE_DIVISOR: Final = 8
 
 
-def plan_ramp_excesses(solve: Solve, tolerance_w: int) -> tuple[int, int] | None:
-    """Return by market how far a retry lets generators begin beyond their ramps, if a ramp can be the cause.
+def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
+    """Return a retry that lets generators begin beyond their ramps, if a ramp can be the cause.
 
-    That is so where the first interval would fail without its shift, and some site helps more in the second.
+    That is so where the first interval would fail without its shift, and some sites help more in the second.
+    They share the imbalance. Since some may be unable to, a second retry gives each all that is left.
     """
     excess_w, power_w = find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
     shift_w, signs = solve.task.shift_w[:, 0], np.sign(excess_w[0])
     excess_w[0] = signs * (np.abs(excess_w[0]) + (shift_w * signs).clip(max=0)).clip(0)
     largest_w = excess_w[np.abs(excess_w).argmax(0), np.arange(MARKET_COUNT)]
     signs = np.sign(largest_w)
-    is_ramping = ((power_w[..., 0] - power_w[..., 1]) * signs > MIN_TOLERANCE_W).any(0)
-    if any(solve.task.ramp_excesses_w) or not is_ramping.any():
+    task, help_w = solve.task, (power_w[..., 0] - power_w[..., 1]) * signs
+    site_counts = (help_w > np.maximum(help_w.max(0) // RAMPING_SITE_DIVISOR, MIN_TOLERANCE_W)).sum(0)
+    if task.ramp_retry_count > 1 or not site_counts.any():
         return None
     # With no room to spare, the price would stay at its maximum.
-    electricity_w, heat_w = ((largest_w + signs * tolerance_w) * is_ramping).tolist()
-    return electricity_w, heat_w
+    added_w = (largest_w + signs * tolerance_w) * (site_counts > 0)
+    added_w //= 1 if task.ramp_retry_count else site_counts.clip(1)
+    electricity_w, heat_w = (added_w + task.ramp_excesses_w).tolist()
+    return replace(task, ramp_excesses_w=(electricity_w, heat_w), ramp_retry_count=task.ramp_retry_count + 1)
 
 
 def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:

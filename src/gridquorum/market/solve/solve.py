@@ -10,7 +10,7 @@ from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
-from gridquorum.market.margins import Margins
+from gridquorum.market.margins import MarginCuts, Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.drift_deadlines import DriftDeadlines
@@ -62,8 +62,7 @@ class Task(Struct, frozen=True):
     closing_deadline_ms: int
     deadline_ms: int
     containment: Containment | None = None
-    # False in a retry, since a margin gives way before planning stops.
-    has_margins: bool = True
+    margin_cuts: MarginCuts = MarginCuts()
     correction: CorrectionTask | None = None
     # The markets in which a retry has returned to the shift in force.
     restored_markets: tuple[int, ...] = ()
@@ -73,6 +72,7 @@ class Task(Struct, frozen=True):
     lost_sites: tuple[int, ...] = ()
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
+    ramp_retry_count: int = 0
     withdrawal_count: int = 0
     drift_deadlines: DriftDeadlines = DriftDeadlines()
     # Whether it only refines an overdue solve, and gives way to any other.

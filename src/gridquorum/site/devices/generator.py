@@ -56,10 +56,11 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
                 Term(output, -1 / np.roll(durations, 1), lag=1),
                 Term(change, -1.0),
             ]
-            for sign, excess_kw in self._list_ramp_excesses(context):
+            for sign, (excess_kw, market) in self._find_ramp_excesses(context).items():
                 cost = RAMP_EXCESS_COST * context.account_unit_value
                 excess = builder.add_variable(0.0, create_first_interval_values(excess_kw), cost)
                 terms.append(Term(excess, -sign))
+                context.ramp_excess_terms.setdefault(market, []).append(Term(excess, 1 / excess_kw))
             builder.add_row(terms, create_first_interval_values(state or 0.0))
         return [output]
 
@@ -81,16 +82,18 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         reach_kw = self.device.ramp_kw * np.arange(1.0, HORIZON + 1)
         return controls_kw.clip(state - reach_kw, state + reach_kw)
 
-    def _list_ramp_excesses(self, context: PlanContext) -> list[tuple[float, float]]:
-        """Return each direction in which the first output may pass the ramp, with its limit in kW."""
+    def _find_ramp_excesses(self, context: PlanContext) -> dict[float, tuple[float, int]]:
+        """Return by direction how far, in kW, the first output may pass the ramp, and for which market."""
         if context.ramp_excesses_kw is None:
-            return []
+            return {}
         couplings = self.get_couplings(context.forecast, context.first_interval, HORIZON)
         outputs_kw = [
-            -float(context.ramp_excesses_kw[market] / factor) for _, market, factor in couplings if factor
+            (-float(context.ramp_excesses_kw[market] / factor), market)
+            for _, market, factor in couplings
+            if factor
         ]
-        limits_kw = {sign: max((sign * kw for kw in outputs_kw), default=0.0) for sign in (-1.0, 1.0)}
-        return [(sign, limit_kw) for sign, limit_kw in limits_kw.items() if limit_kw > 0]
+        limits = {sign: max((sign * kw, market) for kw, market in outputs_kw) for sign in (-1.0, 1.0)}
+        return {sign: limit for sign, limit in limits.items() if limit[0] > 0}
 
     def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
         """After an outage, the output returns to its range at the full ramp rate."""

@@ -12,7 +12,7 @@ import numpy as np
 
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import ProgramBuilder, Values
+from gridquorum.site.solver.program import ProgramBuilder, Term, Values
 from gridquorum.site.specification import Device, Series
 
 ENERGY_SHORTFALL_PENALTY = 1.0
@@ -53,6 +53,8 @@ class PlanContext:
     grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
     # By market: the supply, or if negative its reduction, that a generator may add beyond its first ramp.
     ramp_excesses_kw: FloatArray | None = None
+    # By market: each generator's share of that amount.
+    ramp_excess_terms: dict[int, list[Term]] = field(default_factory=dict)
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.
