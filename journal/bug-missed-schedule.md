@@ -11,8 +11,7 @@ current interval.
 consecutive. Otherwise the agent reads its row at earlier heights, back to the schedule that binds the present, and plans
 what it lacked. While that read fails, the status has `schedule_missed`.
 
-**Cost:** One read after a gap in the solve numbers. Between a restart and that read, the stored row applies. A missed
-correction still changes no set-point in its own interval, since only the lost plan tells what its mean stands for.
+**Cost:** One read after a gap in the solve numbers. Between a restart and that read, the stored row applies.
 
 **Test:** `tests/deployment/test_live_faults.py`, `test_agent_reads_the_schedule_that_it_has_missed`, and
 `tests/site/test_control_faults.py`, `test_missed_schedule_replaces_the_stored_one_only_until_the_latest_binds`.

@@ -1,5 +1,7 @@
 """Corrections and margins keep every limit that they can, and drift is repaid."""
 
+import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -12,11 +14,13 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
+from gridquorum.site.control.controller import Controller
 from gridquorum.site.specification import CurtailableLoad
 from tests.market import test_drift
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
+    FLEXIBLE_SITE,
     GRID,
     LIMIT_KINDS,
     LIMIT_KW,
@@ -59,6 +63,29 @@ def test_correction_uses_all_flexibility_that_it_needs():
     district.run_until(19.9)
     run_until(district, 20.5)
     assert district.physics.compute_power_w()[1, 0] < 4000, "the depot still charges"
+
+
+def test_agent_that_restarts_before_a_correction_binds_still_follows_it():
+    def restart_agent(_, transition):
+        schedule = transition.state.schedule
+        if schedule and schedule.plan.correction and not schedule.is_confirmed:
+            old = district.agents[FLEXIBLE_SITE]
+            controller, agent = old.controller, district._create_agent(FLEXIBLE_SITE)
+            record = copy.deepcopy(saved_records[-1])
+            agent.controller = Controller(agent.planner, list(record.devices), record, controller.interval)
+            agent.controller.on_change = lambda: district._changed_sites.add(FLEXIBLE_SITE)
+            agent.store, district.agents[FLEXIBLE_SITE] = old.store, agent
+
+    def save_record():
+        saved_records.append(copy.deepcopy(district.agents[FLEXIBLE_SITE].controller.update_record()))
+        district._changed_sites.add(FLEXIBLE_SITE)
+
+    district = start_district("grid", (DEPOT, BATTERY), events=(create_step(500),), on_block=restart_agent)
+    saved_records, district.agents[FLEXIBLE_SITE].controller.on_change = [], save_record
+    district.run_until(19.9)
+    run_until(district, 20.2)
+    assert len(list_corrections(district)) == 1
+    assert district.physics.compute_power_w()[:GRID, 0].sum() == pytest.approx(1000 * LIMIT_KW, abs=15_000)
 
 
 def test_tight_feeder_keeps_the_margin_of_another():

@@ -23,11 +23,11 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
-from gridquorum.site.control.records import Commitment
+from gridquorum.site.control.records import Commitment, CorrectionBid
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
-from gridquorum.site.problem import Remainder
+from gridquorum.site.problem import W_PER_KW, Remainder
 from gridquorum.site.tariff import create_tariff
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
@@ -41,15 +41,20 @@ HELD_REQUEST_SPACING_MS: Final = 5000
 _logger: Final = logging.getLogger(__name__)
 
 
-def create_commitment(schedule: ScheduleReference, row: ScheduleRow, plan: LocalPlan | None) -> Commitment:
+def create_commitment(
+    schedule: ScheduleReference, row: ScheduleRow, plan: LocalPlan | None, bid: CorrectionBid | None
+) -> Commitment:
     """`schedule` must bind. `plan` is the one behind the site's bid, if the site has it."""
     binding_interval, rest_power_w = schedule.binding_interval or row.first_interval, None
     if binding_interval == schedule.corrected_interval:
-        # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
-        if plan is None:
-            binding_interval += 1
-        else:
+        if plan is not None:
             rest_power_w = tuple(plan.problem.compute_rest_power_w(plan.power_w).tolist())
+        elif bid is not None and bid.solve == schedule.solve and not row.is_held:
+            mean_w = decode_power_vector(row.power_w)[:, binding_interval - row.first_interval]
+            rest_power_w = bid.compute_rest_power_w(mean_w)
+        else:
+            # A held site's mean stands for its set-points in force.
+            binding_interval += 1
     return Commitment(
         schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w, rest_power_w
     )
@@ -159,6 +164,11 @@ class AgentCore:
             problem = self._create_problem(solve, request, header)
             self._history = history = SolveHistory(solve.solve, problem, solve.round)
             self.controller.freeze_inputs()
+            if problem.remainder is not None and not problem.has_grid:
+                uncontrolled_w = tuple(round(W_PER_KW * item) for item in problem.uncontrolled_kw.tolist())
+                self.controller.record_correction_bid(
+                    CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
+                )
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
@@ -212,7 +222,8 @@ class AgentCore:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            self.controller.adopt_commitment(create_commitment(schedule, row, plan), plan)
+            commitment = create_commitment(schedule, row, plan, self.controller.record.correction_bid)
+            self.controller.adopt_commitment(commitment, plan)
         if outcome.open_solve is None:
             prices = decode_vector64(row.add_premiums(outcome.prices))
             self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)

@@ -161,6 +161,10 @@ class LocalProblem:
             report_relaxation = partial(_report_relaxation, self._site_id, self.warnings)
             self._solver = SequenceSolver(self._program, self._exchanges, report_relaxation)
 
+    @property
+    def has_grid(self) -> bool:
+        return bool(self._grid_variables)
+
     def start_from(self, plan: LocalPlan) -> None:
         """Speed up the first step with an earlier problem's plan. It does not change any result."""
         if self._solver is not None and plan.optimum is not None:

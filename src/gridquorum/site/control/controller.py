@@ -19,7 +19,14 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
-from gridquorum.site.control.records import FILE_NAME, Commitment, DeviceRecord, SiteRecord, TimedControls
+from gridquorum.site.control.records import (
+    FILE_NAME,
+    Commitment,
+    CorrectionBid,
+    DeviceRecord,
+    SiteRecord,
+    TimedControls,
+)
 from gridquorum.site.control.set_points import MATERIAL_CUT_FRACTION, describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
@@ -115,6 +122,10 @@ class Controller:
         """Call when a solve's problem is built, which then reflects every input so far."""
         self.record.needs_solve, self.frozen_forecast = False, self.planner.forecast
         self._surprises.clear()
+
+    def record_correction_bid(self, bid: CorrectionBid) -> None:
+        self.record.correction_bid = bid
+        self.on_change()
 
     def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
         """`plan` is the one behind the site's bid. If the row is another, the nearest plan to it applies."""

@@ -49,6 +49,18 @@ class Commitment(msgspec.Struct, frozen=True):
         return power_w
 
 
+class CorrectionBid(msgspec.Struct, frozen=True):
+    """What tells the power that a correction's row stands for, if the plan behind the bid is lost."""
+
+    solve: int
+    # The part of the interval that it plans, and by market the part of the mean that it cannot change.
+    fraction: float
+    uncontrolled_w: tuple[int, ...]
+
+    def compute_rest_power_w(self, mean_w: Int64Array) -> tuple[int, ...]:
+        return tuple(round(item / self.fraction) for item in (mean_w - self.uncontrolled_w).tolist())
+
+
 class TimedControls(msgspec.Struct, frozen=True):
     controls_kw: dict[str, float]
     expiry_ms: int
@@ -135,6 +147,8 @@ class SiteRecord(msgspec.Struct):
     pending_devices: dict[str, DeviceRecord] = {}
     # From before the latest advances of `interval`, oldest first. A restart loses the planner's history.
     earlier_checkpoints: list[Checkpoint] = []
+    # Of the latest correction in which the site may have bid.
+    correction_bid: CorrectionBid | None = None
 
     @property
     def height(self) -> int:

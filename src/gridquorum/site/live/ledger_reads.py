@@ -30,7 +30,7 @@ async def fetch_missed_schedules(reader: Reader, controller: Controller, join_he
         schedule = result.proof.header.outcome.schedule
         if result.value is None or schedule is None or schedule.height <= min_height:
             break
-        missed.append(create_commitment(schedule, result.value[1], None))
+        missed.append(create_commitment(schedule, result.value[1], None, controller.record.correction_bid))
         if missed[-1].binding_interval <= controller.interval:
             break
         height = schedule.height
