@@ -32,7 +32,7 @@ Of 1,800 solves of 150 fresh districts (seeds 3001 to 3150), one then missed a b
 
 | Seed | Cause | Fix |
 | --- | --- | --- |
-| 3099, 0.37% of opportunity | A price of -76.2 for a cost of -75.9 was within the target, which was relative to that price. | Only an eighth of a price beyond 1 widens the target. |
+| 3099, 0.37% of opportunity | A price of -76.2 for a cost of -75.9 was within the target, which was relative to that price. | Only a small part of a price beyond 1 widens the target. |
 | 175, a price 45% off, and 67 | The weights followed each round's movement, which sustained a cycle until the solve was overdue. | From step 48 on, they change by an eighth as much. The strict target then holds for 160 steps instead of 40. |
 
 The attempts on the 24 solves of the seeds 67 and 175:
@@ -48,7 +48,12 @@ The attempts on the 24 solves of the seeds 67 and 175:
 With a quarter, 1 of 960 solves of 80 fresh districts missed a bound (seed 5056), and holding the strict target made the search cycle there. On the 72 solves of six hard districts, the worst was at 94% of
 a bound with a quarter and then a sixteenth, and at 50% with an eighth and the held target.
 
-**Result:** See [the measurements](../docs/performance.md#accuracy). The error remains an estimate.
+With an eighth of a scarcity price in the target, 1 of 1,800 solves of 150 fresh districts of up to 400 sites missed a bound (seed 6139): 2% of opportunity, where storage tied 12 intervals at a price of -40.
+With 1/32 it meets the bounds. With 1/64 it missed the cost by 0.17%, so that is partly chance.
+
+**Result:** Of 1,200 solves of 100 further districts of up to 40 sites, one missed a bound, so that run still exits 1. Eight warm solves of 400 sites took 25 rounds in the mean, and 34 before.
+
+**Still open:** In that one (seed 7017), a single price is 6.9% off, while the cost and the opportunity are within 0.003%. Its cause was not traced. Its test is expected to fail.
 
 **Cost:** More rounds; see [the measurements](../docs/performance.md#accuracy). A correction waits for an open solve, so it can begin later.
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.market import solve_lifecycle
 from gridquorum.market.solve_lifecycle import MAX_OVERDUE_REPEAT_COUNT
+from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
@@ -65,8 +66,14 @@ def test_overdue_solve_keeps_the_prices_of_its_search(monkeypatch):
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= 4 * MAX_PRICE_ERROR
 
 
-def test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it():
-    assert [verdict for verdict in run_district(3099, 4) if verdict.list_violations()] == []
+@pytest.mark.parametrize(("seed", "solve_count"), [(3099, 4), (6139, 1)])
+def test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
+
+
+@mark_known_bug("the error is an estimate, and misses one price that is 6.9% off here")
+def test_every_price_of_a_drift_solve_is_accurate():
+    assert [verdict for verdict in run_district(7017, 8, 40) if verdict.list_violations()] == []
 
 
 def test_comparison_detects_a_harmless_shift_that_is_dropped(monkeypatch):

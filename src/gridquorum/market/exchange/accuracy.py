@@ -71,7 +71,7 @@ DOMINANT_VOLUME_FACTOR: Final = 2
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.
 SCARCITY_VALUE_DIVISOR: Final = 32
 # So only this fraction of a price beyond SCARCITY_PRICE widens its allowed uncertainty.
-SCARCITY_UNCERTAINTY_DIVISOR: Final = 8
+SCARCITY_UNCERTAINTY_DIVISOR: Final = 32
 # Marginal costs this close to a price, relative to the maximum price, count as equal to it in a certificate.
 CERTIFICATE_PRICE_DIVISOR: Final = 64
 
