@@ -209,17 +209,24 @@ def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64
     limits_w[_list_waiting_limits(state, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
-    own = project_limit_meters(state.roster.topology, state.accounts.metering, interval)
+    own = _project_limit_meters(state, interval)
     return own, limits_w + own.resolution_w[:, None, None]
+
+
+def _project_limit_meters(state: State, interval: int) -> LimitMeters:
+    topology, accounts = state.roster.topology, state.accounts
+    return project_limit_meters(
+        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, interval
+    )
 
 
 def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     topology, accounts = state.roster.topology, state.accounts
     position, flagged_sites = accounts.positions[interval], get_flagged_sites(accounts.cases)
     deviations_w, power_deviations_w, is_unknown = project_site_deviations(
-        topology, accounts.metering, position, flagged_sites, time_ms
+        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, flagged_sites, time_ms
     )
-    own = project_limit_meters(topology, accounts.metering, interval)
+    own = _project_limit_meters(state, interval)
     site_w = position.power_w + deviations_w
     own_w = own.flows_w
     if time_ms >= get_reading_deadline_ms(state):

@@ -153,7 +153,7 @@ class SignedEntries:
         ]
         if len(spans) > 1 and spans[-1].start_ms >= start_ms and spans[-1].is_jump(spans[-2], samples):
             spans.pop()
-        latest_ms = start_ms + wire.INTERVAL_MS + MAX_OVERHANG_MS
+        latest_ms = start_ms + wire.INTERVAL_MS
         return [span for span in spans if not span.is_long or span.end_ms <= latest_ms]
 
     def measure_interval(self, site, interval, document):

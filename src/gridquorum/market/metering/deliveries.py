@@ -80,8 +80,8 @@ def settle_usage(
     # A span that has reached beyond the previous interval is still here, but has been applied.
     is_applied = (spans[:, START_MS] < start_ms) & (spans[:, END_MS] > start_ms)
     is_applied &= usage.covered_until_ms[spans[:, METER]] >= start_ms
-    # Without a halt, these would arrive after this bill. They need the estimates of all their intervals.
-    is_deferred = find_long_spans(spans) & (spans[:, END_MS] > end_ms + MAX_OVERHANG_MS)
+    # A long span is divided by the rows of all its intervals, so it waits for the bill of its last one.
+    is_deferred = find_long_spans(spans) & (spans[:, END_MS] > end_ms)
     is_deferred &= is_present[spans[:, METER]] & ~is_applied
     deferred_spans, spans, is_applied = spans[is_deferred], spans[~is_deferred], is_applied[~is_deferred]
     _, covered_until_ms = _measure_coverage(spans, usage.covered_until_ms, end_ms)

@@ -22,6 +22,7 @@ from gridquorum.market.metering.confirmed_drift import confirm_drift
 from gridquorum.market.metering.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.drift_trigger import DriftTrigger, SiteArray
+from gridquorum.market.metering.span_shifts import SpanShifts
 from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
 from gridquorum.market.schedule import Correction
 from gridquorum.protocol.bills import DriftAccount
@@ -133,6 +134,7 @@ def count_drift(
     topology: Topology,
     drift: Drift,
     spans: Int64Array,
+    shifts_wh: SpanShifts,
     positions: Positions,
     flagged_sites: Collection[int],
     time_ms: int,
@@ -141,7 +143,7 @@ def count_drift(
     start_ms, end_ms = drift.interval * INTERVAL_MS, (drift.interval + 1) * INTERVAL_MS
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
-    deviations_qwh, remainders_wms = _compute_deviations(drift, spans, positions)
+    deviations_qwh, remainders_wms = _compute_deviations(drift, spans, shifts_wh, positions)
     last_spans = spans[last_indexes]
     is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
@@ -169,11 +171,13 @@ def count_drift(
     return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
 
 
-def sum_deviations_qwh(drift: Drift, spans: Int64Array, position: ScheduledInterval) -> Int64Array:
+def sum_deviations_qwh(
+    drift: Drift, spans: Int64Array, shifts_wh: SpanShifts, position: ScheduledInterval
+) -> Int64Array:
     """Return each site's deviation so far in the current interval, which has `position`."""
     if not len(spans):
         return np.zeros_like(drift.counted_qwh)
-    deviations_qwh, _ = _compute_deviations(drift, spans, {drift.interval: position})
+    deviations_qwh, _ = _compute_deviations(drift, spans, shifts_wh, {drift.interval: position})
     return sum_rows(deviations_qwh, spans[:, METER], len(drift.counted_qwh))
 
 
@@ -181,6 +185,7 @@ def record_correction(
     topology: Topology,
     drift: Drift,
     spans: Int64Array,
+    shifts_wh: SpanShifts,
     old_position: ScheduledInterval,
     positions: Positions,
     correction: Correction,
@@ -193,10 +198,10 @@ def record_correction(
     rest_ms = (interval + 1) * INTERVAL_MS - correction.start_ms
     changes_w = (row_w - correction.expected_w) * INTERVAL_MS // rest_ms
     traded_power_w = correction.power_w - drift.corrected_rows.get_rest_power_w(interval, old_row_w)
-    old_qwh = sum_deviations_qwh(drift, spans, old_position)
+    old_qwh = sum_deviations_qwh(drift, spans, shifts_wh, old_position)
     offsets_w, change = row_w - correction.power_w - changes_w, SetPointChange(time_ms, changes_w)
     drift = replace(drift, corrected_rows=drift.corrected_rows.add_correction(interval, offsets_w, change))
-    new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, position), drift.counted_qwh
+    new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position), drift.counted_qwh
     is_traded = correction.expected_w != old_row_w
     # A part of the old deviation may have been written off.
     removed_qwh = np.where(is_traded, old_qwh.clip(counted_qwh.clip(max=0), counted_qwh.clip(0)), old_qwh)
@@ -368,7 +373,7 @@ def _compute_limits_qwh(
 
 
 def _compute_deviations(
-    drift: Drift, spans: Int64Array, positions: Positions
+    drift: Drift, spans: Int64Array, shifts_wh: SpanShifts, positions: Positions
 ) -> tuple[Int64Array, Int64Array]:
     """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled.
 
@@ -383,6 +388,7 @@ def _compute_deviations(
                 (spans[:, [column]] - start_ms).clip(0, INTERVAL_MS) for column in (START_MS, END_MS)
             )
             deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
+            deviations_qwh += QWH_PER_WH * shifts_wh.get(interval, 0)
             scheduled_qwh = power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
             deviations_qwh -= scheduled_qwh
             remainders_wms += power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS

@@ -107,7 +107,7 @@ class Corrections(NamedTuple):
         return sum_rows(values, self.estimates[:, METER], meter_count)
 
 
-def create_estimates(meters: Int64Array, starts_ms: Int64Array | int, end_ms: int) -> Int64Array:
+def create_estimates(meters: Int64Array, starts_ms: Int64Array | int, end_ms: Int64Array | int) -> Int64Array:
     estimates = np.zeros((len(meters), ESTIMATE_COLUMN_COUNT), np.int64)
     estimates[:, METER], estimates[:, START_MS], estimates[:, END_MS] = meters, starts_ms, end_ms
     estimates[:, UNCOVERED_MS] = end_ms - starts_ms
@@ -131,7 +131,7 @@ def apply_spans(
     shifts_wh, offsets = np.zeros((len(current), steps_wh.shape[1]), np.int64), counts.cumsum() - counts
     for index in np.flatnonzero((counts > 0) & find_long_spans(spans)):
         parts, meter = slice(offsets[index], offsets[index] + counts[index]), spans[index, METER]
-        changes_wh = _compute_shifts_wh(spans[index], np.vstack((estimates[rows[parts]], current[meter])))
+        changes_wh = compute_shifts_wh(spans[index], np.vstack((estimates[rows[parts]], current[meter])))
         steps_wh[parts] += changes_wh[:-1]
         shifts_wh[meter] += changes_wh[-1]
     spans = spans.repeat(counts, 0)
@@ -243,7 +243,7 @@ def _compute_overlaps_ms(spans: Int64Array, estimates: Int64Array) -> Int64Array
     return overlaps_ms
 
 
-def _compute_shifts_wh(span: Int64Array, estimates: Int64Array) -> Int64Array:
+def compute_shifts_wh(span: Int64Array, estimates: Int64Array) -> Int64Array:
     """Return by estimate and register its part of the long `span`, less that of an even spread."""
     spans = np.tile(span, (len(estimates), 1))
     even_wh = cut_spans(spans, estimates[:, START_MS], estimates[:, END_MS])

@@ -34,6 +34,7 @@ from gridquorum.market.metering.meter_table import (
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
+from gridquorum.market.metering.span_shifts import SpanShifts, compute_span_shifts
 from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
 from gridquorum.market.metering.usage import METER, START_MS, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
@@ -99,6 +100,7 @@ def apply_readings(
     readings: ReadingColumns,
     meters: Int64Array,
     positions: Positions,
+    unsettled_interval: int,
     flagged_sites: Collection[int],
     time_ms: int,
     height: int,
@@ -114,7 +116,10 @@ def apply_readings(
     )
     usage = add_spans(usage, billed_spans)
     if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
-        drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
+        shifts_wh = divide_long_spans(topology, metering, member_spans, positions, unsettled_interval)
+        drift = drift_rules.count_drift(
+            topology, drift, member_spans, shifts_wh, positions, flagged_sites, time_ms
+        )
     # A meter's first accepted reading gives it a base.
     rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
@@ -122,6 +127,19 @@ def apply_readings(
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
     metering = replace(metering, meters=installed, table=table, usage=usage, drift=drift, holds=holds)
     return metering, rejections, flags
+
+
+def divide_long_spans(
+    topology: Topology, metering: Metering, spans: Int64Array, positions: Positions, unsettled_interval: int
+) -> SpanShifts:
+    """Divide the long ones of the unbilled `spans` as the bills will, if `positions` do not change."""
+
+    def get_rows_w(interval: int) -> Int64Array | None:
+        if interval not in positions:
+            return None
+        return gap_checks.compute_feeder_flows(topology, positions[interval].power_w.astype(np.int64))
+
+    return compute_span_shifts(spans, metering.usage.estimates, unsettled_interval, get_rows_w)
 
 
 def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> bool:

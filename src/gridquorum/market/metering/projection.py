@@ -10,14 +10,14 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.drift import ScheduledInterval, sum_deviations_qwh
+from gridquorum.market.metering.drift import Positions, sum_deviations_qwh
 from gridquorum.market.metering.limit_flows import (
     get_own_flows,
     list_limit_meters,
     split_directions,
     sum_by_limit,
 )
-from gridquorum.market.metering.metering import NEVER_MS, Metering
+from gridquorum.market.metering.metering import NEVER_MS, Metering, divide_long_spans
 from gridquorum.market.metering.readings import list_last_spans
 from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
@@ -50,7 +50,9 @@ class LimitMeters(NamedTuple):
     is_mixed: Mask
 
 
-def project_limit_meters(topology: Topology, metering: Metering, interval: int) -> LimitMeters:
+def project_limit_meters(
+    topology: Topology, metering: Metering, positions: Positions, unsettled_interval: int, interval: int
+) -> LimitMeters:
     start_ms, end_ms, meters = (
         interval * INTERVAL_MS,
         (interval + 1) * INTERVAL_MS,
@@ -59,7 +61,9 @@ def project_limit_meters(topology: Topology, metering: Metering, interval: int) 
     last = list_last_spans(metering.table, np.array(meters, np.int64))
     is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
     spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
-    energy_wh = sum_rows(get_net_wh(cut_spans(spans, start_ms, end_ms)), spans[:, METER], meter_count)
+    shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
+    parts_wh = get_net_wh(cut_spans(spans, start_ms, end_ms)) + shifts_wh.get(interval, 0)
+    energy_wh = sum_rows(parts_wh, spans[:, METER], meter_count)
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
     rest_ms = INTERVAL_MS - sum_rows(overlaps_ms, spans[:, METER], meter_count)[meters]
     lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
@@ -81,7 +85,8 @@ def project_limit_meters(topology: Topology, metering: Metering, interval: int) 
 def project_site_deviations(
     topology: Topology,
     metering: Metering,
-    position: ScheduledInterval,
+    positions: Positions,
+    unsettled_interval: int,
     flagged_sites: Collection[int],
     time_ms: int,
 ) -> tuple[Int64Array, Int64Array, Mask]:
@@ -94,5 +99,7 @@ def project_site_deviations(
     is_unknown[list(flagged_sites)] = True
     is_unknown[topology.grid_sites] = False
     spans = list_spans(metering.usage, topology.member_sites)
-    deviations_qwh = sum_deviations_qwh(drift, spans, position) + drift.projected_qwh
+    shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
+    position = positions[time_ms // INTERVAL_MS]
+    deviations_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position) + drift.projected_qwh
     return deviations_qwh * ~is_unknown[:, None], drift.trigger.power_w * ~is_unknown[:, None], is_unknown

@@ -135,6 +135,7 @@ def apply_readings(
         readings,
         meters,
         accounts.positions,
+        accounts.unsettled_interval,
         case_rules.get_flagged_sites(cases),
         block.time_ms,
         block.height,

@@ -22,7 +22,7 @@ from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering.drift import Drift
-from gridquorum.market.metering.metering import Metering, create_metering
+from gridquorum.market.metering.metering import Metering, create_metering, divide_long_spans
 from gridquorum.market.metering.usage import list_spans
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.settlement.bills import Funds, create_funds
@@ -123,8 +123,18 @@ def book_correction(
     """`book_plan` has replaced `old_position`, which is the current interval's."""
     metering, flagged_sites = accounts.metering, get_flagged_sites(accounts.cases)
     spans = list_spans(metering.usage, topology.member_sites)
+    old_positions = accounts.positions | {metering.drift.interval: old_position}
+    shifts_wh = divide_long_spans(topology, metering, spans, old_positions, accounts.unsettled_interval)
     drift = drift_rules.record_correction(
-        topology, metering.drift, spans, old_position, accounts.positions, correction, flagged_sites, time_ms
+        topology,
+        metering.drift,
+        spans,
+        shifts_wh,
+        old_position,
+        accounts.positions,
+        correction,
+        flagged_sites,
+        time_ms,
     )
     return _set_drift(accounts, replace(drift, published_accounts=drift.accounts))
 
