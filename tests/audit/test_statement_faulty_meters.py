@@ -6,8 +6,9 @@ import pytest
 
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
-from gridquorum.client import Verifier
+from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
@@ -58,6 +59,10 @@ READINGS_BY_FAULT = {
 }
 
 
+# No reading is near a boundary, so every bill is estimated.
+OFFSET_READINGS = [item for item in list_readings() if item[1] % 15]
+
+
 def run_district(readings, service_minute):
     """Site 1's meter sends `readings`, and the others one at each boundary."""
     district, digest = ChangingDistrict(), ZERO_DIGEST
@@ -93,3 +98,42 @@ def test_statement_agrees_with_the_bills(fault, tmp_path):
     for period in (range(1 << 40), *(range(interval, interval + 1) for interval in intervals)):
         _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
         assert statement.interval_count and statement.differing_row_count == 0
+
+
+class MovedReader(CopyReader):
+    moved_height = 0
+
+    async def _request(self, validator, asked, height):
+        result = await super()._request(validator, asked, height)
+        header = result.proof.header
+        source = header.outcome.schedule if asked is Query.OWN_ROW else header.context
+        if source is not None and source.height <= self.moved_height:
+            raise ReadError("the height has been moved")
+        return result
+
+
+@pytest.mark.parametrize(
+    ("readings", "is_recomputed"),
+    [
+        (OFFSET_READINGS, True),
+        ([item for item in OFFSET_READINGS if not 10 < item[1] < 70], False),
+        ([(max(arrival, 73), *rest) for arrival, *rest in OFFSET_READINGS], False),
+        ([], False),
+    ],
+    ids=["offset", "lost", "late", "silent"],
+)
+def test_estimated_bills_have_a_statement_after_a_move(readings, is_recomputed, tmp_path):
+    district = run_district(readings, None)
+    assert all(bills[SITE].is_estimated for bills in district.bills)
+    write_copy(tmp_path, district.seal_ledger())
+    reader = MovedReader(Verifier(district.genesis), create_key("owner", SITE), {0: tmp_path})
+    whole, _ = asyncio.run(read_statement(reader, district.members, SITE, range(1 << 40), lambda _: None))
+    for index, moved in enumerate(whole.intervals[:-3]):
+        reader.moved_height = moved.height
+        period = range(whole.intervals[index + 3].bill.interval, 1 << 40)
+        _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
+        assert statement.differing_row_count == 0
+        assert statement.total_micros == sum(item.bill.total_micros for item in whole.intervals[index + 3 :])
+        if is_recomputed and len(whole.intervals) - index > 5:
+            last_row = [row for row in statement.rows if row["line"] == "deviation"][-1]
+            assert last_row["recomputed_metered_kwh"] == last_row["metered_kwh"]

@@ -69,6 +69,8 @@ def run_statement(
             causes.append(f"heights up to {records.earlier_rules_height} need {rules}")
         if records.first_readable_interval > max(period.start, records.intervals[0].bill.interval):
             causes.append("some of their trades are in moved heights, or were the previous holder's")
+        if records.first_replayable_interval > period.start:
+            causes.append("they may depend on readings in moved heights")
         summary += (
             f"\n{statement.partly_recomputed_count:,} intervals have amounts that are proved but not "
             f"recomputed: {'; '.join(causes)}"

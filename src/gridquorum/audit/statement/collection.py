@@ -85,6 +85,8 @@ class Records:
     earlier_rules_version: int = 0
     # Earlier intervals have trades that the site cannot read: in moved heights, or by its predecessor.
     first_readable_interval: int = 0
+    # Earlier bills may depend on readings or estimates in moved heights.
+    first_replayable_interval: int = 0
 
 
 class Collector:
@@ -127,15 +129,17 @@ class Collector:
             predecessor = grid_sites[grid_sites.index(self._site) - 1]
             records.first_readable_interval = self._members.final_intervals[predecessor]
         last_height = await self._find_height(tip, lambda header: _is_billed(header, period.stop - 1))
-        records.intervals = await self._read_bills(last_height, period)
-        start_ms = period.start * INTERVAL_MS
+        records.intervals, is_truncated = await self._read_bills(last_height, period)
+        while True:
+            try:
+                self._first_height = await self._find_first_height(tip, records.intervals, period)
+                break
+            except ReadError:
+                if not records.intervals or records.intervals[0].bill.interval >= period.start:
+                    raise
+                records.intervals, is_truncated = records.intervals[1:], True
         if records.intervals:
-            start_ms = min(start_ms, records.intervals[0].bill.interval * INTERVAL_MS)
             await self._read_trades(last_height, records)
-        # The first bill ever also needs the reading before its interval, however old that is.
-        if not records.intervals or records.intervals[0].summary.previous_height:
-            start_ms -= MAX_CLOCK_SKEW_MS
-            self._first_height = await self._find_height(tip, lambda item: item.context.time_ms >= start_ms)
         oldest_height = min([self._first_height, *(trade.height for trade in records.trades)])
         if (await self._reader.read_header(oldest_height)).value.rules_version < RULES_VERSION:
             height = await self._find_height(tip, lambda header: header.rules_version == RULES_VERSION)
@@ -146,7 +150,35 @@ class Collector:
             last_height, any(_shows_case(item.bill) for item in records.intervals)
         )
         await self._read_readings(records.intervals)
+        if is_truncated and records.intervals:
+            records.first_replayable_interval = self._find_replayable_interval(records.intervals)
         return records
+
+    async def _find_first_height(self, tip: Header, intervals: list[BilledInterval], period: range) -> int:
+        """Return the height from which `intervals` need the readings, and `period` the flags."""
+        # The first bill ever also needs the reading before its interval, however old that is.
+        if intervals and not intervals[0].summary.previous_height:
+            return (await self._reader.read_header(1)).value.context.height
+        first_interval = min(period.start, intervals[0].bill.interval) if intervals else period.start
+        start_ms = first_interval * INTERVAL_MS - MAX_CLOCK_SKEW_MS
+        return await self._find_height(tip, lambda header: header.context.time_ms >= start_ms)
+
+    def _find_replayable_interval(self, intervals: list[BilledInterval]) -> int:
+        """Return the first interval whose bill depends on nothing before `intervals`.
+
+        It follows a final bill, or two bills that each had a reading within and after their interval. The
+        first of those ends the unread estimates, and the second any that a span without its base has left.
+        """
+        reported_intervals, last_interval, timely_count = set[int](), -1, 0
+        for height, _, bill, readings in intervals:
+            new_intervals = {item.reading.time_ms // INTERVAL_MS for item in readings if item.is_believed}
+            reported_intervals |= new_intervals
+            last_interval = max((last_interval, *new_intervals))
+            is_timely = bill.interval in reported_intervals and last_interval > bill.interval
+            timely_count = (timely_count + 1) * (is_timely and not self._may_have_backlog(bill, height))
+            if timely_count == 2 or self._is_final(bill, height):
+                break
+        return bill.interval + 1
 
     async def _find_height(self, tip: Header, is_reached: Callable[[Header], bool]) -> int:
         """Return the first height at which the monotonic `is_reached` holds, or else the tip's.
@@ -169,6 +201,13 @@ class Collector:
             raise ReadError(f"the period needs height {low - 1} or earlier ones: {error}") from error
         return high
 
+    async def _has_header(self, height: int) -> bool:
+        try:
+            await self._reader.read_header(height)
+        except ReadError:
+            return False
+        return True
+
     async def _has_schedule(self, height: int) -> bool:
         """Whether a validator still serves the block that published the schedule in force at `height`."""
         try:
@@ -178,11 +217,23 @@ class Collector:
             return False
         return True
 
-    async def _read_bills(self, height: int, period: range) -> list[BilledInterval]:
-        """Go back to a bill before the period that ends with a reading, so that no estimate is pending."""
-        intervals = []
+    async def _read_bills(self, height: int, period: range) -> tuple[list[BilledInterval], bool]:
+        """Go back to a bill before the period that ends with a reading, so that no estimate is pending.
+
+        Also return whether a moved height has ended the search before that.
+        """
+        intervals: list[BilledInterval] = []
         while height:
-            result = await self._reader.read_own_bill(height)
+            try:
+                result = await self._reader.read_own_bill(height)
+            except ReadError:
+                if (
+                    not intervals
+                    or intervals[-1].bill.interval > period.start
+                    or await self._has_header(height)
+                ):
+                    raise
+                return intervals[::-1], True
             if result.value is None or (reference := result.proof.header.outcome.bills) is None:
                 break
             summary, bill = result.value
@@ -191,7 +242,7 @@ class Collector:
             if bill.interval < period.start and self._is_final(bill, reference.height):
                 break
             height = summary.previous_height
-        return intervals[::-1]
+        return intervals[::-1], False
 
     async def _read_trades(self, height: int, records: Records) -> None:
         trades, first_interval = records.trades, records.intervals[0].bill.interval
@@ -298,7 +349,10 @@ class Collector:
 
     def _is_final(self, bill: Bill, height: int) -> bool:
         """Whether `bill`, of `height`, is exact, and outside the time in which a backlog may arrive."""
-        return not bill.is_estimated and not any(
+        return not bill.is_estimated and not self._may_have_backlog(bill, height)
+
+    def _may_have_backlog(self, bill: Bill, height: int) -> bool:
+        return any(
             exchange.service_height <= height and bill.interval <= last_interval
             for exchange, last_interval in self._exchanges
         )

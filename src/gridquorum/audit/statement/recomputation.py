@@ -101,12 +101,11 @@ def list_recomputed_kinds(records: Records) -> Iterator[frozenset[LineKind]]:
         if interval.height <= records.earlier_rules_height or has_earlier_estimate:
             has_earlier_estimate = interval.bill.is_estimated
             yield frozenset()
-        else:
-            yield (
-                RECOMPUTED_KINDS - {LineKind.TRADE}
-                if interval.bill.interval < traded_end
-                else RECOMPUTED_KINDS
-            )
+            continue
+        kinds = RECOMPUTED_KINDS
+        if interval.bill.interval < records.first_replayable_interval:
+            kinds &= {LineKind.TRADE}
+        yield kinds - {LineKind.TRADE} if interval.bill.interval < traded_end else kinds
 
 
 def _isolate_site(members: Members, site: int) -> Topology:
