@@ -12,7 +12,8 @@ from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import record_messages
 
-SITE_COUNT = 12
+# Reports need an active closing round, which the solve of a smaller district skips.
+SITE_COUNT = 20
 
 
 class FalseReporter(MacSplitter):
