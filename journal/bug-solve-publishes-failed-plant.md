@@ -11,6 +11,9 @@ opened only the next one.
 **Fix.** If a device fails after the freeze, the request names the open solve. The ledger ends that solve as `withdrawn`, and
 starts it again with the same deadline. The header names no site.
 
+The restored test then failed once for a cause of its own. It paused the launcher at the first outage's message, before the other
+outages of that minute had begun. It now pauses it at the last one's.
+
 **Rejected.** Restarting at every request would let ordinary forecasts repeat most solves. If the site only fell silent, its
 last bid would be published.
 

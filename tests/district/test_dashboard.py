@@ -54,7 +54,8 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
 
 def test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step(tmp_path):
     district = District(tmp_path, SIZE)
-    for device_type in ("grid", "generator", "chp"):
+    # The launcher is paused at the last outage's message, since all three must have begun by then.
+    for device_type in ("generator", "chp", "grid"):
         site_ids = tuple(
             site.id
             for site in district.scenario.sites
@@ -62,7 +63,7 @@ def test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step(tmp
         )
         if site_ids:
             district.add_events(DeviceOutage(at_minute=6, sites=site_ids, device_type=device_type))
-    with open_page() as page, serve_simulation(district, 1400, "started: device_outage") as (api, _):
+    with open_page() as page, serve_simulation(district, 1400, "started: device_outage at grid") as (api, _):
         load_dashboard(page, api)
         notice = page.locator("#notices [data-key=failure]")
         expect(notice).to_contain_text(re.compile(r"shortage of [\d.,]+ [kM]W of electricity on \w+ \d+ Jan"))
