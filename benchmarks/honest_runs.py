@@ -135,7 +135,14 @@ def run_district(site_count, day_count, events_per_day, season, seed):
         "flags": Counter(flag.rule for flag in district.flags),
         **{
             key: run.counts[key]
-            for key in (*FAULT_COUNTS, "failed_solve", "missed_row", "silent_premium", "narrowed_retries")
+            for key in (
+                *FAULT_COUNTS,
+                "failed_solve",
+                "missed_row",
+                "silent_premium",
+                "withdrawn_supply",
+                "narrowed_retries",
+            )
         },
         "solves": len(district.solve_ends),
         **{key: run.counts[key] for key in ("bids", "notices", "limited_site_solves")},
