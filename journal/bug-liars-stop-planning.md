@@ -30,6 +30,10 @@ the credit for its own draw.
 | Set that notice from a price of one unit of account | Every site of an ordinary run then set it. |
 | Remove margins while the grid connection's agent is silent | It cut a works to 200 of 600 kW, where the repeated solve supplies all of it. |
 
+**Results.** At 400 sites, `false_shortage` and `adaptive` with 10 and 40 attackers failed no solve, and under `false_shortage` the worst loss of an honest site fell from 4,781 to 253. All but `adaptive`
+with 40 were measured before the rules against `adaptive`. So were most rows of the table at 100 sites; all with a failed solve were repeated, except `fake_outage` with 40. The whole table was not
+repeated at 400 sites. Four honest runs of 24 sites, of three or four days, had no flag, penalty or failed solve.
+
 **What remains.** The hold for an unannounced departure stops a broken program, and no liar that sets the notice. Within its metered range a liar can fail solves until its interval
 is metered, and pays for each. A need within the history may not be refused, and it has the same entries, so no rule can end that. A need that fails solves is not cut, and
 pays the fee on its old row.
