@@ -2,10 +2,12 @@
 
 import json
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from gridquorum.protocol.errors import ServiceError
+from gridquorum.validator.hosting.service import query_health
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
@@ -16,12 +18,16 @@ def wait_for_health(validator):
     run_command("validator", "status", validator.config, "--wait", TIMEOUT_S)
 
 
-def replace_seat(root, index, successor):
+def create_successor_card(successor):
     directory, (port,) = successor.config.parent, founders.find_free_ports(1)
     run_command(
         "card", "validator", directory, "--name", directory.name, "--host", "127.0.0.1", "--port", port
     )
     successor.config.write_text(founders.VALIDATOR_CONFIG)
+
+
+def approve_replacement(root, index, successor):
+    directory = successor.config.parent
     options = ("--validator", f"validator-{index}", "--card", next(directory.glob("*.card")))
     owners = [
         f"successor-{seat}" if seat < index else f"validator-{seat}" for seat in range(4) if seat != index
@@ -31,9 +37,38 @@ def replace_seat(root, index, successor):
     for owner in owners:
         run_member(root, "approve", proposal, "--yes", key_name=f"{owner}/owner.key")
     wait_until(lambda: len(read(root, "read_members").changes) > index)
-    run_command("validator", "init", successor.config, "--owner-key", directory / "owner.key")
+
+
+def initialize_successor(successor):
+    run_command("validator", "init", successor.config, "--owner-key", successor.config.parent / "owner.key")
+
+
+def replace_seat(root, index, successor):
+    create_successor_card(successor)
+    approve_replacement(root, index, successor)
+    initialize_successor(successor)
     successor.start()
     wait_for_health(successor)
+
+
+@contextmanager
+def start_district(root, successor_count):
+    founders.create_cards(root, parameters=PARAMETERS)
+    founders.create_genesis(root)
+    validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
+    successors = [Service("validator", root / f"successor-{index}") for index in range(successor_count)]
+    grid = Service("site", root / "grid")
+    with ExitStack() as stack:
+        for service in (grid, *validators, *successors):
+            stack.callback(service.kill)
+        for validator in validators:
+            run_command("validator", "init", validator.config)
+            validator.start()
+        run_command("site", "init", grid.config)
+        grid.start()
+        wait_until(lambda: get_height(validators[3]))
+        wait_until(lambda: read(root, "read_schedule"))
+        yield validators, successors, grid
 
 
 def lose_disk(validator):
@@ -48,23 +83,8 @@ def lose_disk(validator):
 
 @pytest.mark.district
 def test_any_validator_recovers_from_its_backup_after_replacements(tmp_path):
-    root = tmp_path
-    founders.create_cards(root, parameters=PARAMETERS)
-    founders.create_genesis(root)
-    validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
     # The last founder has the highest index, so no peer dials it.
-    successors = [Service("validator", root / f"successor-{index}") for index in range(3)]
-    grid = Service("site", root / "grid")
-    with ExitStack() as stack:
-        for service in (grid, *validators, *successors):
-            stack.callback(service.kill)
-        for validator in validators:
-            run_command("validator", "init", validator.config)
-            validator.start()
-        run_command("site", "init", grid.config)
-        grid.start()
-        wait_until(lambda: get_height(validators[3]))
-        wait_until(lambda: read(root, "read_schedule"))
+    with start_district(root := tmp_path, successor_count=3) as (validators, successors, _):
         for index, successor in enumerate(successors):
             validators[index].kill()
             replace_seat(root, index, successor)
@@ -87,3 +107,69 @@ def test_any_validator_recovers_from_its_backup_after_replacements(tmp_path):
         assert not (directory / "data").exists()
         successor.start()
         wait_for_health(successor)
+
+
+def get_health(validator):
+    return query_health(validator.config.parent / "data")
+
+
+def get_problems(validator):
+    try:
+        return get_health(validator).problems
+    except ServiceError:
+        return {}
+
+
+@pytest.mark.district
+def test_successor_initializes_while_no_founder_admits_clients(tmp_path):
+    with start_district(root := tmp_path, successor_count=3) as (validators, successors, _):
+        for index, successor in enumerate(successors[:2]):
+            validators[index].kill()
+            replace_seat(root, index, successor)
+        create_successor_card(successor := successors[2])
+        approve_replacement(root, 2, successor)
+        height = read(root, "read_members").changes[-1].height
+        wait_until(lambda: min(map(get_height, successors[:2])) >= height)
+        validators[2].kill()
+        lose_disk(founder := validators[3])
+        founder.start()
+        wait_until(lambda: get_problems(founder) and get_health(founder).height >= height)
+
+        initialize_successor(successor)
+        successor.start()
+        wait_until(lambda: get_health(founder).is_voting)
+
+
+@pytest.mark.district
+def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
+    with start_district(root := tmp_path, successor_count=1) as (validators, (successor,), grid):
+        grid.stop()
+        replaced, *remaining = validators
+        height = get_height(remaining[0])
+        remaining[0].stop()
+        data_directory = remaining[0].config.parent / "data"
+        shutil.copytree(data_directory, root / "backup", ignore=shutil.ignore_patterns("*sock*"))
+        remaining[0].start()
+        wait_for_health(remaining[0])
+        replace_seat(root, 0, successor)
+        for validator in (*validators, successor):
+            validator.kill()
+            lose_disk(validator)
+        shutil.rmtree(replaced.config.parent)
+        shutil.copytree(root / "backup", data_directory)
+
+        for validator in remaining:
+            validator.start()
+        for validator in remaining[1:]:
+            wait_until(lambda validator=validator: "all_validators_needed" in get_problems(validator))
+            (validator.config.parent / "data" / "accept-loss").touch()
+        successor.start()
+        for validator in remaining:
+            wait_until(lambda validator=validator: get_health(validator).is_voting)
+            assert get_height(validator) >= height
+        assert not read(root, "read_members").changes
+
+        (root / "0.proposal").unlink()
+        approve_replacement(root, 0, successor)
+        initialize_successor(successor)
+        wait_until(lambda: get_health(successor).is_voting)

@@ -192,3 +192,31 @@ def test_one_lost_disk_is_no_possible_loss_after_the_others_have_rejoined(create
     wait_until(cluster, "the rejoin", 30_000, record_codes)
     assert "rejoining" in codes
     assert codes.isdisjoint({"loss_possible", "all_validators_needed"})
+
+
+@pytest.mark.parametrize(("validator_count", "down_count"), [(4, 1), (7, 2), (7, 1)])
+def test_validators_report_a_halt_if_fewer_than_a_quorum_can_vote(
+    create_cluster, validator_count, down_count
+):
+    cluster = create_cluster(validator_count=validator_count)
+    check_progress(cluster)
+    lost_count = cluster.committee.max_faulty + 1
+    down, running = cluster.hosts[:down_count], cluster.hosts[down_count:]
+    for host in down:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, cluster.hosts[down_count:lost_count])
+    cluster.scheduler.run_for(5000)
+    trackers = [HealthTracker(host.node) for host in running]
+    for tracker in trackers:
+        tracker.track_progress()
+    cluster.scheduler.run_for(11_000)
+    for tracker in trackers:
+        causes = {problem.code: problem.cause for problem in tracker.list_problems(1 << 40)}
+        assert "halted" in causes
+        assert causes["no_quorum"].endswith(
+            ", ".join(cluster.committee.cards[host.index].name for host in down)
+        )
+    for host in down:
+        host.boot()
+    check_progress(cluster)
+    assert not any({"halted", "no_quorum"} & list_causes(host).keys() for host in cluster.hosts)

@@ -11,8 +11,11 @@ from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 from gridquorum.health.problems import ProblemCode
+from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
+    from gridquorum.protocol.members import Members
+    from gridquorum.protocol.proofs import Proof
     from gridquorum.validator.hosting.health import Health
 
 app = typer.Typer(help="Run one validator of a district.", no_args_is_help=True)
@@ -32,16 +35,43 @@ def run_init(
     from gridquorum.validator.hosting.config import load_validator_setup
     from gridquorum.validator.hosting.service import initialize_validator
 
-    members = None
-    if owner_key_path is not None:
-        members = read_members(config_path, load_credentials(config_path, None, owner_key_path))
+    members, handovers = _read_seat(config_path, owner_key_path) if owner_key_path else (None, ())
     setup = load_validator_setup(config_path, members)
-    is_new = initialize_validator(setup, has_read_seat=members is not None)
+    is_new = initialize_validator(setup, has_read_seat=members is not None, handovers=handovers)
     name, district = setup.card.name, format_fingerprint(setup.genesis.fingerprint)
     if is_new:
         typer.echo(f"Initialized {setup.data_directory} for {name} of district {district}")
     else:
         typer.echo(f"Stored the seat of {name} in {setup.marker_path}; back that up, and use `validator run`")
+
+
+def _read_seat(config_path: Path, owner_key_path: Path) -> "tuple[Members, tuple[Proof, ...]]":
+    """If no founder admits clients, as during a joint recovery, the members have only the handovers."""
+    import asyncio
+
+    from gridquorum.protocol.changes import AppliedChange
+    from gridquorum.protocol.members import Members
+    from gridquorum.validator.hosting.config import read_tls_key
+    from gridquorum.validator.hosting.handover_exchange import fetch_handovers
+
+    credentials, tls_key = load_credentials(config_path, None, owner_key_path), read_tls_key(config_path)
+    members: Members | InputError | ServiceError
+    try:
+        members = read_members(config_path, credentials)
+    except (InputError, ServiceError) as error:
+        members = error
+    # After the read, so that they are at least as recent.
+    handovers = asyncio.run(fetch_handovers(credentials.genesis, tls_key))
+    if isinstance(members, Members):
+        return members, handovers
+    if not handovers:
+        raise members
+    changes = (
+        AppliedChange(header.context.height, header.context.time_ms, header.outcome.handover)
+        for header in (proof.header for proof in handovers)
+        if header.outcome.handover
+    )
+    return Members(credentials.genesis, changes), handovers
 
 
 @app.command("run")

@@ -124,7 +124,9 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.ALL_VALIDATORS_NEEDED: (
         "too many validators have lost votes, so the ledger resumes only once all are connected",
-        "start the missing ones; one whose disk is gone needs only its keys and an empty data directory",
+        "start the missing ones; one whose disk is gone needs only its keys and an empty data directory. "
+        "If one has been replaced, start its successor, and if that has lost its disk too, create the file "
+        "`accept-loss` in the data directory of each validator that reports this",
     ),
     ProblemCode.LOSS_POSSIBLE: (
         "a quorum of validators has lost votes, so the latest blocks may be on no disk any more",

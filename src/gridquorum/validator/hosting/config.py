@@ -6,12 +6,13 @@ from pathlib import Path
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
-from gridquorum.config.roster_file import read_roster, read_roster_file
+from gridquorum.config.roster_file import read_roster, read_roster_file, read_stored_handovers
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.proofs import Proof
 
 
 class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -49,24 +50,37 @@ class ValidatorSetup:
     def data_directory(self) -> Path:
         return resolve_path(self.config_path, self.config.data_directory)
 
+    def read_handovers(self) -> tuple[Proof, ...]:
+        """Return the proofs in a successor's marker."""
+        return read_stored_handovers(self.marker_path) if _has_roster(self.marker_path) else ()
+
 
 def _get_marker_path(key_path: Path, genesis: Genesis) -> Path:
     return key_path.with_name(f"{key_path.name}.{genesis.fingerprint[:8].hex()}.initialized")
 
 
+def _has_roster(marker_path: Path) -> bool:
+    return marker_path.exists() and marker_path.stat().st_size > 0
+
+
 def _read_stored_members(key_path: Path, genesis: Genesis) -> Members:
     """A successor's marker holds the roster with its card. Before release 0.3.0, a separate file did."""
     marker_path = _get_marker_path(key_path, genesis)
-    if marker_path.exists() and marker_path.stat().st_size:
+    if _has_roster(marker_path):
         return read_roster(marker_path, genesis)
     return read_roster_file(key_path.parent, genesis)
+
+
+def read_tls_key(path: Path) -> SigningKey:
+    """`path` is the validator's config."""
+    return read_key_file(resolve_path(path, read_toml(path, ValidatorConfig).tls_key), KeyRole.TLS)
 
 
 def load_validator_setup(path: Path, members: Members | None = None) -> ValidatorSetup:
     """By default the members are those that `validator init` stored beside the key."""
     config = read_toml(path, ValidatorConfig)
     genesis, signing_key = config.load_credentials(path, KeyRole.SIGNING)
-    tls_key = read_key_file(resolve_path(path, config.tls_key), KeyRole.TLS)
+    tls_key = read_tls_key(path)
     members = members or _read_stored_members(resolve_path(path, config.key), genesis)
     index_by_key = {card.signing_key: index for index, card in enumerate(members.validators)}
     if (index := index_by_key.get(signing_key.public_key)) is None:

@@ -6,21 +6,22 @@ disk may know none of the successors, and one that missed its own replacement is
 - A validator sends its handovers to each seat that is not connected. The receiver may not know the sender,
   which therefore uses a key that anyone can derive. Only a receiver without a quorum accepts that key.
 - A validator without a quorum asks its peers for theirs. It uses its TLS key, which displaces no peer link.
+- A successor's `init` asks the founders in the same way, since they answer also while they admit no clients.
 
 Each frame is one handover's proof, which the receiver checks from the genesis on.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
-from gridquorum.protocol.encoding import PublicKey, decode, encode, hash_record
+from gridquorum.protocol.encoding import Digest, PublicKey, decode, encode, hash_record
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
 from gridquorum.protocol.errors import VerificationError
-from gridquorum.protocol.genesis import ValidatorCard
+from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
@@ -53,7 +54,7 @@ class HandoverExchange:
 
     @property
     def epochs(self) -> Epochs:
-        return max(self._epochs, self._node.chain.epochs, key=lambda epochs: epochs.committee.epoch)
+        return max(self._node.chain.epochs, self._epochs, key=lambda epochs: epochs.committee.epoch)
 
     @property
     def is_replaced(self) -> bool:
@@ -61,12 +62,12 @@ class HandoverExchange:
 
     def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         if key == self._shared_key.public_key:
-            return None if self._has_quorum() else (EXCHANGE_LIMITS, _Handler([], self._receive_frame))
+            return None if self._has_quorum() else (EXCHANGE_LIMITS, ExchangeHandler([], self._receive_frame))
         for committee in reversed(self._node.chain.epochs.committees):
             if any(card.tls_key == key for card in committee.cards):
                 # A replaced validator learns nothing after its own handover.
                 frames = self._read_frames()[: committee.epoch + 1]
-                return EXCHANGE_LIMITS, _Handler(frames, lambda connection, _: connection.close())
+                return EXCHANGE_LIMITS, ExchangeHandler(frames, lambda connection, _: connection.close())
         return None
 
     async def run(self) -> None:
@@ -78,7 +79,10 @@ class HandoverExchange:
             absent = [cards[index] for index, peer in peers if not (peer.is_connected or self.is_replaced)]
             attempts = []
             if absent and not self._has_quorum():
-                attempts += [self._exchange(card, self._tls_key, []) for card in absent]
+                # A successor may need the proofs that a snapshot has skipped here.
+                is_complete = len(self._read_frames()) == node.chain.epochs.committee.epoch
+                asked = absent if is_complete else [cards[index] for index, _ in peers]
+                attempts += [self._exchange(card, self._tls_key, []) for card in asked]
             if absent and node.committee.cards != node.genesis.validators and (frames := self._read_frames()):
                 attempts += [self._exchange(card, self._shared_key, frames) for card in absent]
             await asyncio.gather(*attempts)
@@ -99,15 +103,14 @@ class HandoverExchange:
         return self._frames
 
     async def _exchange(self, card: ValidatorCard, key: SigningKey, frames: list[bytes]) -> None:
-        handler, district = _Handler(frames, self._receive_frame), self._node.committee.district
-        with suppress(HandshakeError, OSError):
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
+        handler = ExchangeHandler(frames, self._receive_frame)
+        await open_exchange(card, key, self._node.committee.district, handler)
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
         known = self.epochs
         try:
-            epochs = known.follow_handovers([decode(frame, Proof)])
+            epochs = known.follow_handovers([proof := decode(frame, Proof)])
+            self._add_missing_proof(proof)
         except VerificationError:
             connection.close()
             return
@@ -115,9 +118,16 @@ class HandoverExchange:
             self._epochs = epochs
             self._adopt_committee(epochs.committee)
 
+    def _add_missing_proof(self, proof: Proof) -> None:
+        """Keep `proof` if it is that of the chain's first handover without a frame."""
+        epochs, epoch = self._node.chain.epochs, len(self._frames)
+        if epoch < epochs.committee.epoch and proof.header.context.height == epochs.handover_heights[epoch]:
+            epochs.verify_proof(proof)
+            self._frames.append(encode(proof))
 
-class _Handler:
-    def __init__(self, frames: list[bytes], receive: Callable[[Connection, bytes], None]) -> None:
+
+class ExchangeHandler:
+    def __init__(self, frames: Sequence[bytes], receive: Callable[[Connection, bytes], None]) -> None:
         self._frames = frames
         self._receive = receive
 
@@ -131,3 +141,34 @@ class _Handler:
 
     def handle_disconnect(self, connection: Connection) -> None:
         pass
+
+
+async def open_exchange(
+    card: ValidatorCard, key: SigningKey, district: Digest, handler: ExchangeHandler
+) -> None:
+    """Do nothing if the validator is unreachable, or refuses `key`."""
+    with suppress(HandshakeError, OSError):
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
+
+
+async def fetch_handovers(genesis: Genesis, tls_key: SigningKey) -> tuple[Proof, ...]:
+    """Return the verified proofs of the handovers that the founders send to the holder of `tls_key`."""
+    epochs = Epochs.from_genesis(genesis)
+    proofs: list[Proof] = []
+
+    def receive_frame(connection: Connection, frame: bytes) -> None:
+        nonlocal epochs
+        try:
+            epochs = epochs.follow_handovers([proof := decode(frame, Proof)])
+        except VerificationError:
+            connection.close()
+            return
+        if epochs.committee.epoch > len(proofs):
+            proofs.append(proof)
+
+    handler, district = ExchangeHandler([], receive_frame), genesis.fingerprint
+    await asyncio.gather(*(open_exchange(card, tls_key, district, handler) for card in genesis.validators))
+    # Every connection has closed after that.
+    await asyncio.sleep(EXCHANGE_DURATION_S + 0.1)
+    return tuple(proofs)

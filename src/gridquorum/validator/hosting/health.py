@@ -12,6 +12,7 @@ from gridquorum.protocol.outcome import SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
+from gridquorum.validator.voting.joint_recovery import is_non_voting
 
 # A solve finalizes dozens of blocks between two reports of a peer.
 MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
@@ -66,7 +67,7 @@ class HealthTracker:
             market.get_open_round(state) is not None
             or node.clock.get_time_ms() >= market.get_due_time_ms(state)
             or node.dissemination.has_obligations
-            or len(self._get_reports()) + 1 < node.committee.quorum
+            or self._count_voters() < node.committee.quorum
         )
         if not is_block_due:
             self._stall = None
@@ -140,6 +141,14 @@ class HealthTracker:
             and now_ms - peer.status_ms < MAX_REPORT_AGE_MS
         }
 
+    def _count_voters(self) -> int:
+        """Count the reachable validators, with this one, that have not lost votes of the current term."""
+        floor, view = self._node.recovery.voting_floor, self._node.simplex.view
+        return (not is_non_voting(floor, view)) + sum(
+            not is_non_voting(report.voting_floor, max(report.view, view))
+            for report in self._get_reports().values()
+        )
+
     def _get_lag(self) -> int:
         """At least one of the f + 1 highest reports is honest."""
         heights = sorted((report.height for report in self._get_reports().values()), reverse=True)
@@ -155,9 +164,17 @@ class HealthTracker:
             # The two displace each other's connections, so a missing quorum is only a symptom.
             return [Problem(ProblemCode.DUPLICATE_KEY, cause)]
         problems = []
+        absent_peers = sorted(node.peers.by_index.keys() - self._get_reports().keys())
         if (peer_count := len(self._get_reports())) + 1 < committee.quorum:
             cause = (
                 f"only {peer_count} other validators are reachable, and a quorum needs {committee.quorum - 1}"
+            )
+            problems.append(Problem(ProblemCode.NO_QUORUM, cause))
+        elif absent_peers and (voter_count := self._count_voters()) < committee.quorum:
+            names = ", ".join(committee.cards[index].name for index in absent_peers)
+            cause = (
+                f"only {voter_count} reachable validators can vote, and a quorum is {committee.quorum}; "
+                f"these are unreachable: {names}"
             )
             problems.append(Problem(ProblemCode.NO_QUORUM, cause))
         if (count := sum(report.is_receiver_port_unreachable for report in reports)) > committee.max_faulty:

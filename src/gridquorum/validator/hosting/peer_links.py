@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Final
 
@@ -13,6 +13,7 @@ from gridquorum.network.connection import INPUT_ERRORS
 from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
@@ -69,6 +70,9 @@ class PeerLinks:
         self._key = key
         # The latest known: a successor connects to its own committee while it catches up with earlier ones.
         self._committee = committee
+        # By seat: the card of that committee, or of a substitute.
+        self._cards = list(committee.cards)
+        self._substitutes: Mapping[int, ValidatorCard] = {}
         self._stepper = stepper
         self._traffic = traffic
         self._receive = receive
@@ -88,18 +92,21 @@ class PeerLinks:
         )
 
     def find_peer(self, key: PublicKey) -> int | None:
-        cards = self._committee.cards
-        return next((peer for peer, card in enumerate(cards) if card.signing_key == key), None)
+        return next((peer for peer, card in enumerate(self._cards) if card.signing_key == key), None)
 
     def authorize(self, peer: int) -> tuple[network.ConnectionLimits, network.Handler]:
         return self._limits, _PeerHandler(self, peer)
 
     def connect_committee(self, proved: Committee | None = None) -> None:
         """Dial the peers, and disconnect those that have been replaced. `proved` is ahead of the chain."""
-        previous, node = self._committee, self._node
-        committee = self._committee = max(previous, proved or node.committee, key=lambda item: item.epoch)
-        for peer, card in enumerate(committee.cards):
-            if card != previous.cards[peer]:
+        previous_cards, node = self._cards, self._node
+        # In the same epoch the chain's committee comes first: an accepted loss may have undone the other.
+        committee = self._committee = max(
+            proved or node.committee, self._committee, key=lambda item: item.epoch
+        )
+        self._cards = [self._substitutes.get(peer, card) for peer, card in enumerate(committee.cards)]
+        for peer, card in enumerate(self._cards):
+            if card != previous_cards[peer]:
                 if dialer := self._dialers.pop(peer, None):
                     dialer.close()
                 if connection := self.connections.pop(peer, None):
@@ -110,6 +117,13 @@ class PeerLinks:
                 self._dialers[peer] = network.Dialer(
                     card, self._key, committee.district, self._limits, handler
                 )
+
+    def set_substitutes(self, cards_by_seat: Mapping[int, ValidatorCard]) -> None:
+        """Connect to these cards instead of the holders of their seats."""
+        if cards_by_seat != self._substitutes:
+            self._substitutes = cards_by_seat
+            self._node.joint_recovery.substituted_seats = frozenset(cards_by_seat)
+            self.connect_committee()
 
     def close(self) -> None:
         for dialer in self._dialers.values():

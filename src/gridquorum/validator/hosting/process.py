@@ -4,6 +4,7 @@ import asyncio
 import os
 import shutil
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, cast
@@ -21,6 +22,7 @@ from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.signature_library import check_signature_library
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.scrubber import Scrubber
@@ -32,6 +34,7 @@ from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
+from gridquorum.validator.hosting.seat_substitution import SeatSubstitution
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.workers import Workers, choose_worker_count
 from gridquorum.validator.messages import HistoryRequest, SyncRequest
@@ -73,8 +76,9 @@ class ValidatorProcess:
         listen_host: str,
         members: Members | None = None,
         earlier: EarlierRelease | None = None,
+        handovers: Sequence[Proof] = (),
     ) -> None:
-        """`members` has this validator's card, and is needed unless the genesis has it."""
+        """`members` has this validator's card, unless the genesis has it. `handovers` prove that seat."""
         check_signature_library()
         epochs = members.epochs if members else Epochs.from_genesis(genesis)
         committee = epochs.committee
@@ -101,6 +105,7 @@ class ValidatorProcess:
         self.is_listening = asyncio.Event()
         self.port_probe = PortProbe(node, signing_key, self.health)
         self._handovers = HandoverExchange(node, epochs, tls_key, self.peer_links.connect_committee)
+        self._substitution = SeatSubstitution(node, self.peer_links, self._handovers, handovers)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
@@ -113,6 +118,7 @@ class ValidatorProcess:
         self.is_listening.set()
         probe = asyncio.create_task(self.port_probe.run())
         exchange = asyncio.create_task(self._handovers.run())
+        substitution = asyncio.create_task(self._substitution.run())
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
                 self.health.track_progress()
@@ -122,6 +128,7 @@ class ValidatorProcess:
             self._stepper.stop()
             probe.cancel()
             exchange.cancel()
+            substitution.cancel()
             listener.close()
             self.peer_links.close()
             if self.workers:
@@ -191,7 +198,8 @@ class ValidatorProcess:
     def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)
         if peer is None:
-            return self._handovers.authorize(key) or self.client_links.authorize(key)
+            exchange = self._handovers.authorize(key) or self._substitution.authorize(key)
+            return exchange or self.client_links.authorize(key)
         # Each pair shares one connection, which the higher index opens.
         return (self.peer_links if peer > self.node.index else self.port_probe).authorize(peer)
 

@@ -6,7 +6,7 @@ import errno
 import logging
 import os
 import socket
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -20,6 +20,7 @@ from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.health.status_socket import query_status, serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
+from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.errors import StorageError
@@ -66,13 +67,16 @@ def explain_storage_errors(data_directory: Path) -> Iterator[None]:
         raise ServiceError(f"{location}{error}" + (f"; {remedy}" if remedy else "")) from error
 
 
-def initialize_validator(setup: ValidatorSetup, has_read_seat: bool = False) -> bool:
+def initialize_validator(
+    setup: ValidatorSetup, has_read_seat: bool = False, handovers: Sequence[Proof] = ()
+) -> bool:
     """A marker beside the key refuses a second initialization, after which lost votes would go unnoticed.
 
-    With `has_read_seat`, a second call only stores the members of `setup` in the marker, and returns False.
+    With `has_read_seat`, a second call only writes the marker, and returns False.
     """
     check_genesis(resolve_path(setup.config_path, setup.config.genesis), setup.genesis)
-    marker_path, roster = setup.marker_path, encode_roster(setup.members) if setup.members.changes else b""
+    marker_path = setup.marker_path
+    roster = encode_roster(setup.members, handovers) if setup.members.changes else b""
     if marker_path.exists() and has_read_seat:
         replace_file(marker_path, roster, PRIVATE_MODE)
         return False
@@ -105,7 +109,17 @@ class _ServiceProcess(ValidatorProcess):
         self.clock = GuardedClock(BootClock(), directory / CLOCK_FILE_NAME, start_ms)
         keys, members = (setup.signing_key, setup.tls_key), setup.members
         host, earlier = setup.config.listen_host, open_earlier_release(directory, setup.genesis)
-        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, members, earlier)
+        super().__init__(
+            setup.genesis,
+            setup.index,
+            *keys,
+            directory,
+            self.clock,
+            host,
+            members,
+            earlier,
+            setup.read_handovers(),
+        )
         self.upgrades = UpgradeWatcher(self.node, self.port_probe, directory)
 
     def save_clock(self) -> None:

@@ -25,17 +25,23 @@ from gridquorum.validator.voting.recovery import Recovery
 _logger = logging.getLogger(__name__)
 
 
+def is_non_voting(voting_floor: int | None, view: int) -> bool:
+    return voting_floor is None or voting_floor > view
+
+
 class JointRecovery:
     def __init__(self, simplex: Simplex, chain: Chain, peers: Peers, recovery: Recovery) -> None:
         # Set by this validator's owner.
         self.is_loss_accepted = False
+        # The seats whose connection leads to a successor; see hosting/seat_substitution.py.
+        self.substituted_seats: frozenset[int] = frozenset()
         self._simplex, self._chain, self._peers, self._recovery = simplex, chain, peers, recovery
 
     @property
     def is_needed(self) -> bool:
         """Whether this validator is non-voting, and the voting ones are fewer than a quorum."""
         committee = self._simplex.committee
-        return self._is_non_voting(self._recovery.voting_floor) and (
+        return is_non_voting(self._recovery.voting_floor, self._simplex.view) and (
             len(self._list_voting_peers()) < committee.quorum and self._recovery.may_rejoin
         )
 
@@ -71,15 +77,14 @@ class JointRecovery:
             simplex.nullify_below_floor()
         return True
 
-    def _is_non_voting(self, voting_floor: int | None, view: int = 0) -> bool:
-        return voting_floor is None or voting_floor > max(view, self._simplex.view)
-
     def _list_voting_peers(self) -> list[int]:
         """A peer that has not been heard counts as voting, and so does one that is ahead and votes there."""
+        view = self._simplex.view
         return [
             index
             for index, peer in self._peers.by_index.items()
-            if peer.status is None or not self._is_non_voting(peer.status.voting_floor, peer.status.view)
+            if index not in self.substituted_seats
+            and not (peer.status and is_non_voting(peer.status.voting_floor, max(peer.status.view, view)))
         ]
 
     def _is_behind(self) -> bool:
