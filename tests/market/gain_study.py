@@ -15,6 +15,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.credit.cases import compute_suspect_hold
 from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
@@ -25,6 +26,8 @@ from tests.market.metered_month import run_metering
 SITE_GAIN, TWO_HOURS = 0.75, 8
 CHECK_METER_GAINS = (0.9, 0.96, 0.98, 1.02, 1.04, 1.1)
 LARGE_SHARE = 0.1
+# By market: the mean prices of the honest run.
+PRICES_MICROS_PER_WH = np.array([175, 70])
 
 
 class Lie(NamedTuple):
@@ -75,9 +78,13 @@ def replay_honestly(topology, intervals):
 
 
 def replay_lie(topology, intervals, history, start, lie, interval_count):
-    """Return the result after `interval_count` intervals, and whether an honest site's money was held."""
+    """Return the result after `interval_count` intervals, and whether an honest site's money was held.
+
+    A thief is "secured" if it is a suspect whose frozen deposit still covers the gap.
+    """
     checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
-    result, suspects, has_honest_suspect = "undetected", (), False
+    result, has_honest_suspect = "undetected", False
+    suspects, unmatched_suspects, gap_micros = (), (), 0
     for index in range(-lie.suspended_count, interval_count):
         deliveries, scheduled_w, table = intervals[start + index]
         gains = np.ones((len(scheduled_w), 1))
@@ -86,6 +93,8 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
             np.rint(values * gains).astype(np.int64)
             for values in (deliveries.net_wh, deliveries.gross_wh, scheduled_w)
         )
+        errors_wh = (net_wh - deliveries.net_wh)[lie.meter] * (-1 if lie.meter < topology.site_count else 1)
+        gap_micros += int(errors_wh @ PRICES_MICROS_PER_WH)
         deliveries = deliveries._replace(net_wh=net_wh, gross_wh=gross_wh)
         scheduled_w = lowered_w if lie.bids_as_metered else scheduled_w
         checks, findings = check_interval(
@@ -93,13 +102,22 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
         )
         if findings and index < 0:
             return "false alarm", False
-        for flag, new_suspects in findings:
+        for finding in findings:
+            flag = finding.flag
             if flag.site is not None:
                 return "named" if flag.site == lie.meter else "honest site named", has_honest_suspect
-            suspects = new_suspects or suspects
-            # A gap in the sites' favour holds no money.
-            has_honest_suspect |= bool(set(suspects) - {lie.meter}) and dict(flag.numbers)["residual_wh"] > 0
-            result = "held" if lie.meter in suspects else "gap only"
+            suspects, unmatched_suspects = finding.update_suspects(suspects, unmatched_suspects)
+            result = "gap only"
+        deposits = topology.required_deposits_micros
+        held_sites = {
+            site
+            for site in suspects
+            if compute_suspect_hold(abs(gap_micros), deposits[site], site not in unmatched_suspects) > 0
+        }
+        # A gap in the sites' favour holds no money.
+        has_honest_suspect |= bool(held_sites - {lie.meter}) and gap_micros > 0
+        if lie.meter in suspects:
+            result = "held" if lie.meter in held_sites else "secured"
     return result, has_honest_suspect
 
 
@@ -112,11 +130,10 @@ def draw_trials(topology, window, generator):
     for site in generator.sample(sites[(shares >= 0.05) & (shares < LARGE_SHARE)].tolist() or [None], 1):
         if site is not None:
             yield "site with 5-10%", Lie(site, first_share=first_share), TWO_HOURS
-    yield (
-        "check meter",
-        Lie(topology.site_count + feeder, generator.choice(CHECK_METER_GAINS), first_share),
-        TWO_HOURS,
-    )
+    lie = Lie(topology.site_count + feeder, generator.choice(CHECK_METER_GAINS), first_share)
+    yield "check meter", lie, TWO_HOURS
+    if is_long := generator.random() < 0.1:
+        yield "check meter, after a day", lie, HORIZON
     if not (large := np.flatnonzero(shares >= LARGE_SHARE).tolist()):
         return
     index = generator.choice(large)
@@ -125,7 +142,8 @@ def draw_trials(topology, window, generator):
     yield "large site that bids as it meters", lie._replace(bids_as_metered=True), TWO_HOURS
     name = f"site with {'20% or more' if shares[index] >= 0.2 else '10-20%'} since the founding"
     yield name, Lie(lie.meter, is_since_founding=True), TWO_HOURS
-    if generator.random() < 0.1:
+    if is_long:
+        yield "large site that bids as it meters, after a day", lie._replace(bids_as_metered=True), HORIZON
         yield f"{name}, after a day", Lie(lie.meter, is_since_founding=True), HORIZON
     # The neighbour with the widest range that is under half of the theft.
     ranges_w = topology.connections_w[sites, market].sum(axis=1)

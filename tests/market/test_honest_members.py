@@ -18,8 +18,6 @@ from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
 from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, start_district
 
-SUSPECTS_BY_SIZE = mark_known_bug("unless a shortfall matches a gap, every large enough site is a suspect")
-
 
 @pytest.mark.parametrize("reading_delay_ms", [0, 5 * MINUTE_MS], ids=["timely readings", "late readings"])
 def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch, reading_delay_ms):
@@ -44,8 +42,7 @@ def test_real_outage_pays_for_no_failed_solve():
     assert sum_lines(run_district(create_scenario(1500), 4, outage), PLANT, LineKind.FAILED_SOLVE) == 0
 
 
-@SUSPECTS_BY_SIZE
-def test_false_check_meter_holds_no_sites_money():
+def start_false_check_meter():
     """The other feeder is so large that the district's balance cannot tell which meter is false."""
     scenario = metered_district.create_scenario([*LOADS_KW, 100_000], **metered_district.NOISE)
     *sites, large_site, grid = scenario.sites
@@ -54,11 +51,39 @@ def test_false_check_meter_holds_no_sites_money():
     district.publish()
     district.run(4)
     district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.05))
+    return district
+
+
+def test_false_check_meter_holds_no_sites_money():
+    district = start_false_check_meter()
     district.run(8)
     assert list_held_sites(district) == []
 
 
-@SUSPECTS_BY_SIZE
+@mark_known_bug("a false check meter can have the readings of a thief that bids as it meters")
+def test_false_check_meter_holds_no_sites_money_beyond_its_deposit():
+    district = start_false_check_meter()
+    district.run(HORIZON - 4)
+    district.publish()
+    district.run(HORIZON)
+    assert list_held_sites(district) == []
+
+
+def test_site_that_was_once_too_small_for_a_gap_is_no_suspect():
+    """Site 1 stops for an hour while the gap goes on, and site 5 then grows beyond it."""
+    district = start_false_check_meter()
+    district.run(8)
+    (case,) = district.accounts.cases.open_cases.values()
+    assert case.unmatched_suspects == (0, 1, 2)
+    for loads_kw in ([3_500, 0, 800, 400, 200, 100], [1_200, 1_500, 800, 400, 200, 900]):
+        power_w = np.zeros((len(LOADS_KW) + 2, 2, HORIZON))
+        power_w[:-1, 0] = 1000 * np.array([*loads_kw, 100_000])[:, None]
+        district.publish(power_w)
+        district.run(5)
+    (case,) = district.accounts.cases.open_cases.values()
+    assert case.suspects == (0, 2)
+
+
 def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
     district = start_district()
     attack(district, "meter_scale", 0.75)

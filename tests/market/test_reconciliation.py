@@ -6,6 +6,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.market.district import District, create_key
@@ -164,8 +165,14 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
         LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
-    # No site matches the gap, so site 0 is a suspect by its size.
-    assert list_held_sites(district) == [0, 1]
+    # No site matches the gap, so both are suspects by their size, and their frozen deposits secure it.
+    assert district.accounts.cases.open_cases[1].suspects == (0, 1)
+    district.publish()
+    for _ in range(HORIZON):
+        district.run(1, lost_meters=(len(LOADS_KW),))
+        (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][1]
+        assert bill.held_micros == max(gap_micros - bill.deposit_micros, 0)
+    assert 1 in list_held_sites(district)
 
 
 @pytest.mark.parametrize("seed", range(3))

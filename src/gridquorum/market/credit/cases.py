@@ -24,6 +24,8 @@ class Case(Record, frozen=True):
     rulings: Approvals
     # The sites that may have caused a gap whose flag names none. Their money is held, but they have no flag.
     suspects: tuple[int, ...] = ()
+    # Those of them whose own readings do not match the gap.
+    unmatched_suspects: tuple[int, ...] = ()
 
 
 class Resolution(Record, frozen=True):
@@ -48,6 +50,14 @@ def list_flags(cases: Cases) -> list[Flag]:
 def has_gap_account(flag: Flag) -> bool:
     """Whether the case concerns the gap of `flag.feeder`, or of the district if that is None."""
     return flag.rule not in (RULE_QUARANTINE, RULE_OVERDUE_CALL)
+
+
+def compute_suspect_hold(gap_micros: int, deposit_micros: int, is_matched: bool) -> int:
+    """A suspect may be honest, and the false meter decides how large the gap grows, so the hold has a cap.
+
+    Most unmatched suspects are honest. The open case freezes their deposits, which secure that much already.
+    """
+    return min(gap_micros - (0 if is_matched else deposit_micros), deposit_micros)
 
 
 def get_flagged_sites(cases: Cases) -> set[int]:

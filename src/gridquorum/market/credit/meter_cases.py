@@ -78,5 +78,9 @@ def _record_gap(cases: Cases, finding: Finding) -> Cases:
         heights = (*(known.heights or ()), *(flag.heights or ()))
         named = replace(flag, heights=(min(heights), max(heights)), case=known.case)
         # As a suspect it still covers the whole gap, which flagged sites would share with an accomplice.
-        return case_rules.amend_case(cases, known.case, flag=named, suspects=(flag.site,))
-    return case_rules.amend_case(cases, known.case, suspects=finding.suspects) if finding.suspects else cases
+        return case_rules.amend_case(
+            cases, known.case, flag=named, suspects=(flag.site,), unmatched_suspects=()
+        )
+    case = cases.open_cases[known.case]
+    suspects, unmatched_suspects = finding.update_suspects(case.suspects, case.unmatched_suspects)
+    return case_rules.amend_case(cases, known.case, suspects=suspects, unmatched_suspects=unmatched_suspects)

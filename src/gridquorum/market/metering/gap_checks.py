@@ -43,6 +43,26 @@ class Finding(NamedTuple):
     flag: Flag
     # The sites that may have caused a gap whose flag names none.
     suspects: tuple[int, ...] = ()
+    # Those of them whose own readings do not match the gap.
+    unmatched_suspects: tuple[int, ...] = ()
+    # The sites that are large enough for the part of the gap which honest meters cannot explain.
+    possible_sites: tuple[int, ...] = ()
+
+    def update_suspects(
+        self, sites: tuple[int, ...], unmatched_sites: tuple[int, ...]
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Return a case's suspects and its unmatched ones, which were the arguments before this finding.
+
+        A thief is large enough in every interval, and an honest site only in some. So no unmatched suspect is
+        added while an earlier one can still have caused the gap.
+        """
+        if not self.suspects:
+            return sites, unmatched_sites
+        remaining = set(sites).intersection(self.possible_sites)
+        if not (unmatched_sites and remaining):
+            return self.suspects, self.unmatched_suspects
+        matched = set(self.suspects).difference(self.unmatched_suspects)
+        return tuple(sorted(remaining | matched)), tuple(sorted(remaining - matched))
 
 
 def create_gap_checks(topology: Topology) -> GapChecks:
@@ -168,7 +188,9 @@ def _list_findings(
         feeder = balance - 1 if balance else None
         meters = np.array(topology.feeder_sites[balance - 1] if balance else topology.district_meters, int)
         sites = meters[meters < topology.site_count]
-        held_sites, site = suspects.attribute_gap(evidence, result, balance, market, sites, gross_wh)
+        suspect_sites, site, unmatched_sites, possible_sites = suspects.attribute_gap(
+            evidence, result, balance, market, sites, gross_wh
+        )
         rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
         residual_wh, band_wh, step_wh = (int(values[balance, market]) for values in result[:3])
         throughput_wh = int(gross_wh[meters, market].sum()) + gaps.ENERGY_FLOOR_WH
@@ -180,4 +202,5 @@ def _list_findings(
             ("step_ppm", step_wh * PPM // throughput_wh),
         )
         heights = (int(evidence.first_heights[balance, market]), height)
-        yield Finding(Flag(site, rule, None, feeder, numbers, heights, Clearance.RULING), held_sites)
+        flag = Flag(site, rule, None, feeder, numbers, heights, Clearance.RULING)
+        yield Finding(flag, suspect_sites, unmatched_sites, possible_sites)

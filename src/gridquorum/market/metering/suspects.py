@@ -2,9 +2,11 @@
 
 A meter that reads low also falls short of its schedule by the gap or, if the site bids as it meters, below
 its own recent energy. An honest site can leave its schedule just when another meter begins to lie, so a match
-only makes a suspect. Naming needs a close match, no rival, and evidence that the check meter is true: a false
-one makes the opposite step in the district's balance. `audit` attributes other gaps from the shapes of the
-loads.
+only makes a suspect. Without a close match, every site that is large enough is an *unmatched* suspect, since
+a thief that bids as it meters can have the readings of a false check meter.
+
+Naming needs a close match, no rival, and evidence that the check meter is true: a false one makes the
+opposite step in the district's balance. `audit` attributes other gaps from the shapes of the loads.
 """
 
 from typing import Annotated, Final, NamedTuple
@@ -45,6 +47,8 @@ class Evidence(Record, frozen=True):
 class Attribution(NamedTuple):
     suspects: tuple[int, ...]
     named_site: int | None
+    unmatched_suspects: tuple[int, ...] = ()
+    possible_sites: tuple[int, ...] = ()
 
 
 def create_evidence(meter_count: int, balance_count: int) -> Evidence:
@@ -94,11 +98,15 @@ def attribute_gap(
     is_close = (
         shortfall_misfits_wh * (CLOSE_MARGIN if sample_count >= MIN_SAMPLE_COUNT else EARLY_MARGIN) < gap_wh
     )
-    is_suspect = is_close
+    is_suspect = is_supported = is_close
     if sample_count >= MIN_SAMPLE_COUNT and not is_close.any():
         is_suspect = is_match | (
             gross_wh[sites, market] >= MIN_METERED_PER_GAP * abs(result.step_wh[balance, market])
         )
+        # Among loads that vary by as much as the gap, some fall always matches it.
+        changes_wh = np.abs(fall_misfits_wh - gap_wh)
+        is_sole_fall = (CLOSE_MARGIN * fall_misfits_wh < gap_wh) & (changes_wh.sum() - changes_wh < gap_wh)
+        is_supported = is_sole_fall | (SUSPECT_MARGIN * shortfall_misfits_wh < gap_wh)
     suspects = tuple(sites[is_suspect].tolist())
     is_named = (
         is_close.any()
@@ -108,7 +116,10 @@ def attribute_gap(
         and gap_wh > witness_bound_wh
         and 4 * check_misfit_wh > 3 * gap_wh
     )
-    return Attribution(suspects, suspects[0] if is_named else None)
+    unmatched_suspects = tuple(sites[is_suspect & ~is_supported].tolist())
+    certain_wh = abs(result.step_wh[balance, market]) - result.step_bound_wh[balance, market]
+    possible_sites = tuple(sites[gross_wh[sites, market] >= MIN_METERED_PER_GAP * certain_wh].tolist())
+    return Attribution(suspects, suspects[0] if is_named else None, unmatched_suspects, possible_sites)
 
 
 def _decay(sums: Int64Array) -> Int64Array:

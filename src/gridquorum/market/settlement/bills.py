@@ -15,7 +15,13 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_FEEDER, BY_SITE
-from gridquorum.market.credit.cases import Cases, get_flagged_sites, has_gap_account, list_flags
+from gridquorum.market.credit.cases import (
+    Cases,
+    compute_suspect_hold,
+    get_flagged_sites,
+    has_gap_account,
+    list_flags,
+)
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
@@ -389,9 +395,10 @@ class Draft:
         suspect_feeders = {case.flag.feeder for case in cases.open_cases.values() if case.suspects}
         for case in cases.open_cases.values():
             flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
+            unmatched_sites = set(case.unmatched_suspects)
             for site in case.suspects:
-                # A suspect may be honest, and the false meter decides how large the gap grows.
-                amount = min(unexplained, self._topology.required_deposits_micros[site])
+                deposit = self._topology.required_deposits_micros[site]
+                amount = compute_suspect_hold(unexplained, deposit, site not in unmatched_sites)
                 disputed[site] = max(disputed[site], amount)
             if flag.site is not None and has_gap_account(flag):
                 site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})

@@ -1,0 +1,34 @@
+# Honest sites' money was held for another meter's lie
+
+**Found by** the project's own detection study (`tests/market/gain_study.py`).
+
+**How it showed.** Within two hours, an honest site had money held in 51% of the trials with a false check meter, and in 89% with a thief that bids as it meters.
+
+**Cause.** Without a matching shortfall, every site that was large enough in the latest interval was a suspect, and had the whole gap held.
+
+**No rule can pick the thief.** Let a site with a flat load draw a third more while its meter and its bids stay as they were. Or let the check meter read that much too high. The feeder's readings are the same.
+Only the grid's meter differs, and with 20 feeders by less than its noise. Whatever a rule holds from the thief, it holds from the honest site.
+
+**Fix.** Hold no money that the case does not need.
+
+- An open case freezes the collateral of the feeder's sites. So a suspect whose readings do not match the gap has only the excess over its base collateral held. Collateral and hold together cover the same gap as before: up to twice the base collateral.
+- A match is a shortfall that explains half of the gap, or a fall in energy that explains two thirds while the other loads are steady.
+- A thief is large enough for the gap in every interval. A site that is once too small for it stops being a suspect, and no unmatched suspect is added while an earlier one remains. Without this step, 65% of the thieves that bid as they meter got an honest site held within a day; with it, 5% (180 trials).
+
+The figures are in [Performance](../docs/performance.md#meters).
+
+**Failed attempts.** These tried to choose among the suspects, on 700 lies of each kind in five days of 400 sites.
+
+| Rule | Thief that bids as it meters is a suspect | Honest money held beside it | ... for a check meter |
+| --- | --- | --- | --- |
+| Before | 98.7% | 83% | 50% |
+| Only a fall in energy that explains two thirds, if there is one | 75% | 78% | 50% |
+| Only the sites whose shape fits the step, after six intervals | 98.6% | 70% | 45% |
+| Nobody if the district's balance leans to the check meter | 97.7% | 82% | 48% |
+
+**Cost.** A thief that bids as it meters usually has nothing held until the gap exceeds its base collateral. If it then defaults, that collateral must also cover its other debts. A case has one more field.
+
+**Still open.** Once the gap exceeds an unmatched suspect's base collateral, the excess is held although the site may be honest. That takes about half a day or more at ordinary prices. Holding nothing would leave the thief's gain unsecured.
+
+**Tests.** `tests/market/test_honest_members.py`: `test_false_check_meter_holds_no_sites_money` and the three tests after it, of which the first is expected to fail.
+`test_liar_whose_own_deviation_hides_its_shortfall_is_held` in `tests/market/test_reconciliation.py` checks the amount.
