@@ -179,3 +179,27 @@ def test_first_heat_value_leaves_electricity_billed_and_checked(rollback_wh):
     district.commit(entries, district.start_ms + 120 * MINUTE_MS)
     assert district.list_rules() == ["meter_rollback"] * bool(rollback_wh)
     assert district.sum_spans_wh() == 501 * (3 if rollback_wh else 119)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("high_count", [1, 2, 30])
+@pytest.mark.parametrize("index", [2, 9])
+def test_high_value_of_a_register_that_is_0_has_no_lasting_effect(seed, high_count, index):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 200, max_share=0.2)
+    glitch_wh = int(generator.uniform(0.1, 0.75) * district.rating_w / 60)
+    for number, sample in enumerate(samples):
+        sample[2] = glitch_wh * (index <= number < index + high_count)
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
+@pytest.mark.parametrize("zero_count", [1, 2, 30])
+@pytest.mark.parametrize("step_count", [1, 2, 100], ids=["one step", "two steps", "lasting supply"])
+@pytest.mark.parametrize("index", [6, 7, 20])
+def test_zeros_after_a_registers_first_step_have_no_lasting_effect(zero_count, step_count, index):
+    supplied_wh = [3_001 * min(max(number - 4, 0), step_count) for number in range(200)]
+    samples = [
+        (number * MINUTE_MS, 5_000_001, value_wh * (not index <= number < index + zero_count))
+        for number, value_wh in enumerate(supplied_wh)
+    ]
+    check_honest(SingleMeter(), samples, -supplied_wh[-1])

@@ -9,7 +9,7 @@ from gridquorum.market.metering import usage as usage_rules
 from gridquorum.market.metering.deliveries import create_usage, settle_usage
 from gridquorum.market.metering.meter_table import create_rows
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
@@ -453,3 +453,19 @@ def test_outage_of_all_meters_flags_no_site():
     district.run(12, lost_meters=range(4))
     district.run(1)
     assert district.flags == []
+
+
+def test_suspension_is_no_silence_after_the_service_record():
+    district = MeteredDistrict(create_scenario([240, 100]))
+    district.publish()
+    district.run(1)
+    conflict = Reading(district.physics.meters[0].sequence - 1, district.time_ms, (0, 0, 0, 0), ZERO_DIGEST)
+    district.commit([district.sign(conflict, district.keys.sites[0].meter)])
+    district.run(9)
+    record = MeterService(0, 0, 0, district.genesis.sites[0].meter, district.time_ms)
+    for payload in (record, Ruling(0, 1, Verdict.DISMISSED)):
+        entries = [district.sign(payload, keys.owner) for keys in district.keys.validators[:3]]
+        assert district.commit(entries) == []
+    district.run(3)
+    assert [flag.rule for flag in district.flags] == ["meter_equivocation"]
+    assert not district.bills[-1][0].is_estimated

@@ -87,6 +87,8 @@ def _is_boundary_jump(last: Int64Array, span: Int64Array, sample: Int64Array) ->
         last_wh, step_wh = max(last[FIRST_STEP_WH + register], 0), max(span[FIRST_STEP_WH + register], 0)
         # Unlike the meter's resolution, `statement` can compute this from three readings.
         rounding_wh = compute_divisor(compute_divisor(last_wh, step_wh), sample[REGISTERS_WH + register])
+        # A register that had only read 0 would otherwise pass any value off as its resolution.
+        rounding_wh = compute_divisor(rounding_wh, sample[REGISTERS_WH + (register ^ 1)])
         rounding_wh = min(rounding_wh, MAX_RESOLUTION_WH)
         limit_wh = (last_wh + rounding_wh) * (length_ms + MIN_JUMP_MS) // (last[END_MS] - last[START_MS])
         if step_wh > limit_wh + rounding_wh + MIN_JUMP_WH:

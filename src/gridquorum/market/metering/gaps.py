@@ -148,9 +148,15 @@ def check_balances(
     is_awaited = deliveries.is_awaited[:, None].repeat(MARKET_COUNT, 1) & is_member
     lost_wh = balances.sum_meters((monitor.open_slack_wh + slack_wh) * is_lost)
     open_slack_wh = (monitor.open_slack_wh + slack_wh) * (is_awaited & ~is_lost)
-    open_wh, immediate_wh = balances.sum_meters(open_slack_wh), balances.sum_meters(slack_wh)
     corrections_wh = deliveries.correction_wh * (is_member & ~is_lost)
     correction_wh = balances.sum_meters(balances.signs * corrections_wh)
+    # A late reading that is too high moves energy from this interval into the estimated one before it. Only
+    # the cumulative mode sees both, and not before this interval has its readings.
+    shifts_wh = (SIGNS * balances.signs * corrections_wh).clip(0)
+    open_slack_wh += shifts_wh * is_awaited
+    moved_wh = np.maximum(monitor.open_slack_wh, shifts_wh)[::-1]
+    moved_wh *= ~is_awaited & ~is_lost & is_member
+    open_wh, immediate_wh = balances.sum_meters(open_slack_wh), balances.sum_meters(slack_wh + moved_wh)
     # The losses and the gain errors of corrected energy were not in any earlier bound.
     rates_ppm = balances.losses_ppm + parameters.meter_tolerance_ppm + LOSS_UNCERTAINTY_PPM
     lost_wh += balances.sum_meters(np.abs(corrections_wh) * rates_ppm // PPM)

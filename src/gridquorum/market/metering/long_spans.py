@@ -33,7 +33,8 @@ def divide_steps(steps_wh: Int64Array, expected_wh: Int64Array, overlaps_ms: Int
     # Python integers, because a product of two energies can exceed int64.
     weights = np.stack((expected_wh, -expected_wh), 2).reshape(len(expected_wh), -1).clip(0).astype(object)
     weights, elapsed_ms = weights.cumsum(0), overlaps_ms.astype(object).cumsum()[:, None]
-    filled_wh = np.minimum(steps_wh.astype(object), weights[-1])
+    # A negative step takes a spike back, also from a register without an estimate.
+    filled_wh = np.minimum(steps_wh.astype(object), weights[-1]) * (weights[-1] > 0)
     totals_wh = weights * filled_wh // np.maximum(weights[-1], 1)
     totals_wh += (steps_wh - filled_wh) * elapsed_ms // max(elapsed_ms[-1, 0], 1)
     return np.asarray(np.diff(totals_wh, axis=0, prepend=0), np.int64)

@@ -189,6 +189,9 @@ def apply_service(
     old, table = metering.meters[index], metering.table.copy()
     meter, row = Meter(service.card, old.service_count + 1, height, old.secret, service.time_ms), table[index]
     (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
+    # The ledger refused a suspended meter's readings, so that time was no silence.
+    silent_counts = metering.usage.silent_counts.copy()
+    silent_counts[index] *= not row[IS_SUSPENDED]
     if meter.card.key != old.card.key:
         row[:] = new_row
         row[NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
@@ -201,6 +204,7 @@ def apply_service(
     return replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,
+        usage=replace(metering.usage, silent_counts=silent_counts),
         gap_checks=gap_checks.record_service(topology, metering.gap_checks, index),
         service_count=metering.service_count + 1,
         retired_meters=retire_meter(

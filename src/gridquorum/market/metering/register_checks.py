@@ -3,8 +3,8 @@
 A reading is compared with the meter's base, its last believed reading. Every register must have advanced
 by no more than the meter's rating and resolution allow. Otherwise the reading is refused and the base kept:
 
-- A register that reads 0 is a known fault of meters, and has no further consequence. Nor has an advance
-  that a clock which was set back explains.
+- A register that reads 0 is a known fault of meters, and has no further consequence, unless it only undoes
+  a spike. Nor has an advance that a clock which was set back explains.
 - Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
   base.
 - The base itself was the glitch if two readings continue the one before it, if their fall only undoes a
@@ -136,9 +136,27 @@ def _is_excused(meter: Int64Array, sample: Int64Array) -> bool:
         value_wh = sample[REGISTERS_WH + register]
         # Over hours, a fall to a small value would pass for a wrap.
         extra_ms = MAX_CLOCK_SETBACK_MS if value_wh >= base[REGISTERS_WH + register] else MAX_CLOCK_STEP_MS
-        if value_wh and not _is_plausible(meter, base, sample, register, extra_ms):
+        if not _is_plausible(meter, base, sample, register, extra_ms) and (
+            value_wh or _is_true_zero(meter, sample, register)
+        ):
             return False
     return True
+
+
+def _is_true_zero(meter: Int64Array, sample: Int64Array, register: int) -> bool:
+    """Whether the 0 in `register` undoes a recent spike that was its whole value, while others count on."""
+    has_value = False
+    for other in range(REGISTER_COUNT):
+        has_value |= sample[REGISTERS_WH + other] != 0
+    start_ms = meter[GLITCH_START_MS] if has_sample(meter, LAST_REFUSED) else sample[TIME_MS]
+    spike_wh = _get_recent_spike_wh(meter, register, start_ms)
+    return has_value and bool(meter[BASE + REGISTERS_WH + register] <= spike_wh)
+
+
+def _get_recent_spike_wh(meter: Int64Array, register: int, time_ms: int) -> int:
+    is_recent = time_ms - meter[SPIKE_TIMES_MS + register] <= MAX_GLITCH_MS
+    spike_wh: int = max(meter[SPIKES_WH + register] * is_recent, meter[RISES_WH + register])
+    return spike_wh
 
 
 def _is_base_unset(meter: Int64Array, sample: Int64Array) -> bool:
@@ -203,8 +221,7 @@ def _is_spike_undone(meter: Int64Array, sample: Int64Array) -> bool:
             step_wh = _compute_step_wh(meter, base, refused, register)
             if step_wh >= 0:
                 return False
-            is_recent = refused[TIME_MS] - meter[SPIKE_TIMES_MS + register] <= MAX_GLITCH_MS
-            spike_wh = max(meter[SPIKES_WH + register] * is_recent, meter[RISES_WH + register])
+            spike_wh = _get_recent_spike_wh(meter, register, refused[TIME_MS])
             expected_wh = _extrapolate_step_wh(
                 meter, refused, sample, register, refused[TIME_MS] - base[TIME_MS]
             )
@@ -277,6 +294,8 @@ def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     if not has_sample(meter, PREVIOUS_BASE):
         return True
     register = find_refused_register(meter)
+    if not refused[REGISTERS_WH + register] and _is_true_zero(meter, refused, register):
+        return False
     last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], base, register)
     from_refused_w = _compute_power_w(meter, refused, sample, register)
     return abs(from_refused_w - last_w) < abs(_compute_power_w(meter, base, sample, register) - last_w)

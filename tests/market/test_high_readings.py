@@ -1,0 +1,47 @@
+"""One reading of an exact meter that is too high opens no case."""
+
+import pytest
+
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from tests.known_bugs import mark_known_bug
+from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
+
+HIGH_READING_MS, MIDDLE_MS = 6 * INTERVAL_MS, 7 * MINUTE_MS
+
+
+def run_with_high_reading(meter_index, register, glitch_wh, lost_ms=None):
+    """Meters sign at each boundary and at MIDDLE_MS. The reading of `meter_index` at `lost_ms` is lost."""
+    district = ExactDistrict(0, deviating_sites=())
+    district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
+    meter = district.meters[meter_index]
+    sign_reading = meter.sign_reading
+
+    def sign_with_glitch(time_ms, registers_wh):
+        registers_wh = list(registers_wh)
+        registers_wh[register] += glitch_wh * (time_ms == district.start_ms + HIGH_READING_MS)
+        return sign_reading(time_ms, registers_wh)
+
+    meter.sign_reading = sign_with_glitch
+    for index in range(16):
+        district.sign_readings(MIDDLE_MS, [meter_index] * (index * INTERVAL_MS + MIDDLE_MS == lost_ms))
+        district.run_interval(offsets_ms=())
+    return district
+
+
+@pytest.mark.parametrize("glitch_wh", [30_000, 90_001])
+@pytest.mark.parametrize("register", [0, 1], ids=["drawn", "supplied"])
+@pytest.mark.parametrize("meter_index", [0, GRID, CHECK_METER])
+@pytest.mark.parametrize("lost_ms", [None, HIGH_READING_MS + MIDDLE_MS], ids=["all readings", "next lost"])
+def test_high_reading_at_a_boundary_opens_no_case(lost_ms, meter_index, register, glitch_wh):
+    """One of the two registers has only read 0."""
+    district = run_with_high_reading(meter_index, register, glitch_wh, lost_ms)
+    assert district.flags == []
+    billed_wh = [district.sum_billed_wh(site) for site in (0, GRID)]
+    assert billed_wh == pytest.approx([16 * 60_000, -16 * 180_000], abs=2)
+
+
+@mark_known_bug("an interval's only span has no earlier power to be compared with")
+def test_high_value_in_an_intervals_only_reading_opens_no_case():
+    assert run_with_high_reading(GRID, 1, 30_000, HIGH_READING_MS - INTERVAL_MS + MIDDLE_MS).flags == []
