@@ -9,7 +9,7 @@ from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.bills import Funds
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.waterfall import Allocation
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
@@ -26,9 +26,32 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             recent_rents_micros=(max(funds.rent_micros, 0),),
         ),
         "clearing": copy_record(
-            clearing, Clearing, allocations=_estimate_allocations(clearing.arrears_micros, energy_qwh)
+            clearing,
+            Clearing,
+            allocations=_estimate_allocations(
+                clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
+            ),
         ),
     }
+
+
+def _estimate_cleared_energy(accounts: layout.Accounts, roster: Roster, energy_qwh: Int64Array) -> Int64Array:
+    """Return the sites' weights in a cleared period, from their `energy_qwh` in the later ones.
+
+    A site that has joined since had none. One that has left since had its mean power throughout.
+    """
+    members, clearing, weights_qwh = roster.topology.members, accounts.clearing, energy_qwh.copy()
+    first_interval = (*clearing.closed_periods, clearing.open_period)[0].first_interval
+    interval_count = accounts.unsettled_interval - first_interval
+    for site, final_interval in members.final_intervals.items():
+        if 0 < (active_count := final_interval - HORIZON - first_interval) < interval_count:
+            # Its energy may include that of its last day, so its highest metered power bounds the mean.
+            mean_w = min(energy_qwh[site] // active_count, accounts.credit.envelope_w[site].sum())
+            weights_qwh[site] = max(mean_w * interval_count, energy_qwh[site])
+    times_ms = {applied.height: applied.time_ms for applied in members.changes}
+    for site, height in members.join_heights.items():
+        weights_qwh[site] *= times_ms[height] < first_interval * INTERVAL_MS
+    return weights_qwh
 
 
 def _estimate_allocations(arrears_micros: Int64Array, energy_qwh: Int64Array) -> tuple[Allocation, ...]:
