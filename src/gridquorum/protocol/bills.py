@@ -46,6 +46,8 @@ class LineKind(IntEnum):
     SILENT_PREMIUM = 15
     # Supply that no meter had shown was withdrawn, and the price became scarce. Other suppliers receive it.
     WITHDRAWN_SUPPLY = 16
+    # A grid connection receives what a new monthly peak costs it. The balancing account pays.
+    PEAK_CHARGE = 17
 
 
 class Line(Record, frozen=True):

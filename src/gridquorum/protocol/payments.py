@@ -5,6 +5,7 @@ from typing import Annotated, Final
 from msgspec import Meta
 
 from gridquorum.protocol.encoding import Counter, Index, PowerVector, PublicKey, Record, Vector32
+from gridquorum.protocol.units import HORIZON
 
 # So that a batch fits one entry.
 MAX_PAYMENT_COUNT: Final = 200
@@ -38,6 +39,16 @@ class PaymentBatch(Record, frozen=True, tag=30):
 PaymentRecord = tuple[PublicKey, Counter, Counter]
 
 
+class PeakCharge(Record, frozen=True):
+    """What the utility charges for each calendar month's highest mean import of an interval."""
+
+    price_micros_per_kw: Counter
+    # By interval, as the tariff's rows: the metered import up to which a month's peak costs no more.
+    base_peaks_w: Annotated[tuple[Counter, ...], Meta(min_length=HORIZON, max_length=HORIZON)]
+    # Of the month of the interval before the tariff's `first_interval`, and of the next month.
+    month_start_intervals: tuple[Counter, Counter]
+
+
 class Tariff(Record, frozen=True, tag=31):
     """What a grid connection pays the utility, for a day from `first_interval`. It repeats daily."""
 
@@ -53,3 +64,4 @@ class Tariff(Record, frozen=True, tag=31):
     current_limits_w: tuple[Counter, Counter] | None = None
     # The first solve whose bids had these terms. They apply to it even if they arrive after its plan.
     solve: Counter | None = None
+    peak_charge: PeakCharge | None = None

@@ -4,15 +4,23 @@ Uncongested prices equal it already, so it reveals nothing of the site's own cos
 of the site's meter: the contract, less what the site's other devices are planned to use of it.
 """
 
+import datetime
 from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
-from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, FloatArray, Int64Array
+from gridquorum.protocol.encoding import MAX_COUNTER, encode_power_vector, encode_vector32
+from gridquorum.protocol.payments import PeakCharge, Tariff
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HORIZON,
+    INTERVAL_SECONDS,
+    MAX_POWER_W,
+    FloatArray,
+    Int64Array,
+)
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
@@ -34,7 +42,8 @@ def create_tariff(
     planned_kw = planner.list_controls(intervals) if plan is None else plan.get_controls()
     values = _stack_terms(planner, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
-    limits_kw -= _compute_own_use_kw(planner, first_interval, planned_kw)
+    own_use_kw = _compute_own_use_kw(planner, first_interval, planned_kw)
+    limits_kw -= own_use_kw
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
         * MICROS_PER_CURRENCY
@@ -56,6 +65,25 @@ def create_tariff(
         ),
         encode_power_vector(_convert_limits(limits_kw)),
         current_limits_w,
+        peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0]),
+    )
+
+
+def _create_peak_charge(
+    planner: SitePlanner, grids: list[Grid], first_interval: int, own_draw_kw: FloatArray
+) -> PeakCharge | None:
+    """The site's one meter does not show the separate peaks of several `grids`."""
+    grid = grids[0]
+    if len(grids) > 1 or not grid.peak_charge_per_kw:
+        return None
+    time = datetime.datetime.fromtimestamp((first_interval - 1) * INTERVAL_SECONDS, planner.forecast.timezone)
+    month_start = datetime.datetime(time.year, time.month, 1, tzinfo=time.tzinfo)
+    next_start = (month_start + datetime.timedelta(days=31)).replace(day=1)
+    price_micros = grid.peak_charge_per_kw * MICROS_PER_CURRENCY / planner.account_unit_value
+    return PeakCharge(
+        round(min(price_micros, MAX_COUNTER)),
+        tuple(_convert_limits((grid.base_peak_kw or 0.0) - own_draw_kw).tolist()),
+        (int(month_start.timestamp()) // INTERVAL_SECONDS, int(next_start.timestamp()) // INTERVAL_SECONDS),
     )
 
 

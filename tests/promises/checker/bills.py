@@ -12,6 +12,7 @@ from tests.promises.checker.positions import Position
 from tests.promises.checker.wire import QWH_PER_KWH
 
 TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY, RENT, DEFAULT, MISSED_ROW = 0, 1, 2, 8, 9, 10, 11, 13
+PEAK_CHARGE = 17
 
 Bill = namedtuple(
     "Bill",
@@ -192,6 +193,8 @@ def _list_errors(district, signed, position, summary, bill):
     adder = has_row * district.deviation_adder_micros_per_kwh
     if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
         errors.append("congestion rent that does not go from the grid connection to the members")
+    if amounts_micros[PEAK_CHARGE, None] > 0 or (amounts_micros[PEAK_CHARGE, None] and not is_grid):
+        errors.append("a peak charge that is not paid to the grid connection")
     prices = position.site_prices[bill.site].tolist()
     if prices != (bill.feeder_prices or summary)[0]:
         errors.append("other prices than its feeder's")

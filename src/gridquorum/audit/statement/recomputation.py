@@ -37,6 +37,7 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
     LineKind.FEEDER_SHORTFALL,
     LineKind.SILENT_PREMIUM,
     LineKind.WITHDRAWN_SUPPLY,
+    LineKind.PEAK_CHARGE,
 }
 
 

@@ -80,6 +80,10 @@ export const LINE_KINDS = {
     name: "Withdrawn supply",
     text: "A site withdrew supply that its meter had never shown, and power became scarce. It pays what its offer saved the buyers, and the other suppliers receive that.",
   },
+  peak_charge: {
+    name: "Peak charge",
+    text: "What the utility charges the grid connection for a new monthly peak. The members share it through balancing.",
+  },
   silent_premium: {
     name: "Premium while silent",
     text: "Your meter was silent while the next meter up showed extra energy, which your late readings did not pay for in full.",

@@ -6,6 +6,7 @@ Its dictionaries are never modified in place, and their order is the same on eve
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
@@ -32,6 +33,7 @@ from gridquorum.market.settlement.clearing import (
     create_clearing,
     get_base_collateral,
 )
+from gridquorum.market.settlement.peak_charges import PeakCharges
 from gridquorum.market.settlement.penalties import Penalties, charge_plan, charge_violations, list_violators
 from gridquorum.market.settlement.positions import (
     Position,
@@ -75,6 +77,7 @@ class Accounts(Record, frozen=True):
     unproven_keys: tuple[PublicKey, ...] = ()
     # From the signatures of private entries. It salts the bills.
     secret: bytes = b""
+    peak_charges: PeakCharges = field(default_factory=PeakCharges)
 
 
 def create_accounts(topology: Topology) -> Accounts:

@@ -16,6 +16,7 @@ from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.exposure import record_trades
+from gridquorum.market.settlement.peak_charges import bill_peak_charges
 from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
@@ -70,6 +71,15 @@ def bill_interval(
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
+    peak_charges, peak_micros = bill_peak_charges(
+        accounts.peak_charges,
+        parameters.peak_charge_micros_per_kw,
+        interval,
+        position,
+        deliveries,
+        draft.sum_lines(LineKind.RENT),
+    )
+    draft.add_line(LineKind.PEAK_CHARGE, None, peak_micros)
     draft.collect_feeder_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_liabilities(topology, liabilities))
@@ -146,6 +156,7 @@ def bill_interval(
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
+        peak_charges=peak_charges,
         metering=replace(accounts.metering, usage=draft.record_estimates(accounts.metering.usage)),
         credit=credit,
         penalties=replace(accounts.penalties, due_micros={}),

@@ -30,6 +30,10 @@ class GridTerms(Record, frozen=True):
     export_price: int
     max_import_w: int
     max_export_w: int
+    # Of the tariff's `PeakCharge`.
+    peak_price_micros_per_kw: int = 0
+    base_peak_w: int = 0
+    month_start_interval: int = 0
 
 
 class RentTrade(Record, frozen=True):
@@ -71,7 +75,16 @@ def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     column = (interval - tariff.first_interval) % HORIZON
     import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
     limits_w = decode_power_vector(tariff.limits_w)[:, column].clip(0, MAX_POWER_W).tolist()
-    return GridTerms(import_price, export_price, *limits_w)
+    terms = GridTerms(import_price, export_price, *limits_w)
+    if (charge := tariff.peak_charge) is None:
+        return terms
+    starts = charge.month_start_intervals
+    return replace(
+        terms,
+        peak_price_micros_per_kw=charge.price_micros_per_kw,
+        base_peak_w=charge.base_peaks_w[column],
+        month_start_interval=starts[interval >= starts[1]],
+    )
 
 
 def trade_rent(

@@ -1,0 +1,119 @@
+"""The grid connection recovers what a new monthly peak costs it, once, and gains no more."""
+
+import asyncio
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.audit.copy_reader import CopyReader
+from gridquorum.audit.statement.table import read_statement
+from gridquorum.client import Verifier
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.parameters import BillingParameters
+from gridquorum.protocol.payments import PeakCharge, Tariff
+from gridquorum.protocol.units import HORIZON, QWH_PER_WH, VECTOR_SHAPE
+from tests.attacks.test_money import sum_lines
+from tests.audit.ledgers import seal_run, write_copy
+from tests.known_bugs import mark_known_bug
+from tests.market import plant_district
+from tests.market.metered_district import START_INTERVAL
+from tests.market.test_late_readings import GRID, ExactDistrict
+
+PRICE_MICROS_PER_KW, BASE_PEAK_W, INTERVAL_COUNT = 12_000_000, 500_000, 12
+# The second month begins with the district's seventh interval.
+MONTH_STARTS = (START_INTERVAL + 6 - 31 * HORIZON, START_INTERVAL + 6)
+
+
+def start_district(
+    seed, approved_micros_per_kw, charge_micros_per_kw=PRICE_MICROS_PER_KW, is_congested=False
+):
+    district = ExactDistrict(
+        seed, billing=BillingParameters(peak_charge_micros_per_kw=approved_micros_per_kw)
+    )
+    charge = PeakCharge(charge_micros_per_kw, (BASE_PEAK_W,) * HORIZON, MONTH_STARTS)
+    declare_charge(district, charge, is_congested)
+    return district
+
+
+def declare_charge(district, charge, is_congested=False):
+    """The tariff applies to all trades so far. Prices exceed it only if `is_congested`."""
+    prices = np.full(VECTOR_SHAPE, 50_000 if is_congested else 900_000)
+    limits_w = encode_power_vector(np.full(VECTOR_SHAPE, 800_000))
+    tariff = Tariff(GRID, 2 + district.height, 0, encode_vector32(prices), limits_w, None, 0, charge)
+    assert district.commit([district.sign(tariff, district.keys.sites[GRID].bidding)]) == []
+
+
+def compute_cost_micros(district, months=(slice(6), slice(6, INTERVAL_COUNT))):
+    peaks_w = [QWH_PER_WH * int(district.true_wh[GRID, month].max()) for month in months]
+    return sum(max(peak_w - BASE_PEAK_W, 0) * PRICE_MICROS_PER_KW // 1000 for peak_w in peaks_w)
+
+
+def run_intervals(district, late_count=0):
+    for index in range(INTERVAL_COUNT):
+        district.run_interval({GRID: 0} if index < late_count else {})
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("late_count", [0, 3, 9])
+def test_each_months_metered_peak_is_paid_once_whenever_its_readings_arrive(seed, late_count):
+    district = start_district(seed, PRICE_MICROS_PER_KW)
+    run_intervals(district, late_count)
+    assert district.list_totals(LineKind.PEAK_CHARGE) == [0, 0, 0, -compute_cost_micros(district)]
+    assert compute_cost_micros(district) > 0
+
+
+@pytest.mark.parametrize("approved_micros_per_kw", [0, PRICE_MICROS_PER_KW])
+@pytest.mark.parametrize("is_congested", [False, True])
+def test_false_charge_gains_only_the_approved_rate_and_the_holders_own_rent(
+    approved_micros_per_kw, is_congested
+):
+    district = start_district(0, approved_micros_per_kw, 1 << 59, is_congested)
+    run_intervals(district)
+    approved_micros = compute_cost_micros(district) * bool(approved_micros_per_kw)
+    assert (district.sum_lines(GRID, LineKind.RENT) > 0) == is_congested
+    assert district.sum_lines(GRID, LineKind.PEAK_CHARGE, LineKind.RENT) == -approved_micros
+
+
+def test_false_months_do_not_bill_a_peak_again():
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    for index in range(INTERVAL_COUNT):
+        start = START_INTERVAL + index - 40 * HORIZON * (index % 3 == 2)
+        declare_charge(district, PeakCharge(PRICE_MICROS_PER_KW, (BASE_PEAK_W,) * HORIZON, (start, start)))
+        district.run_interval()
+    cost_micros = compute_cost_micros(district, [slice(INTERVAL_COUNT)])
+    assert 0 < -district.sum_lines(GRID, LineKind.PEAK_CHARGE) <= cost_micros
+
+
+@pytest.mark.parametrize("own_load_kw", [0, 50])
+def test_planned_peak_is_paid_from_its_rent(own_load_kw, tmp_path):
+    """The import is 600 kW in one interval, which is 100 kW above the base."""
+    grid = plant_district.create_grid_site(2000, 0, peak_charge_per_kw=1, base_peak_kw=500)
+    grid = replace(grid, devices=(*grid.devices, plant_district.create_load(own_load_kw)))
+    load = plant_district.create_load(600 - own_load_kw, profile="load")
+    works = plant_district.create_site("works", load, electricity=(1000, 0))
+    profile = np.where(np.arange(HORIZON) == 1, 1, 0.5)
+    inputs = []
+    district = plant_district.start_district(
+        (grid, works), columns={"load": profile}, on_block=lambda block, _: inputs.append(block)
+    )
+    district.run_until(46)
+    assert sum_lines(district, 0, LineKind.PEAK_CHARGE) == pytest.approx(-100, abs=0.1)
+    write_copy(tmp_path, seal_run(district, inputs))
+    genesis = district.district.genesis
+    for site, keys in enumerate(district.district.keys.sites):
+        reader = CopyReader(Verifier(genesis), keys.owner, {0: tmp_path})
+        _, statement = asyncio.run(
+            read_statement(reader, Members(genesis), site, range(1 << 40), lambda _: None)
+        )
+        assert (statement.interval_count, statement.differing_row_count) == (3, 0)
+        assert any(row["line"] == "peak_charge" for row in statement.rows) == (site == 0)
+
+
+@mark_known_bug("without an approved rate, a declared peak charge is paid only from the holder's rent")
+def test_peak_without_rent_is_paid_under_the_default_parameters():
+    district = start_district(0, BillingParameters().peak_charge_micros_per_kw)
+    run_intervals(district)
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
