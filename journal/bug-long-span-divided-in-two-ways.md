@@ -13,6 +13,10 @@ evenly, as did the bills with its last three minutes beyond the interval that th
 **Fix.** A long span always waits for the bill of its last interval. Until then, drift and the projections of
 sites, check meters and the grid's meter divide it with the bills' own function (`span_shifts.py`).
 
+**Open.** A span of at most 18 minutes with an end within 3 minutes of its boundary is still spread evenly, which
+moves up to 3 minutes of a step in the schedule. A meter that signs once per interval, a few seconds late, has
+only such spans. Dividing them too would make each of its bills an estimate; this was not tried.
+
 **Limit.** A row is a mean. If a correction changes a site's row in an interval that a long span covers in
 part, the bill fills that part at the new mean, although the site changed its power only from the correction on.
 

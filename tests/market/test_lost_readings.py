@@ -5,6 +5,7 @@ import pytest
 
 from gridquorum.market.metering.projection import project_limit_meters, project_site_deviations
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, QWH_PER_WH
+from tests.known_bugs import mark_known_bug
 from tests.market.test_late_readings import CHECK_METER, GAP_KINDS, GRID, OWN_KINDS, ExactDistrict
 
 ROUNDING_QWH = 50 * QWH_PER_WH
@@ -53,6 +54,13 @@ def test_lost_readings_project_no_deviation_for_a_correction(seed, resume_minute
     expected_w = QWH_PER_WH * district.true_wh[[GRID, CHECK_METER], district.index]
     # The expected losses shift a check meter's division slightly.
     assert flows_w == pytest.approx(expected_w, rel=0.005)
+
+
+@mark_known_bug("a span of at most 18 minutes that ends within 3 minutes of its boundary is spread evenly")
+def test_short_outage_across_a_boundary_causes_no_billed_deviation():
+    district = ExactDistrict(0, deviating_sites=())
+    run_minutes(district, range(1, 65), lambda minute: [0] * (27 < minute < 36))
+    check_no_deviation(district)
 
 
 def test_excess_in_a_long_span_is_drift():
