@@ -96,7 +96,6 @@ def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
     assert list_held_sites(district) == [0]
 
 
-@mark_known_bug("the holder is paid its tariff per kWh, and what the price adds for the peak is rent")
 def test_bills_pay_the_grid_connection_its_peak_charge():
     """The works draws 300 kW, and 600 kW in one interval. That adds 100 kW to the month's peak."""
     grid = plant_district.create_grid_site(2000, 0, peak_charge_per_kw=1, base_peak_kw=500)
