@@ -15,7 +15,11 @@ sites, check meters and the grid's meter divide it with the bills' own function 
 
 **Open.** A span of at most 18 minutes with an end within 3 minutes of its boundary is still spread evenly, which
 moves up to 3 minutes of a step in the schedule. A meter that signs once per interval, a few seconds late, has
-only such spans. Dividing them too would make each of its bills an estimate; this was not tried.
+only such spans.
+
+**Failed attempt.** Dividing every span of over 3 minutes that misses its boundary by over 5 s passed the open
+test. But with meters that sign 20 s after each quarter-hour, every bill then had the schedule instead of the
+metered energy, and 1.31 of the feeder's gap was in doubt after 16 intervals, instead of 0.001.
 
 **Limit.** A row is a mean. If a correction changes a site's row in an interval that a long span covers in
 part, the bill fills that part at the new mean, although the site changed its power only from the correction on.
