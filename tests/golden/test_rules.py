@@ -25,7 +25,7 @@ def test_changed_rule_is_named_and_a_comment_is_not(tmp_path):
     path, pins = package / "market/members/proposals.py", rules.compute_pins()
     path.write_text(text := path.read_text().replace('"""', '"""Reworded. ', 1) + "# A comment.\n")
     assert rules.compute_pins(package) == pins
-    path.write_text(text.replace("signer not in", "signer in"))
+    path.write_text(text.replace("if signer in", "if signer not in"))
     assert [line.split(":")[0] for line in rules.list_changes(pins, rules.compute_pins(package))] == [
         "market/members/proposals.py"
     ]

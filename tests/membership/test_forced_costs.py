@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.members.grid_replacement import _transfer_position
+from gridquorum.market.unseen_rows import FINALITY_TIMEOUT_MS
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import GridReplacement, ParameterChange, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
@@ -113,6 +114,8 @@ def test_parameter_does_not_apply_to_intervals_that_ended_before_its_change(seed
     generator, district = np.random.default_rng(seed), start_district()
     old_adder = district.members.parameters.metering.deviation_adder_micros_per_kwh
     new_adder, count = int(generator.integers(1, 10)) * 100_000, int(generator.integers(2, 6))
+    # A halt just after a confirmation would waive the fees.
+    district.commit(elapsed_ms=FINALITY_TIMEOUT_MS + 1)
     readings = skip_intervals(district, count)
     change_interval = district.get_interval()
     district.commit(readings + district.sign_approvals(ParameterChange(0, {ADDER: new_adder})))
