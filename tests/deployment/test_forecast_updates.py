@@ -153,6 +153,9 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "timestamp,base\n27.03.2027 - 28.03.2027,400",
         "start,end,base\n27.03.2027 10:00,27.03.2027 12:00,400",
         "date,from,to,base\n27.03.2027,10:00,10:45,400",
+        "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
+        "date,from,to,base\n"
+        + "".join(f"27.03.2027,{n}:00,{n + 1 + n // 13}:00,400\n" for n in range(10, 14)),
         "timestamp,base\n27.03.2027 10:00 - 10:15,400\n27.03.2027 10:15 - 12:00,300",
     ],
 )
@@ -195,3 +198,26 @@ def test_patch_keeps_each_column_to_its_own_end(root):
     forecasts = ForecastStore(setup, START)
     assert list(forecasts.forecast.get_series("base", START, 300)) == list(range(100, 400))
     assert forecasts.end_interval == START + 96
+
+
+@pytest.mark.parametrize("row_count", [1, 3, 48])
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("start_local,start_utc,end_local,end_utc", "{0:%F %R},{2:%FT%RZ},{1:%F %R},{3:%FT%RZ}"),
+        ("start,end", "{2:%Y%m%dT%H%MZ},{3:%Y%m%dT%H%MZ}"),
+        ("start,end", "{0:%FT%R%z},{1:%FT%R%z}"),
+        ("timestamp,Hour ending", "{2:%FT%RZ},{1:%R}"),
+    ],
+)
+def test_export_with_ends_is_read_across_a_clock_change(grid, header, row, row_count):
+    forecasts, first = ForecastStore(replace(grid, timezone=BERLIN), START), START + 100
+    forecasts.accept("test", create_rows(dict.fromkeys(range(START, START + 400, 4), 2000)), START)
+    lines = [f"{header},base"]
+    for interval in range(first, first + 4 * row_count, 4):
+        zones, intervals = (BERLIN, datetime.UTC), (interval, interval + 4)
+        times = [datetime.datetime.fromtimestamp(n * INTERVAL_S, zone) for zone in zones for n in intervals]
+        lines.append(f"{row.format(*times)},400")
+    forecasts.accept("test", "\n".join(lines).encode(), START)
+    expected = [400] * 4 * row_count + [2000]
+    assert list(forecasts.forecast.get_series("base", first, len(expected))) == expected

@@ -28,7 +28,7 @@ _SPELLED_TIME = re.compile(
 _RANGE_SEPARATOR = re.compile(" [-\N{EN DASH}] ")
 # Without spaces, its end looks like a negative offset.
 _TIGHT_RANGE = re.compile(r"(.* \d\d?:\d\d) ?[-\N{EN DASH}] ?(\d\d?:\d\d)")
-_CLOCK_TIME = re.compile(r"(\d\d?):(\d\d)(?::[\d.]+)? ?([AP]M)?")
+_CLOCK_TIME = re.compile(r"(\d\d?(?=:)|(?<=T)\d\d):?(\d\d)(?::[\d.]+)? ?([AP]M)?")
 _DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
@@ -58,7 +58,7 @@ class TimeColumn(NamedTuple):
     is_end: bool
     # Of times without an offset, if it is declared or in the column's name.
     timezone: ZoneInfo | ZoneHint | None
-    # The column of the rows' ends, if it follows that of their starts.
+    # The column of the rows' ends, whose name has no other word than that of their starts.
     end_index: int | None
 
 
@@ -87,15 +87,15 @@ def choose_time_column(
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
-    end_index = indexes[-1] + 1
-    has_end = (
-        not is_end
-        and end_index < min(len(row), len(header))
-        and words[end_index] & _END_WORDS
-        and (is_date(row[end_index]) or _TIME_OF_DAY.match(row[end_index]))
+    end_indexes = (
+        index
+        for index, cell in enumerate(row[: len(header)])
+        if words[index] & _END_WORDS
+        and words[index] - _END_WORDS <= name_words | {"date", "time"}
+        and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
     )
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
-    return TimeColumn(indexes, is_end, timezone, end_index if has_end else None)
+    return TimeColumn(indexes, is_end, timezone, None if is_end else next(end_indexes, None))
 
 
 def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
@@ -124,7 +124,7 @@ def _count_minutes(start: str, end: str) -> float:
         return np.nan
     minute_count = _get_minute_of_day(end) - _get_minute_of_day(start)
     start_date, end_date = _DATE.match(start), _DATE.match(end)
-    if start_date and end_date and start_date[1] != end_date[1]:
+    if start_date and end_date and start_date[1].split("T")[0] != end_date[1].split("T")[0]:
         return minute_count + _DAY_MINUTES
     return minute_count % _DAY_MINUTES
 

@@ -168,20 +168,20 @@ class _RowMap:
             self._durations = np.pad(spacings, (1, 0) if table.is_end_stamped else (0, 1), "edge")
         self._starts = stamps - self._durations * table.is_end_stamped
         self._end_interval = int(self._starts[-1] + self._durations[-1])
-        self._check_durations(stated_durations)
+        self._check_durations(stated_durations, timezone)
         self._check_coverage(required)
         intervals = np.arange(first_interval - HORIZON, self._end_interval)
         self._positions = np.searchsorted(self._starts, intervals, side="right") - 1
         ends = self._starts + self._durations
         self._is_covered = (self._positions >= 0) & (intervals < ends[self._positions])
 
-    def _check_durations(self, stated_durations: FloatArray) -> None:
+    def _check_durations(self, stated_durations: FloatArray, timezone: ZoneInfo) -> None:
         errors = np.nan_to_num(stated_durations - self._durations)
         is_wrong = (errors != 0) & (self._starts + self._durations + errors.clip(0) >= self._first_interval)
-        if len(errors) >= MIN_SPACING_RUN_LENGTH:
-            # Across a clock change, the clock is off by an hour.
-            is_wrong &= ~np.isin(errors % HORIZON, (HOUR_INTERVAL_COUNT, HORIZON - HOUR_INTERVAL_COUNT))
-        for index in self._order[is_wrong][:1]:
+        # Across a clock change, the clock is off by an hour. The next row's start shows the true end.
+        is_excused = np.isin(errors % HORIZON, (HOUR_INTERVAL_COUNT, HORIZON - HOUR_INTERVAL_COUNT))
+        is_excused[-1] &= bool(_describe_clock_change(int(self._starts[-1]), timezone))
+        for index in self._order[is_wrong & ~is_excused][:1]:
             raise InputError(
                 f"{self._table.path}, line {self._table.line_numbers[index]}: the row covers "
                 f"{self._table.stated_minutes[index]:,.0f} minutes; write a row for every 15, 30 or 60 "
