@@ -17,7 +17,7 @@ from gridquorum.site.control.records import Commitment, SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import Remainder
-from tests.site.builders import answer_prices, create_planner, create_vector
+from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.random_sites import UTC
 from tests.site.test_control import BATTERY, FREEZER, GENERATOR, Site
@@ -382,3 +382,32 @@ def test_measurement_counts_once_after_a_step_back_across_a_boundary(is_correcte
         site.set_minute(minute)
     expected_kwh = 150 - 200 / 0.95 * (14 if is_corrected else 30) / 60
     assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)
+
+
+@pytest.mark.parametrize("report_minute", [14, 16])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_late_trip_keeps_the_late_measurement_before_it(report_minute, is_restarted):
+    site = Site(BATTERY)
+    site.set_minute(report_minute)
+    site.measure("storage", report_minute - 10, stored_kwh=100)
+    if is_restarted:
+        site.restart()
+    site.measure("storage", report_minute - 13, in_service=False)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([100 - 10 / 0.95], abs=0.01)
+
+
+def test_brief_step_back_does_not_move_a_trip():
+    site = Site(BATTERY)
+    site.set_minute(18)
+    site.measure("storage", in_service=False)
+    for minute in (8, 18.1):
+        site.set_minute(minute)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 60 / 0.95], abs=0.01)
+
+
+@pytest.mark.parametrize("stored_kwh", [None, 100 - 80 / 6])
+def test_late_trip_is_undone_from_the_end_of_a_stores_range(stored_kwh):
+    site = Site(spec.Storage("electricity", 100, 400, 100), prices=0.1 + create_steps((0.5, 1), (-0.09, 1)))
+    site.set_minute(16)
+    site.measure("storage", 14, in_service=False, stored_kwh=stored_kwh)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([100 - 80 / 6], abs=0.01)

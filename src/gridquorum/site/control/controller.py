@@ -62,6 +62,9 @@ class Controller:
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
         planner.has_left = record.exit_interval is not None
+        self._time_ms = self._rewound_ms = interval * INTERVAL_MS
+        # By device: its state and elapsed fraction at `_rewound_ms`, from where the clock has stepped back.
+        self._rewound_states: dict[int, tuple[float, float]] = {}
         self._load_devices(device_names, interval)
 
     @property
@@ -79,16 +82,28 @@ class Controller:
 
     def set_time(self, time_ms: int) -> None:
         previous_interval, interval = self.interval, time_ms // INTERVAL_MS
-        has_checkpoint = self.record.is_step_undone(interval)
+        if interval < previous_interval and not self._rewound_states:
+            states = self.planner.project_states(previous_interval)
+            self._rewound_ms, self._rewound_states = (
+                self._time_ms,
+                {
+                    index: (state, timeline.get_elapsed_fraction(previous_interval))
+                    for index, (timeline, state) in enumerate(
+                        zip(self.planner.timelines, states, strict=True)
+                    )
+                    if state is not None
+                },
+            )
+        self._time_ms = time_ms
         self.set_interval(interval)
-        if has_checkpoint or self.interval <= previous_interval:
-            return
-        # A step ahead that passes a measurement undoes a step back, which had made it the present state.
-        for index, record in enumerate(self.record.devices.values()):
-            state, measured_ms = record.measured_state or (0.0, 0)
-            if (previous_interval + 1) * INTERVAL_MS <= measured_ms <= time_ms:
-                self._record_state(index, state, measured_ms)
+        if self._rewound_states and self.interval >= (rewound_interval := self._rewound_ms // INTERVAL_MS):
+            # A clock that merely runs enters that interval earlier. Otherwise the step back is undone.
+            if time_ms >= self._rewound_ms and rewound_interval >= self.planner.first_interval:
+                for index, (state, fraction) in self._rewound_states.items():
+                    self.planner.timelines[index].discard_later_states(rewound_interval)
+                    self.planner.timelines[index].record_state(rewound_interval, state, fraction)
                 self.on_change()
+            self._rewound_states = {}
 
     def set_interval(self, interval: int) -> None:
         if (interval := max(interval, self._min_interval)) == self.interval:
@@ -173,6 +188,8 @@ class Controller:
         measured_ms = convert_to_ms(measurement.time)
         state, is_in_service, sessions = _drop_outdated_values(location, record, measurement, state, time_ms)
         self._exceptions.record_issued(index, self.interval, time_ms)
+        if state is not None or sessions is not None:
+            self._rewound_states.pop(index, None)
         if sessions is not None:
             self._replace_sessions(location, index, record, sessions)
             record.sessions_ms = measured_ms
@@ -181,18 +198,15 @@ class Controller:
             self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
         if state is not None:
             record.measured_state = state, measured_ms
-            state_ms = min(measured_ms, time_ms)
-            if is_in_service is not False:
-                state, state_ms = self._exceptions.advance_measurement(index, state, state_ms)
-            self._record_state(index, state, state_ms)
+            self._record_state(
+                index, *self._exceptions.advance_measurement(index, state, min(measured_ms, time_ms))
+            )
         if is_in_service is not None:
             return_time, record.measured_ms = measurement.expected_return, measured_ms
             if return_time is not None and return_time <= measurement.time:
                 return_time = None  # The device is overdue, so its return is unknown.
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
-            # A device stops at its trip, but restarts only when it gets a set-point.
-            change_ms = time_ms if is_in_service else min(measured_ms, time_ms)
-            self._set_service(index, record, is_in_service, return_interval, change_ms)
+            self._set_service(index, record, is_in_service, return_interval, time_ms)
         if not self.has_schedule:
             has_begun = time_ms - self.interval * INTERVAL_MS > MAX_REPLANNING_DELAY_MS
             self.planner.discard_plan(self.interval + has_begun)
@@ -285,6 +299,7 @@ class Controller:
     def _restore_planner(self, interval: int) -> None:
         """The states are projected over a downtime, but over one day of it at most."""
         planner, record = self.planner, self.record
+        self._rewound_states = {}
         record.follow_clock_step(interval)
         first_interval = min(max(record.interval or interval, interval - HORIZON), interval)
         is_continued = record.interval == first_interval
@@ -349,13 +364,13 @@ class Controller:
         if return_interval is not None and return_interval <= self.interval:
             is_in_service, return_interval = True, None
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
-            interval = self.interval
+            # A device stops at its trip, but restarts only when it gets a set-point.
             if is_in_service and not record.is_in_service:
                 self._exceptions.record_return(index, time_ms)
             elif record.is_in_service and not is_in_service:
-                interval = self._exceptions.record_trip(index, time_ms)
+                self._exceptions.record_trip(index, min(record.measured_ms, time_ms), time_ms)
             record.is_in_service, record.return_interval = is_in_service, return_interval
-            self.planner.timelines[index].set_service(interval, is_in_service, return_interval)
+            self.planner.timelines[index].set_service(self.interval, is_in_service, return_interval)
             self.record.needs_solve = True
 
     def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:

@@ -87,14 +87,16 @@ class ExceptionTracker:
 
     def advance_measurement(self, index: int, state: float, measured_ms: int) -> tuple[float, int]:
         """Return the state and the time to which the set-points since `measured_ms` have led."""
-        model, forecast = self._planner.timelines[index].model, self._planner.forecast
         for item in self._get_record(index).issued:
-            if (duration_ms := item.end_ms - max(item.start_ms, measured_ms)) > 0:
-                advance = model.advance_within if item.end_ms % INTERVAL_MS else model.advance_part
-                interval, fraction = item.start_ms // INTERVAL_MS, duration_ms / INTERVAL_MS
-                state = require_state(advance(forecast, interval, state, item.controls_kw, fraction))
-                measured_ms = item.end_ms
+            if item.end_ms > max(item.start_ms, measured_ms):
+                state, measured_ms = self._advance_state(index, state, item, measured_ms), item.end_ms
         return state, measured_ms
+
+    def _advance_state(self, index: int, state: float, item: IssuedControls, start_ms: int) -> float:
+        model, duration_ms = self._planner.timelines[index].model, item.end_ms - max(item.start_ms, start_ms)
+        advance = model.advance_within if item.end_ms % INTERVAL_MS else model.advance_part
+        interval, fraction = item.start_ms // INTERVAL_MS, duration_ms / INTERVAL_MS
+        return require_state(advance(self._planner.forecast, interval, state, item.controls_kw, fraction))
 
     def record_exceptions(self, index: int, first_interval: int, time_ms: int) -> None:
         """Record the state at `time_ms` if an override or a hard limit has led to it."""
@@ -115,28 +117,40 @@ class ExceptionTracker:
         elif segment.output_kw is not None:
             self._planner.timelines[index].record_state(time_ms // INTERVAL_MS, segment.output_kw)
 
-    def record_trip(self, index: int, time_ms: int) -> int:
-        """Undo the set-points' effect after `time_ms`, and return the outage's first interval."""
+    def record_trip(self, index: int, trip_ms: int, time_ms: int) -> None:
+        """Record the state at `time_ms`, less the effect of the set-points after `trip_ms`."""
         record, timeline = self._get_record(index), self._planner.timelines[index]
-        record.issued = _cut_issued(record.issued, time_ms)
-        interval = self._planner.present_interval
+        interval, forecast = self._planner.present_interval, self._planner.forecast
+        self._record_elapsed_part(index, time_ms)
+        if not record.issued or (state := timeline.project_state(forecast, interval)) is None:
+            return
         # A state that was measured after the trip stays.
-        known_ms = max(time_ms, record.report_times_ms[0], self._planner.first_interval * INTERVAL_MS)
-        if known_ms < interval * INTERVAL_MS:
-            interval = known_ms // INTERVAL_MS
-            timeline.discard_later_states(interval)
-        self._record_elapsed_part(index, interval, time_ms)
-        return interval
+        start_ms, start_state = max(trip_ms, record.report_times_ms[0]), state
+        # The models are linear within their ranges, so an estimate of the state at the trip is enough.
+        for item in reversed([item for item in record.issued if item.end_ms > start_ms]):
+            reversal = replace(item, controls_kw=[-power_kw for power_kw in item.controls_kw])
+            start_state = self._advance_state(index, start_state, reversal, start_ms)
+        running_state, _ = self.advance_measurement(index, start_state, start_ms)
+        record.issued = _cut_issued(record.issued, trip_ms) + [
+            IssuedControls(max(item.start_ms, trip_ms), item.end_ms, [0.0] * len(item.controls_kw))
+            for item in record.issued
+            if item.end_ms > trip_ms
+        ]
+        idle_state, _ = self.advance_measurement(index, start_state, start_ms)
+        timeline.record_state(
+            interval, state + idle_state - running_state, timeline.get_elapsed_fraction(interval)
+        )
 
     def record_return(self, index: int, time_ms: int) -> None:
-        timeline, interval = self._planner.timelines[index], self._planner.present_interval
-        self._record_elapsed_part(index, interval, time_ms)
+        timeline = self._planner.timelines[index]
+        self._record_elapsed_part(index, time_ms)
         if isinstance(timeline.model, GeneratorModel):
             # However short the outage was, the ramp begins at 0.
-            timeline.record_state(interval, 0.0)
+            timeline.record_state(self._planner.present_interval, 0.0)
 
-    def _record_elapsed_part(self, index: int, interval: int, time_ms: int) -> None:
+    def _record_elapsed_part(self, index: int, time_ms: int) -> None:
         """The timeline has outages in whole intervals, so the state at a change is recorded."""
+        interval = self._planner.present_interval
         if time_ms > (interval + self._planner.timelines[index].get_elapsed_fraction(interval)) * INTERVAL_MS:
             self.record_projection(index, interval, time_ms)
 
