@@ -9,6 +9,7 @@ from unittest import mock
 
 import pytest
 
+from gridquorum.client import SubmitResult
 from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
@@ -136,6 +137,31 @@ def test_forwarded_readings_whose_numbers_are_used_up_do_not_delay_a_valid_one(b
 
     bench.runner.run(drain_queue())
     assert bench.reasons[-1] is None and len(bench.reasons) <= 3
+
+
+def test_deferred_meter_does_not_delay_another_and_keeps_its_order(bench, monkeypatch):
+    monkeypatch.setattr(reading_queue, "MAX_IN_FLIGHT_READING_COUNT", 2)
+    new_credentials = Credentials(bench.district.genesis, create_key("meter", 99))
+    chain, submitted = ReadingChain(new_credentials, bench.directory / "new", bench), []
+    entries = [chain.sign_reading(bench.get_time_ms() + index, [0] * 4) for index in range(9)]
+    chain = ReadingChain(bench.credentials, bench.directory / "old", bench)
+    installed = chain.sign_reading(bench.get_time_ms() + 9, [0] * 4)
+    queue = reading_queue.ReadingQueue(bench.directory, DiskThread())
+    queue.add_readings([SignedReading(entry, entry.payload) for entry in (*entries, installed)])
+
+    async def submit_entry(entry):
+        submitted.append(entry)
+        return SubmitResult(1, 0, None)
+
+    async def drain_queue():
+        with queue.defer_meter(new_credentials.key.public_key):
+            task = asyncio.create_task(queue.submit_forever(mock.Mock(submit=submit_entry)))
+            await wait_until(lambda: submitted)
+        await wait_until(lambda: not len(queue))
+        assert task.cancel()
+
+    bench.runner.run(drain_queue())
+    assert submitted == [installed, *entries]
 
 
 def test_copies_that_start_in_one_millisecond_do_not_equivocate(bench, monkeypatch):

@@ -4,10 +4,10 @@ import asyncio
 import bisect
 import logging
 import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import contextmanager, suppress
+from itertools import filterfalse, islice
 from pathlib import Path
 from typing import Final
 
@@ -49,8 +49,8 @@ class ReadingQueue:
 
     def __init__(self, state_directory: Path, disk: DiskThread) -> None:
         self._disk = disk
-        # By meter key: its readings wait, in order, while the lock is held.
-        self.meter_locks: defaultdict[PublicKey, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._deferred_key: PublicKey | None = None
+        self._deferred_names: set[str] = set()
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
         sync_directory(state_directory)
@@ -122,23 +122,36 @@ class ReadingQueue:
         self._changed.set()
         return self._disk.start_operation(_write_files, files)
 
+    @contextmanager
+    def defer_meter(self, key: PublicKey) -> Iterator[None]:
+        """Meanwhile, that meter's readings stay queued, and other meters' pass them."""
+        self._deferred_key = key
+        try:
+            yield
+        finally:
+            self._deferred_key = None
+            self._deferred_names.clear()
+            self._changed.set()
+
     async def submit_forever(self, client: Client) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._changed.clear()
-                for name in self._names[:MAX_IN_FLIGHT_READING_COUNT]:
+                names = filterfalse(self._deferred_names.__contains__, self._names)
+                for name in islice(names, MAX_IN_FLIGHT_READING_COUNT):
                     if name not in self._in_flight_names:
                         self._in_flight_names.add(name)
-                        tasks.create_task(self._submit_reading(client, name))
+                        tasks.create_task(self._submit_reading(client, name, self._deferred_key))
                 await self._changed.wait()
 
-    async def _submit_reading(self, client: Client, name: str) -> None:
+    async def _submit_reading(self, client: Client, name: str, deferred_key: PublicKey | None) -> None:
         """`replace_readings` may remove `name` at each await, and in `on_replay`."""
         signed = await self._disk.run_operation(_read_file, self._directory / name) if name in self else None
-        if signed:
-            async with self.meter_locks[signed.entry.public_key]:
-                pass
-        if signed and not self._is_replay(signed):
+        is_deferred = signed is not None and signed.entry.public_key == deferred_key
+        # If the deferral has just ended, the reading must still follow the earlier ones.
+        if is_deferred and self._deferred_key:
+            self._deferred_names.add(name)
+        if signed and not is_deferred and not self._is_replay(signed):
             result = await client.submit(signed.entry)
             if result.min_time_ms is not None:
                 self._min_times_ms[signed.entry.public_key] = result.min_time_ms
@@ -147,7 +160,7 @@ class ReadingQueue:
                 self.on_replay(result.next_sequence)
             if name in self:
                 self._record_result(name, result)
-        if name in self:
+        if name in self and not is_deferred:
             self._disk.start_operation((self._directory / name).unlink)
             self._names.remove(name)
         self._in_flight_names.remove(name)

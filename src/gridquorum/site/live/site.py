@@ -201,7 +201,7 @@ class LiveSite:
             tasks.create_task(self._readings.submit_forever(client))
             if (key := self.setup.new_meter_key) and key not in self.setup.members.used_keys:
                 # Until its service record, the ledger would reject the new meter's readings for good.
-                async with self._readings.meter_locks[key]:
+                with self._readings.defer_meter(key):
                     await wait_for_meter(self._verifier, self.setup.key, key)
 
     async def read_ledger(self) -> None:
