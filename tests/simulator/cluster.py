@@ -61,8 +61,6 @@ class Cluster:
         self.dishonest_keys = set()
         # Hosts that lost synced data, and count as faulty until they have recovered.
         self.damaged_hosts = set()
-        # Validators whose clock has been an hour ahead.
-        self.fast_clock_indexes = set()
         self.genesis = create_genesis(settings)
         self.committee = Committee.from_genesis(self.genesis)
         # As the finalized headers have shown them.

@@ -116,12 +116,16 @@ def pause_host(cluster, duration_ms):
 
 def skew_clock(cluster, duration_ms):
     host, skew_ms = draw_host(cluster), cluster.random.choice([-HOUR_MS, -5000, -2500, 2500, 5000, HOUR_MS])
-    # A ledger that is an hour ahead skips the solves that the progress checks await. test_clocks.py has that.
-    if skew_ms == HOUR_MS:
-        faulty_indexes = cluster.fast_clock_indexes | cluster.byzantine_indexes | {host.index}
-        if len(faulty_indexes) >= cluster.committee.quorum:
-            return
-        cluster.fast_clock_indexes.add(host.index)
+    _set_skew(cluster, host, skew_ms, duration_ms)
+
+
+def advance_quorum_clocks(cluster, duration_ms):
+    """As a shared time server does. The ledger can then stay an hour ahead of the corrected clocks."""
+    for host in cluster.random.sample(cluster.hosts, cluster.committee.quorum):
+        _set_skew(cluster, host, HOUR_MS, duration_ms)
+
+
+def _set_skew(cluster, host, skew_ms, duration_ms):
     host.clock.skew_ms = skew_ms
     cluster.scheduler.call_later(duration_ms, setattr, host.clock, "skew_ms", cluster.draw_clock_skew_ms())
 
@@ -164,6 +168,7 @@ TRANSIENT_FAULTS = (
     reset_connections,
     pause_host,
     skew_clock,
+    advance_quorum_clocks,
     halt_for_hours,
     crash_host,
     crash_between_writes,

@@ -4,7 +4,7 @@ from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
-from gridquorum.validator.messages import PeerMessage
+from gridquorum.validator.messages import Greeting, PeerMessage
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.memory import MemoryChecker
@@ -33,6 +33,8 @@ class Host:
         self.committee = self.initial_committee = cluster.committee
         self.links = {}
         self.sessions = {}
+        # Since the last boot: each greeting with its sender.
+        self.greetings = []
         self.paused_until_ms = 0.0
         self._scheduler = cluster.scheduler
         self._step_due_ms = NEVER
@@ -52,6 +54,7 @@ class Host:
         if self.node is not None:
             return
         self.clock.monotonic_offset_ms = self.cluster.random.uniform(1000, 1e6) - self._scheduler.now_ms
+        self.greetings = []
         self._call_node(self.create_node)
         if self.node:
             self.committee = max(self.initial_committee, self.node.committee, key=lambda item: item.epoch)
@@ -149,6 +152,8 @@ class Host:
                 self.cluster.network.close(link)
 
     def handle_peer_message(self, peer, message):
+        if isinstance(message, Greeting) and self.index in self.cluster.votes.suspected_indexes:
+            self.greetings.append((peer, message))
         self._handle_input(self.node.receive_from_peer, peer, message)
 
     def admit_session(self, session):

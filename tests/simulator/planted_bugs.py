@@ -126,6 +126,23 @@ def vote_from_empty_disk():
 
 
 @register
+def ignore_votes_in_greetings():
+    def receive_greeting(original, recovery, peer, greeting):
+        original(recovery, peer, replace(greeting, votes=()))
+
+    return wrap_method(Recovery, "receive_greeting", receive_greeting)
+
+
+@register
+def trust_disk_after_first_greeting():
+    def receive_greeting(original, recovery, peer, greeting):
+        recovery._greeted_peers.update(range(recovery._simplex.committee.size))
+        original(recovery, peer, greeting)
+
+    return wrap_method(Recovery, "receive_greeting", receive_greeting)
+
+
+@register
 def trust_synced_blocks():
     return patch.object(verification, "verify_blocks", lambda *_: None)
 

@@ -17,7 +17,7 @@ from tests.simulator.adversaries.forger import Forger
 from tests.simulator.adversaries.invalid_proposer import InvalidProposer
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.checkers import CheckError
-from tests.simulator.disk_faults import wipe_disk
+from tests.simulator.disk_faults import roll_back_disk, wipe_disk
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import ADVERSARIES, MIN_VIEW_COUNT, run_seed
 
@@ -28,6 +28,7 @@ LYING_PEER = {
     "checkpoint_block_count": 2,
     "term_length": 4096,
 }
+ROLLBACKS = {"adversaries": {}, "faults": [roll_back_disk]}
 # The expected failure, and the settings that make the seeds reach it sooner.
 EXPECTED_FAILURES = {
     "shrink_quorum": ("without a (notarization|nullification|finalization)", {}),
@@ -49,6 +50,8 @@ EXPECTED_FAILURES = {
         "whose votes it has lost|for two blocks",
         {"adversaries": {}, "faults": [wipe_disk]},
     ),
+    "ignore_votes_in_greetings": ("showed a lost vote", ROLLBACKS),
+    "trust_disk_after_first_greeting": ("before a quorum has greeted it", ROLLBACKS),
     "trust_synced_blocks": ("finalization|fork|differs|not linked|invalid block", LYING_PEER),
     "trust_snapshot": ("differs from the signed one", LYING_PEER),
     "trust_block_time": ("far from its clock", {}),

@@ -1,5 +1,6 @@
 """What must happen once only the Byzantine validators still misbehave."""
 
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.simulator.checkers import CheckError
 
 RECOVERY_TIMEOUT_MS = 30_000.0
@@ -25,6 +26,7 @@ def _describe_host(host):
 
 def check_progress(cluster):
     check_recovery(cluster)
+    _advance_clocks_to_ledger(cluster)
     check_next_solve(cluster)
     for host in cluster.honest_hosts:
         wait_until(
@@ -57,6 +59,16 @@ def check_recovery(cluster):
         RECOVERY_TIMEOUT_MS,
         lambda: all(site.receipted_reading_count > count for site, count in reading_counts.items()),
     )
+
+
+def _advance_clocks_to_ledger(cluster):
+    """A ledger that is ahead has already solved for the clocks' next interval."""
+    lead_ms = cluster.ledger.headers[cluster.ledger.height].context.time_ms - cluster.scheduler.time_ms
+    if lead_ms > MINUTE_MS:
+        cluster.coverage["ledgers_ahead"] += 1
+        wait_until(cluster, "the open solve ends", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+        cluster.advance_clocks(lead_ms + INTERVAL_MS, includes_monotonic=True)
+        check_recovery(cluster)
 
 
 def check_next_solve(cluster):

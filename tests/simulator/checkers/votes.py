@@ -57,14 +57,27 @@ class VoteChecker:
             self._forgotten_terms[host.index] = self._committee.get_term(max(views, default=-1))
 
     def judge_rollback(self, host):
-        """A validator that may vote where it has forgotten a vote counts as Byzantine from now on."""
+        """A validator that may vote where it has forgotten a vote counts as Byzantine from now on.
+
+        That is excused only if a quorum has greeted it, and no honest greeting has shown such a vote.
+        """
         self.suspected_indexes.remove(host.index)
         own_votes, floor = host.node.simplex.own_votes, host.node.store.voting_floor
-        for kind, view in self.statements[host.index]:
-            if view >= floor and (kind not in own_votes or own_votes[kind].statement.view < view):
-                self._cluster.byzantine_indexes.add(host.index)
-                self._cluster.coverage["missed_rollbacks"] += 1
-                return
+        if len({peer for peer, _ in host.greetings}) < self._quorum - 1:
+            raise CheckError(f"{host.name} trusts its disk before a quorum has greeted it")
+        lost_statements = [
+            statement
+            for (kind, view), statement in self.statements[host.index].items()
+            if view >= floor and (kind not in own_votes or own_votes[kind].statement.view < view)
+        ]
+        for peer, greeting in host.greetings:
+            is_shown = any(vote.statement in lost_statements for vote in greeting.votes)
+            if is_shown and peer not in self._cluster.byzantine_indexes:
+                raise CheckError(f"{host.name} trusts its disk although validator {peer} showed a lost vote")
+        if lost_statements:
+            self._cluster.byzantine_indexes.add(host.index)
+            self._cluster.coverage["missed_rollbacks"] += 1
+            return
         # A backup may have brought back the votes of a wiped disk.
         self._forgotten_terms.pop(host.index, None)
 
