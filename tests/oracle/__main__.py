@@ -30,7 +30,7 @@ def main():
     parser.add_argument("scenario_directory", type=Path)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--jobs", type=int, default=1, help="schedules to check in parallel")
-    parser.add_argument("--max-gap-percent", type=float, help="default 0.1, or 0.5 while sites miss rounds")
+    parser.add_argument("--max-gap-percent", type=float, help="default 0.1")
     arguments = parser.parse_args()
     max_cost_gap = arguments.max_gap_percent and arguments.max_gap_percent / 100
     try:

@@ -24,12 +24,10 @@ from tests.oracle.run_files import (
 from tests.oracle.site_fit import MAX_DEVIATION_KW, STATE_TOLERANCES, fit_site, is_state_reachable
 
 MAX_COST_GAP = 0.001
-MAX_COST_GAP_WITH_MISSED_ROUNDS = 0.005
 # One program for more sites is too slow. Their cost is compared with the dual bound at the published prices,
 # which is below the optimum, and is a sum over sites.
 MAX_CENTRAL_SITE_COUNT = 2000
 ROUNDING_KW = 0.0005 + 1e-9
-EVENTS_THAT_MISS_ROUNDS = ("site_silent", "site_slow", "site_attack", "validator_fault")
 
 
 @dataclass
@@ -62,7 +60,7 @@ class RunResult:
 def check_run(
     scenario_directory, output_directory, job_count=1, max_cost_gap=None, on_result=None, uses_dual_bound=None
 ):
-    """Check each published schedule that has files. `max_cost_gap` replaces the limits of 0.1% and 0.5%."""
+    """Check each published schedule that has files. `max_cost_gap` replaces MAX_COST_GAP."""
     report = read_json(output_directory / "report.json")
     if uses_dual_bound is None:
         uses_dual_bound = report["site_count"] > MAX_CENTRAL_SITE_COUNT
@@ -74,8 +72,8 @@ def check_run(
     # A forked copy of a process with threads can deadlock.
     with ProcessPoolExecutor(job_count, mp_context=multiprocessing.get_context("spawn")) as pool:
         parts = (pool.map if job_count > 1 else map)(checker.check_shard, tasks)
-        for solve, _ in pairs:
-            results.append(checker.judge_cost(solve, list(islice(parts, shard_count)), max_cost_gap))
+        for _ in pairs:
+            results.append(checker.judge_cost(list(islice(parts, shard_count)), max_cost_gap))
             if on_result:
                 on_result(results[-1])
     problems = checker.check_report(report)
@@ -278,7 +276,7 @@ class RunChecker:
             absolute_cost += np.abs(terms).sum()
         return bound, absolute_cost
 
-    def judge_cost(self, solve, parts, max_cost_gap):
+    def judge_cost(self, parts, max_cost_gap):
         """Return the sum of the shards' results, with the cost gap."""
         result = replace(
             parts[0],
@@ -290,11 +288,7 @@ class RunChecker:
             },
         )
         result.cost_gap = (result.cost - result.optimal_cost) / max(result.absolute_cost, 1e-9)
-        has_faults = any(event.type_name in EVENTS_THAT_MISS_ROUNDS for event in self._scenario.events)
-        missed_count = solve["round_count"] * len(self._scenario.sites) - solve["submission_count"]
-        max_cost_gap = max_cost_gap or (
-            MAX_COST_GAP_WITH_MISSED_ROUNDS if has_faults and missed_count > 0 else MAX_COST_GAP
-        )
+        max_cost_gap = max_cost_gap or MAX_COST_GAP
         if abs(result.cost_gap) > max_cost_gap:
             result.problems.append(f"the cost gap is {result.cost_gap:.4%}; the limit is {max_cost_gap:.2%}")
         return result

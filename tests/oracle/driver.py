@@ -219,10 +219,9 @@ class Driver:
                 vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
                 prices = request.decode_prices(outcome)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
-                # Like an agent, withhold a vector that the local solver's inaccuracy has made non-convex.
                 step = StepInput(*vectors, prices)
                 if not histories[site].try_add(solve.round, request.last_heard_round, step, plan):
-                    continue
+                    raise RuntimeError(f"site {site} would withhold a non-convex bid in round {solve.round}")
                 busy_until[site] = solve.round + delays[site]
                 bid = Bid(site, solve.solve, solve.round, encode_power_vector(plan.power_w))
                 arrivals[busy_until[site]].append(self._sign(bid))

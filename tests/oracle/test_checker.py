@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.scenario_events import add_events
 from tests.oracle.checker import check_run
 from tests.oracle.optimal_run import write_optimal_run
 from tests.oracle.run_files import get_schedule_path, get_state_path, read_schedule, write_schedule
@@ -100,6 +102,15 @@ def test_feasible_but_costly_schedule(run, uses_dual_bound):
     change_schedule(run, {"plant": 2, "grid": -2}, slice(None))
     (problem,) = check_run(run / "scenario", run / "output", uses_dual_bound=uses_dual_bound).problems
     assert problem.startswith("solve 3: the cost gap is 0.")
+
+
+def test_faults_and_missed_rounds_excuse_no_cost(run):
+    add_events(run / "scenario", [ValidatorFault(at_solve=3, at_round=1, mode="crash", count=1)])
+    change_json(run / "output" / "report.json", lambda report: report["solves"][2].update(round_count=2))
+    change_schedule(run, {"plant": 1, "grid": -1}, slice(None))
+    result = check_run(run / "scenario", run / "output")
+    assert 0.001 < result.schedules[2].cost_gap < 0.005
+    assert [problem.endswith("the limit is 0.10%") for problem in result.problems] == [True]
 
 
 @pytest.mark.parametrize(

@@ -93,3 +93,11 @@ def test_comparison_detects_prices_that_are_a_tenth_too_high():
     comparison = measure_schedule(driver)
     assert comparison.lost_opportunity > MAX_LOST_OPPORTUNITY
     assert comparison.price_errors.max() > MAX_PRICE_ERROR
+
+
+def test_driver_detects_a_bid_that_an_agent_would_withhold(monkeypatch):
+    driver = StressedDistrict(1, max_site_count=12).driver
+    solve_step = driver.solve_step
+    monkeypatch.setattr(driver, "solve_step", lambda *arguments: solve_step(*arguments[:3], -arguments[3]))
+    with pytest.raises(RuntimeError, match="would withhold a non-convex bid"):
+        driver.run_step("c")
