@@ -33,7 +33,7 @@ def parse_arguments():
     run.add_argument("--listen", metavar="HOST:PORT", help="wait for workers, as `gridquorum simulate` does")
     run.add_argument("--validator-hosts", type=int)
     run.add_argument("--site-hosts", type=int)
-    run.set_defaults(outage=[])
+    run.set_defaults(outage=[], infeasible_intervals=[])
     check = commands.add_parser("check", help="check a recorded history")
     check.add_argument("output_directory", type=Path)
     check.add_argument(
@@ -44,6 +44,14 @@ def parse_arguments():
         default=[],
         metavar=("START", "END"),
         help="Unix times between which a fault from outside the run left no quorum; may be repeated",
+    )
+    check.add_argument(
+        "--infeasible-intervals",
+        nargs="+",
+        type=int,
+        default=[],
+        metavar="INDEX",
+        help="the intervals, counted from 0, that the scenario makes impossible to balance or to correct",
     )
     return parser.parse_args()
 
@@ -70,7 +78,9 @@ def main():
     problems = run_campaigns(arguments) if arguments.command == "run" else []
     if (path := arguments.output_directory / HISTORY_FILE_NAME).exists():
         outages_ms = [(1000 * start_s, 1000 * end_s) for start_s, end_s in arguments.outage]
-        verdict = judge_history(read_history(path), outages_ms)
+        verdict = judge_history(
+            read_history(path), outages_ms, infeasible_intervals=arguments.infeasible_intervals
+        )
         print(*verdict.describe(), sep="\n")
         problems += [f"{len(texts)} violations of `{name}`" for name, texts in verdict.violations.items()]
     else:

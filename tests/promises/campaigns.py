@@ -111,6 +111,12 @@ def plan_halts(plan):
     plan.solve_count += 1  # The interrupted solve is retried under a new number.
 
 
+def plan_lost_disks(plan):
+    """More than f at once, up to one fewer than a quorum. No quorum is left to let them rejoin."""
+    plan.add_step("wipe", count=plan.max_faulty + 1)
+    plan.add_step("wipe", "rollback", count=plan.validator_count - plan.max_faulty - 1)
+
+
 def plan_byzantine(plan):
     for mode in ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate"):
         plan.add_step(mode)
@@ -148,6 +154,7 @@ CAMPAIGNS = {
     "phases": plan_phases,
     "outages": plan_outages,
     "halts": plan_halts,
+    "lost_disks": plan_lost_disks,
     "byzantine": plan_byzantine,
     "mixed": plan_mixed,
     "lying": plan_lying,

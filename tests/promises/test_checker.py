@@ -217,7 +217,44 @@ def test_failed_solve_that_replaces_the_schedule(history):
         ledger.solves[2].failure_cause = wire.INFEASIBLE
         return ledger
 
-    assert find_violations(history, create_ledger=create_ledger) == {"in_force"}
+    assert find_violations(history, create_ledger=create_ledger) == {"in_force", "published"}
+
+
+@pytest.mark.parametrize("cause", [wire.INFEASIBLE, wire.UNCONVERGED])
+@pytest.mark.parametrize(
+    ("is_retried", "infeasible_intervals", "is_allowed"),
+    [(False, (), False), (False, (4,), False), (False, (5,), True), (True, (), True)],
+)
+def test_solve_may_fail_only_in_an_infeasible_interval_or_with_a_retry(
+    history, cause, is_retried, infeasible_intervals, is_allowed
+):
+    def create_ledger(district, *arguments):
+        ledger = Ledger(district, *arguments)
+        solve = ledger.solves[2]
+        solve.failure_cause, solve.failure_interval = cause, district.first_interval + 5
+        solve.is_retried = is_retried
+        return ledger
+
+    options = {"create_ledger": create_ledger, "infeasible_intervals": infeasible_intervals}
+    assert ("published" not in find_violations(history, **options)) == is_allowed
+
+
+@pytest.mark.parametrize(
+    ("mode", "end_ms", "is_quarantined", "is_excused"),
+    [
+        ("oscillate", math.inf, False, True),
+        ("oscillate", 1, False, False),
+        ("meter_scale", math.inf, False, False),
+        ("equivocate", 1, True, True),
+    ],
+)
+def test_liar_may_be_held_only_during_its_false_bids_or_its_quarantine(
+    history, monkeypatch, mode, end_ms, is_quarantined, is_excused
+):
+    add_fault(history, mode, [], 0, end_ms, [3])
+    if is_quarantined:
+        monkeypatch.setattr(Ledger, "find_quarantined_sites", lambda *_: {3})
+    assert ("included" not in find_violations(history, create_ledger=change_rows(hold_site))) == is_excused
 
 
 def accept_entry(tag, change):
@@ -284,8 +321,22 @@ def add_flag(*flag):
 def test_flag_is_allowed_only_against_a_liar(history, flag, validators, sites):
     add_fault(history, "censor", [1], 0, 1, sites)
     assert find_violations(history, create_ledger=add_flag(*flag)) == {"blameless"}
-    add_fault(history, "equivocate", validators, 0, 1, sites)
+    add_fault(history, "equivocate", validators, 0, 1)
+    add_fault(history, "oscillate", [], 0, math.inf, sites)
     assert find_violations(history, create_ledger=add_flag(*flag)) == set()
+
+
+@pytest.mark.parametrize(
+    ("rule", "mode", "end_ms"),
+    [
+        ("out_of_bounds", "oscillate", 1),
+        ("out_of_bounds", "meter_scale", math.inf),
+        ("meter_forgery", "oscillate", math.inf),
+    ],
+)
+def test_flag_of_a_liar_for_an_ended_or_another_lie(history, rule, mode, end_ms):
+    add_fault(history, mode, [], 0, end_ms, [3])
+    assert find_violations(history, create_ledger=add_flag(3, rule, None)) == {"blameless"}
 
 
 def test_attack_counts_from_its_trigger_block_although_the_launcher_records_it_later(history):

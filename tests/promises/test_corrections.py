@@ -10,7 +10,7 @@ from gridquorum.simulation.launcher.run import run_simulation
 from gridquorum.simulation.scenario import load_scenario
 from tests.deployment.founders import run_command
 from tests.oracle.checker import check_run
-from tests.promises.checker import wire
+from tests.promises.checker import corrections, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import read_history
 from tests.promises.checker.signed_entries import SignedEntries
@@ -20,6 +20,7 @@ from tests.scenario import builders
 pytestmark = pytest.mark.district
 
 LIMIT_KW = 500
+INFEASIBLE_INTERVALS = range(97, 102)
 
 
 def write_district(directory):
@@ -51,8 +52,11 @@ def run(tmp_path_factory):
 def test_corrections_keep_the_contract_and_every_promise(run):
     directory, report = run
     assert [item.grid_metered_import_kwh <= LIMIT_KW / 4 for item in report.intervals[:3]] == [True] * 3
-    verdict = judge_history(read_history(directory / HISTORY_FILE_NAME))
+    history = read_history(directory / HISTORY_FILE_NAME)
+    verdict = judge_history(history, infeasible_intervals=INFEASIBLE_INTERVALS)
     assert verdict.violations == {}
+    assert set(judge_history(history).violations) == {"published"}
+    assert verdict.counts["relieved limits"] > 0
     assert verdict.counts["corrected"] > verdict.counts["amended"] > 0
     assert verdict.counts["held in a correction"] > 0
     assert verdict.counts["billed"] > 0
@@ -65,6 +69,13 @@ def test_correction_that_no_limit_s_meter_has_shown(run, monkeypatch):
     monkeypatch.setattr(SignedEntries, "find_contract_w", lambda _, site, __: None if site else (900_000, 0))
     verdict = judge_history(read_history(run[0] / HISTORY_FILE_NAME))
     assert "no limit's meter showed a threat" in verdict.violations["corrected"][0]
+
+
+@pytest.mark.parametrize("excess_kw", [5, 200])
+def test_correction_that_sheds_too_little_or_nothing(run, monkeypatch, excess_kw):
+    monkeypatch.setattr(corrections, "measure_mean_w", lambda *_: [-1000 * (LIMIT_KW + excess_kw), 0])
+    verdict = judge_history(read_history(run[0] / HISTORY_FILE_NAME))
+    assert f"leaves {1000 * excess_kw} W of an excess" in verdict.violations["corrected"][0]
 
 
 def test_amendment_that_changes_a_later_price(run):

@@ -67,6 +67,15 @@ def add_lines(kind, *amounts_micros):
     return change_document
 
 
+def pay_negative_rent(document):
+    document.bills[-1].lines[:] = [line for line in document.bills[-1].lines if line[:2] != [bills.RENT, 0]]
+    document.bills[-1].lines.append([bills.RENT, 0, -1])
+    document.account_payments_micros.append(
+        -sum(line[2] for bill in document.bills for line in bill.lines)
+        - sum(document.account_payments_micros)
+    )
+
+
 def increment_field(name):
     def change_document(document):
         getattr(document.bills[HONEST_SITE], name)[0] += 1
@@ -84,6 +93,7 @@ def increment_field(name):
         (add_lines(bills.PENALTY, 1, -1), "the site is honest"),
         (add_lines(bills.MISSED_ROW, 1, -1), "in line 13"),
         (add_lines(bills.RENT, 1, -1), "congestion rent"),
+        (pay_negative_rent, "has -1 in line 10"),
         (lambda document: document.summary.caps.__setitem__(0, 10**9), "the caps"),
         # Within the range of the caps, but no declared tariff.
         (

@@ -6,6 +6,7 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 from tests.promises.checker.ledger import isolate_column
 from tests.promises.checker.positions import list_traded_intervals
+from tests.promises.checker.timeline import HONEST_SITE_MODES
 
 MIN_REMAINING_MS = 5000
 # The registers' resolution over a span of 4 s.
@@ -24,6 +25,8 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             _check_terms(ledger, solve, shifts_w, verdict)
             if solve.first_height == solve.deadline_height:
                 _check_threat(district, solve, signed, verdict)
+            if solve.is_published:
+                _check_relief(district, ledger, solve, signed, timeline, verdict)
             # A liar may be held within its metered range instead.
             lying_sites, _ = timeline.find_liars(solve.first_height)
             for row, in_force_w in zip(rows, rows_w.get(solve.first_interval, ()), strict=False):
@@ -52,9 +55,8 @@ def _check_terms(ledger, solve, shifts_w, verdict):
         verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
 
 
-def _check_threat(district, solve, signed, verdict):
-    """Some limit's own meter must project a mean beyond it."""
-    # Each has the meter's key, the market, and the limits of what that meter counts as draw and as supply.
+def _list_limits(district, solve, signed):
+    """Each has the meter's key, the market, and the limits of what that meter counts as draw and supply."""
     limits = [
         (
             district.check_meter_keys[feeder],
@@ -66,11 +68,78 @@ def _check_threat(district, solve, signed, verdict):
     for index, site in enumerate(district.sites):
         if (contract_w := signed.find_contract_w(index, solve)) is not None:
             limits.append((site.meter_key, 0, contract_w[::-1]))
-    for key, market, (max_draw_w, max_supply_w) in limits:
+    return limits
+
+
+def _check_threat(district, solve, signed, verdict):
+    """Some limit's own meter must project a mean beyond it."""
+    for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
         mean_w = signed.project_mean_w(key, solve)
         if mean_w is None or not -max_supply_w <= mean_w[market] <= max_draw_w:
             return
     verdict.fail("corrected", f"solve {solve.number} began although no limit's meter showed a threat")
+
+
+def _check_relief(district, ledger, solve, signed, timeline, verdict):
+    """A threatened limit's meter must end the interval within it, or else nearer to it if relief was short.
+
+    Rows cannot show that: those of a correction that sheds nothing, or that no site can follow, keep it too.
+    """
+    if _is_disturbed(ledger, solve, timeline):
+        return
+    is_short = any(
+        other.is_correction and other.failure_interval == solve.first_interval
+        for other in ledger.solves.values()
+    )
+    for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
+        means_w = signed.project_mean_w(key, solve), measure_mean_w(ledger, key, solve.first_interval)
+        if any(mean_w is None for mean_w in means_w):
+            continue
+        old_w, new_w = (
+            max(mean_w[market] - max_draw_w, -mean_w[market] - max_supply_w) for mean_w in means_w
+        )
+        if old_w <= TOLERANCE_W:
+            continue
+        verdict.count("relieved limits")
+        if new_w >= old_w or (new_w > TOLERANCE_W and not is_short):
+            verdict.fail(
+                "corrected", f"solve {solve.number} leaves {new_w:.0f} W of an excess of {old_w:.0f} W"
+            )
+
+
+def measure_mean_w(ledger, key, interval):
+    """Return a meter's mean by market, or None without a reading at each end of `interval`."""
+    payloads = (
+        decode(entry[96:])
+        for block in ledger.blocks.values()
+        for entry in block.list_accepted_entries()
+        if entry[:32] == key
+    )
+    registers_wh = {item[2]: np.array(item[3]) for item in payloads if item[0] == wire.READING_TAG}
+    start_wh, end_wh = (registers_wh.get(index * wire.INTERVAL_MS) for index in (interval, interval + 1))
+    if start_wh is None or end_wh is None:
+        return None
+    steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
+    return 4 * (steps_wh[::2] - steps_wh[1::2])
+
+
+def _is_disturbed(ledger, solve, timeline):
+    """Whether a site lies, or an event begins or the ledger halts, in the rest of the solve's interval."""
+    end_height = next(
+        (
+            height
+            for height in range(solve.first_height, len(ledger.blocks) + 1)
+            if ledger.get_header(height).time_ms // wire.INTERVAL_MS > solve.first_interval
+        ),
+        len(ledger.blocks),
+    )
+    start_ms, end_ms = (
+        timeline.first_seen_ms.get(height, timeline.end_ms) for height in (solve.first_height, end_height)
+    )
+    return timeline.get_healthy_since_ms(start_ms, end_ms) > start_ms or any(
+        fault.sites and (fault.start_ms > start_ms or fault.mode not in HONEST_SITE_MODES)
+        for fault in timeline.list_faults(start_ms, end_ms)
+    )
 
 
 def _check_amendment(ledger, solve, verdict):

@@ -1,5 +1,6 @@
 """The ledger as it was read after the run, against which everything that clients saw is compared."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -39,6 +40,9 @@ class Solve:
     failure_cause: int | None = None
     # Whether it planned only its first interval, and amended the schedule in force.
     is_amendment: bool = False
+    # Of a failed solve: the interval that its failure names, and whether its last block opens a retry.
+    failure_interval: int | None = None
+    is_retried: bool = False
 
     @property
     def is_published(self):
@@ -54,8 +58,11 @@ class Ledger:
         for read in reads:
             if read.is_final and read.accepted_digest is not None:
                 self._add_read(district, read, verdict)
+        # By case: the site, the height of its flag, and the height of the ruling.
+        self._quarantines = {}
         for block in self.blocks.values():
             self._follow_solves(block.header)
+            self._follow_quarantines(block.header)
         for solve in self.solves.values():
             if solve.is_published and (leaves := self.get_schedule_leaves(solve.last_height)):
                 solve.is_amendment = decode(leaves[0])[7] is not None
@@ -80,6 +87,21 @@ class Ledger:
             )
             for row in rows
         ]
+
+    def find_quarantined_sites(self, solve):
+        last_height = solve.last_height or math.inf
+        return {
+            site
+            for site, flag_height, ruling_height in self._quarantines.values()
+            if flag_height <= last_height and solve.first_height <= ruling_height
+        }
+
+    def _follow_quarantines(self, header):
+        for site, rule, *fields in header.outcome[5]:
+            if rule == "quarantine":
+                self._quarantines[fields[5]] = [site, header.height, math.inf]
+        for case in self._quarantines.keys() & header.outcome[6]:
+            self._quarantines[case][2] = header.height
 
     def _add_read(self, district, read, verdict):
         result = wire.parse_reply(read.reply)
@@ -107,6 +129,8 @@ class Ledger:
             number, round_count, cause, is_retried = header.solve_end
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
+            solve.failure_interval = None if cause is None else header.outcome[2][5][1]
+            solve.is_retried = bool(is_retried and header.open_solve)
             if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED, wire.WITHDRAWN):
                 deadline_height = solve.deadline_height
         if header.open_solve and header.open_solve[0] not in self.solves:

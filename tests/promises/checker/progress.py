@@ -24,7 +24,7 @@ def check_solves(district, history, ledger, timeline, verdict):
         end_ms = timeline.first_seen_ms.get(solve.last_height, timeline.end_ms)
         faults = timeline.list_faults(start_ms, (start_ms + end_ms) / 2)
         if solve.is_published:
-            for site in set(range(len(district.sites))) - timeline.find_excused_sites(start_ms, end_ms):
+            for site in set(range(len(district.sites))) - timeline.find_excused_sites(ledger, solve):
                 times_ms = (row.time_ms for row in rows_by_site[site] if row.height >= solve.last_height)
                 end_ms = max(end_ms, next(times_ms, timeline.end_ms))
         healthy_ms = timeline.get_healthy_since_ms(start_ms, end_ms)
@@ -34,6 +34,18 @@ def check_solves(district, history, ledger, timeline, verdict):
             verdict.fail("solve_time", f"solve {solve.number} took {(end_ms - healthy_ms) / 1000:.1f} s")
         elif solve.failure_cause in (wire.TIMEOUT, wire.INTERRUPTED) and healthy_ms == start_ms:
             verdict.fail("solve_time", f"solve {solve.number} timed out although an honest quorum was up")
+
+
+def check_failures(ledger, infeasible_intervals, verdict):
+    """The history has no site's costs or devices, so the caller knows which intervals cannot balance."""
+    for solve in ledger.solves.values():
+        verdict.count("published", solve.last_height is not None)
+        is_final = solve.failure_cause in (wire.INFEASIBLE, wire.UNCONVERGED) and not solve.is_retried
+        if is_final and solve.failure_interval not in infeasible_intervals:
+            verdict.fail(
+                "published",
+                f"solve {solve.number} failed without a retry in feasible interval {solve.failure_interval}",
+            )
 
 
 def check_rolls(ledger, timeline, verdict):

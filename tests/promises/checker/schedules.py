@@ -57,7 +57,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
                 if previous_row:
                     caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.first_height))
             _check_row(solve, row, previous_row, caps_w, signed, verdict)
-        _check_inclusion(solve, rows, timeline, verdict)
+        _check_inclusion(solve, rows, timeline.find_excused_sites(ledger, solve), verdict)
         previous_rows, power_w = wire.decode_rows(leaves), np.array([row.power_w for row in rows])
         for interval in list_traded_intervals(ledger, solve):
             in_force_w[interval] = power_w[..., interval - solve.first_interval]
@@ -113,11 +113,7 @@ def _is_capped(power_w, held_w, caps_w):
     )
 
 
-def _check_inclusion(solve, rows, timeline, verdict):
-    period_ms = [
-        timeline.first_seen_ms.get(h, timeline.end_ms) for h in (solve.first_height, solve.last_height)
-    ]
-    excused_sites = timeline.find_excused_sites(*period_ms)
+def _check_inclusion(solve, rows, excused_sites, verdict):
     honest_rows = [row for row in rows if row.site not in excused_sites]
     verdict.count("included", len(honest_rows))
     min_round = max(solve.round_count - MAX_ROW_AGE_ROUNDS, 1)

@@ -1,10 +1,12 @@
 """False entries are rejected at commit, provable tampering is flagged, and no honest member is."""
 
+import math
 from bisect import bisect_right
 
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.timeline import HONEST_SITE_MODES, METER_MODES
 
 MINUTE_MS, HOUR_MS = 60_000, 3_600_000
 ROUNDING_ALLOWANCE_WH = 2
@@ -15,6 +17,8 @@ RULE_AND_MINUTES_BY_MODE = {
     "meter_rollback": ("meter_rollback", 35),
     "meter_forge": ("meter_forgery", 20),
 }
+METER_RULES = {"meter_rollback", "meter_equivocation", "meter_forgery"}
+BID_RULES = {"out_of_bounds", "non_convex", "equivocation", "bad_signature", "replay"}
 
 
 def check_accepted_bids(district, ledger, signed, verdict):
@@ -84,6 +88,22 @@ def check_flagged_members(ledger, timeline, verdict):
             verdict.count("flags")
             if flag.site not in {None, *sites} or flag.validator not in {None, *validators}:
                 verdict.fail("blameless", f"height {height} has {flag} against an honest member")
+            elif flag.site is not None and not _is_flag_explained(flag, height, ledger, timeline):
+                verdict.fail("blameless", f"height {height} has {flag} for a lie that the site did not tell")
+
+
+def _is_flag_explained(flag, height, ledger, timeline):
+    """A meter's flag needs a false meter. A bid's flag needs false bids in the open solve or the last one."""
+    if flag.rule in METER_RULES:
+        faults = timeline.list_faults(-math.inf, timeline.first_seen_ms.get(height, timeline.end_ms))
+        return any(flag.site in fault.sites for fault in faults if fault.mode in METER_MODES)
+    if flag.rule in BID_RULES:
+        solves = [solve for solve in ledger.solves.values() if solve.first_height <= height][-2:]
+        faults = [fault for solve in solves for fault in timeline.list_solve_faults(solve)]
+        faults += timeline.list_faults(*[timeline.first_seen_ms.get(height, timeline.end_ms)] * 2)
+        honest_modes = HONEST_SITE_MODES | METER_MODES
+        return any(flag.site in fault.sites for fault in faults if fault.mode not in honest_modes)
+    return True
 
 
 def check_flagged_attacks(ledger, timeline, verdict):

@@ -10,8 +10,9 @@ UNREACHABLE_MODES = {"crash", "pause", "partition", "wipe", "rollback"}
 BYZANTINE_MODES = {"equivocate", "withhold", "censor", "delay", "forge", "corrupt_tags"}
 # The sites that these name are honest.
 HARMLESS_SITE_MODES = {"load_step", "device_outage", "censor"}
-# These excuse a site only while they last; an attacker may stay in quarantine.
-TEMPORARY_SITE_MODES = {"site_silent", "site_slow", "corrupt_tags"}
+HONEST_SITE_MODES = {*HARMLESS_SITE_MODES, "site_silent", "site_slow"}
+# The sites that these name bid honestly.
+METER_MODES = {"meter_scale", "meter_rollback", "meter_forge", "check_meter_scale"}
 # The longest that a fault takes to reach its validators after the launcher has recorded it.
 FAULT_DELAY_MS = 2000
 
@@ -46,20 +47,24 @@ class Timeline:
     def list_faults(self, start_ms, end_ms):
         return [fault for fault in self.faults if fault.start_ms <= end_ms and start_ms < fault.end_ms]
 
-    def find_excused_sites(self, start_ms, end_ms):
-        return {
+    def list_solve_faults(self, solve):
+        """Return those in force at any time from the solve's first attempt until its end."""
+        heights = (solve.deadline_height, solve.last_height)
+        return self.list_faults(*(self.first_seen_ms.get(height, self.end_ms) for height in heights))
+
+    def find_excused_sites(self, ledger, solve):
+        """Return the sites that are in quarantine, or do not bid honestly and in time, during `solve`."""
+        return ledger.find_quarantined_sites(solve) | {
             site
-            for fault in self.list_faults(-math.inf, end_ms)
-            if fault.mode not in HARMLESS_SITE_MODES
-            if fault.mode not in TEMPORARY_SITE_MODES or start_ms < fault.end_ms
+            for fault in self.list_solve_faults(solve)
+            if fault.mode not in HARMLESS_SITE_MODES | METER_MODES
             for site in fault.sites
         }
 
     def find_liars(self, height):
         """Return the sites and the validators that had begun to lie when `height` was first seen."""
         faults = self.list_faults(-math.inf, self.first_seen_ms.get(height, self.end_ms))
-        honest_modes = {*HARMLESS_SITE_MODES, "site_silent", "site_slow"}
-        sites = {site for fault in faults if fault.mode not in honest_modes for site in fault.sites}
+        sites = {site for fault in faults if fault.mode not in HONEST_SITE_MODES for site in fault.sites}
         return sites, {i for fault in faults if fault.mode in BYZANTINE_MODES for i in fault.validators}
 
     def get_healthy_since_ms(self, start_ms, end_ms):

@@ -26,13 +26,14 @@ PROMISES = {
     "bounded": "each row is within its site's signed bounds, and each feeder within its limits",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
-    "corrected": "a correction trades only its own interval's rest, from what the meters have shown",
+    "corrected": "a correction trades only its interval's rest, and removes the excess that the meters show",
     "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",
     "billed": "bills follow from the schedules and readings, and each interval's payments sum to zero",
     "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
     "caught": "tampering that a site's own entries prove is flagged in time",
     "blameless": "no flag names an honest site or validator",
     "rolling": "every interval has a solve for the next 24 hours",
+    "published": "a feasible solve is published or retried",
     "solve_time": "with an honest quorum, every honest site has its row within 60 s",
     "included": "no honest site is held, or left at an old bid",
     "no_fork": "no height has two finalized blocks",
@@ -86,8 +87,11 @@ class Verdict:
                 yield f"    {text[:MAX_PRINTED_VIOLATION_LENGTH]}"
 
 
-def judge_history(history, outages_ms=(), create_ledger=Ledger):
-    """A test passes `create_ledger` to plant a defect that a quorum has signed."""
+def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_intervals=()):
+    """Solves may fail only in `infeasible_intervals`, which count from the district's first interval.
+
+    A test passes `create_ledger` to plant a defect that a quorum has signed.
+    """
     verdict = Verdict()
     district = wire.District(history["Start"][0].genesis)
     timeline = Timeline(district, history, outages_ms)
@@ -116,6 +120,9 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     tampering.check_flagged_members(ledger, timeline, verdict)
     tampering.check_flagged_attacks(ledger, timeline, verdict)
     progress.check_rolls(ledger, timeline, verdict)
+    progress.check_failures(
+        ledger, {district.first_interval + offset for offset in infeasible_intervals}, verdict
+    )
     progress.check_solves(district, history, ledger, timeline, verdict)
     progress.check_halts(history, timeline, verdict)
     progress.check_recovery(history, ledger, timeline, verdict)

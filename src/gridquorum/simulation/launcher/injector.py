@@ -22,6 +22,7 @@ from gridquorum.validator.node import NodeStatus
 
 MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
 RECOVERY_POLL_S: Final = 0.05
+LOST_DISK_MODES: Final = ("wipe", "rollback")
 
 
 def is_caught_up(status: NodeStatus, height: int) -> bool:
@@ -55,7 +56,7 @@ class Injector:
         self.reports = [EventReport(event.type_name) for event in scenario.events]
         # The highest view that a header or a validator's status has shown.
         self.view = 0
-        # With `awaits_recovery`, validator faults skip the solves that open while one has lost its votes.
+        # With `awaits_recovery`: the solves that validator faults have skipped; see `_would_exceed_faults`.
         self.skipped_solve_count = self._latest_solve = 0
         self._awaits_recovery = awaits_recovery
         self._lost_disk_events: set[int] = set()
@@ -129,8 +130,7 @@ class Injector:
                 self._end(index, self._clock.get_time_ms())
         if opened is not None and opened.solve > self._latest_solve:
             self._latest_solve = opened.solve
-            # Drift opens solves without a skip of time. Over f validators that lose their votes never resume.
-            if self._awaits_recovery and self._lost_disk_events and self._round_triggers:
+            if self._awaits_recovery and self._would_exceed_faults(opened.solve):
                 self.skipped_solve_count += 1
                 # A site starts its own event in `at_solve`, so that one cannot be postponed.
                 self._round_triggers = {
@@ -154,6 +154,20 @@ class Injector:
         self._round_triggers.clear()
         self._remaining_solve_counts.clear()
 
+    def _would_exceed_faults(self, solve: int) -> bool:
+        """Whether `solve` would make validators unavailable or dishonest while others still lack their votes.
+
+        Drift opens solves without a skip of time, and that halt would outlast a fault that ends with its
+        solve. More lost disks are never postponed, since the ledger must resume after them.
+        """
+        events = (
+            self._scenario.events[index] for index, key in self._round_triggers.items() if key[0] == solve
+        )
+        return bool(self._lost_disk_events) and any(
+            isinstance(event, ValidatorFault) and (event.mode not in LOST_DISK_MODES or event.duration_solves)
+            for event in events
+        )
+
     def _start(self, index: int, time_ms: int) -> None:
         event = self._active[index] = self._scenario.events[index]
         report = self.reports[index]
@@ -166,7 +180,7 @@ class Injector:
             request = control.StartFault(index, mode, sites, tuple(report.validators), phase)
             for validator in report.validators:
                 self._fleet.validators[validator].start_fault(request)
-            if event.mode in ("wipe", "rollback"):
+            if event.mode in LOST_DISK_MODES:
                 self._lost_disk_events.add(index)
             if event.duration_solves is not None:
                 self._remaining_solve_counts[index] = event.duration_solves
