@@ -162,6 +162,14 @@ def trust_block_time():
 
 
 @register
+def await_time_of_ledger_ahead():
+    def has_time_come(_, proposal, timer):
+        return timer.has_time_passed(proposal.context.time_ms - voter.MAX_CLOCK_SKEW_MS)
+
+    return patch.object(voter.Voter, "_has_time_come", has_time_come)
+
+
+@register
 def run_district_clock_ahead():
     get_time_ms = DistrictClock.get_time_ms
     return patch.object(DistrictClock, "get_time_ms", lambda clock: get_time_ms(clock) + 5000)

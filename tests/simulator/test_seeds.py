@@ -55,6 +55,10 @@ EXPECTED_FAILURES = {
     "trust_synced_blocks": ("finalization|fork|differs|not linked|invalid block", LYING_PEER),
     "trust_snapshot": ("differs from the signed one", LYING_PEER),
     "trust_block_time": ("far from its clock", {}),
+    "await_time_of_ledger_ahead": (
+        "no progress",
+        {"adversaries": {}, "faults": [faults.advance_quorum_clocks]},
+    ),
     "run_district_clock_ahead": ("ahead of the physical clocks", {}),
     "trust_relayed_signatures": ("forged", {"adversaries": {0: [Forger]}}),
     "tolerate_censorship": ("kept out of the schedule", {"adversaries": {0: [Censor]}, "term_length": 4096}),

@@ -48,8 +48,8 @@ class Timeline:
         return [fault for fault in self.faults if fault.start_ms <= end_ms and start_ms < fault.end_ms]
 
     def list_solve_faults(self, solve):
-        """Return those in force at any time from the solve's first attempt until its end."""
-        heights = (solve.deadline_height, solve.last_height)
+        """Return those in force at any time while `solve` is open."""
+        heights = (solve.first_height, solve.last_height)
         return self.list_faults(*(self.first_seen_ms.get(height, self.end_ms) for height in heights))
 
     def find_excused_sites(self, ledger, solve):

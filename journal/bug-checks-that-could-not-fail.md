@@ -1,0 +1,28 @@
+# Checks that could not see a bug
+
+Found by a reader of the project's records, a model. No wrong result had shown, because these checks excused it.
+
+| Check | What it excused | What it requires now | Planted defect |
+| --- | --- | --- | --- |
+| Promise checker | A solve that fails as `infeasible` or `unconverged` | A retry in the same block, unless the caller names the interval as infeasible | `test_solve_may_fail_only_in_an_infeasible_interval_or_with_a_retry` |
+| | Any liar's missing row and any flag, for the rest of the run | A missing row only during false bids or a quarantine; a flag that fits the lie | `test_liar_may_be_held_only_during_its_false_bids_or_its_quarantine`, `test_flag_of_a_liar_for_an_ended_or_another_lie` |
+| | A correction that sheds nothing | The limit's meter ends the interval within the limit | `test_correction_that_sheds_too_little_or_nothing` |
+| Fault injector | More than `f` lost disks, by postponing faults | No lost disk is postponed, and `lost_disks` loses up to one fewer than a quorum | None in the suite |
+| Simulator | Every rollback that the boot check missed | Only one that no honest greeting has shown, after a quorum's greetings | `ignore_votes_in_greetings`, `trust_disk_after_first_greeting` |
+| | A quorum's clocks an hour ahead | Progress while the ledger is ahead | `await_time_of_ledger_ahead` |
+| Oracle | A cost gap of 0.5% under faults | 0.1% always | `test_faults_and_missed_rounds_excuse_no_cost` |
+| | An honest bid that is withheld as non-convex | The driver fails | `test_driver_detects_a_bid_that_an_agent_would_withhold` |
+
+`tests/promises/test_stress_campaigns.py` also forces 200 rounds under faults, and floods active rounds. `BatchSpammer` bursts at a steady rate
+with up to 7 validators. None of this showed a bug in the product. Under faults, the largest cost gap in the small district tests was 0.005%.
+
+A check of a correction's rows alone is empty: rows that ignore the deviation keep every limit too. So the check reads the meter.
+
+## Left as it was
+
+- A crash or a Byzantine fault still waits while validators rejoin with lost disks. More than `f` would be faulty, and a fault that ends with its solve would never end.
+- A penalty is accepted for any site that has lied before, since a ruling can come at any later time.
+- The oracle's driver resets credit, because it runs no meters, and it counts a retry that it cannot justify as an unpublished solve.
+- A simulated attacker asks for solves only in the mode `request_flood`.
+- `test_more_than_f_equivocators_fork_a_real_district` needs the deceived validator to vote before it fetches the real block. Once behind, it stays behind
+  until the ledger is idle. It failed to fork once in 10 runs, on 6 cores shared with two other districts.
