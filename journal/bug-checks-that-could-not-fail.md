@@ -25,4 +25,4 @@ A check of a correction's rows alone is empty: rows that ignore the deviation ke
 - The oracle's driver resets credit, because it runs no meters, and it counts a retry that it cannot justify as an unpublished solve.
 - A simulated attacker asks for solves only in the mode `request_flood`.
 - `test_more_than_f_equivocators_fork_a_real_district` needs the deceived validator to vote before it fetches the real block. Once behind, it stays behind
-  until the ledger is idle. It failed to fork once in 10 runs, on 6 cores shared with two other districts.
+  until the ledger is idle. It failed to fork once in 11 runs, on 6 cores shared with two other districts.

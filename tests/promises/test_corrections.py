@@ -71,7 +71,7 @@ def test_correction_that_no_limit_s_meter_has_shown(run, monkeypatch):
     assert "no limit's meter showed a threat" in verdict.violations["corrected"][0]
 
 
-@pytest.mark.parametrize("excess_kw", [5, 200])
+@pytest.mark.parametrize("excess_kw", [6, 200])
 def test_correction_that_sheds_too_little_or_nothing(run, monkeypatch, excess_kw):
     monkeypatch.setattr(corrections, "measure_mean_w", lambda *_: [-1000 * (LIMIT_KW + excess_kw), 0])
     verdict = judge_history(read_history(run[0] / HISTORY_FILE_NAME))

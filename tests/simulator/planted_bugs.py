@@ -163,10 +163,7 @@ def trust_block_time():
 
 @register
 def await_time_of_ledger_ahead():
-    def has_time_come(_, proposal, timer):
-        return timer.has_time_passed(proposal.context.time_ms - voter.MAX_CLOCK_SKEW_MS)
-
-    return patch.object(voter.Voter, "_has_time_come", has_time_come)
+    return patch.object(DistrictClock, "record_block", lambda *_: None)
 
 
 @register

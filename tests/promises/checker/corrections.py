@@ -11,6 +11,8 @@ from tests.promises.checker.timeline import HONEST_SITE_MODES
 MIN_REMAINING_MS = 5000
 # The registers' resolution over a span of 4 s.
 TOLERANCE_W = 2000
+# Of a limit: three standard deviations of the meter noise in a generated district.
+NOISE_FRACTION = 0.01
 
 
 def check_corrections(district, ledger, signed, timeline, verdict):
@@ -98,10 +100,12 @@ def _check_relief(district, ledger, solve, signed, timeline, verdict):
         old_w, new_w = (
             max(mean_w[market] - max_draw_w, -mean_w[market] - max_supply_w) for mean_w in means_w
         )
-        if old_w <= TOLERANCE_W:
+        limit_w = max_draw_w if means_w[0][market] > 0 else max_supply_w
+        tolerance_w = max(TOLERANCE_W, limit_w * NOISE_FRACTION)
+        if old_w <= tolerance_w:
             continue
         verdict.count("relieved limits")
-        if new_w >= old_w or (new_w > TOLERANCE_W and not is_short):
+        if new_w >= old_w or (new_w > tolerance_w and not is_short):
             verdict.fail(
                 "corrected", f"solve {solve.number} leaves {new_w:.0f} W of an excess of {old_w:.0f} W"
             )
