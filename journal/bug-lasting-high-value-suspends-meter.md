@@ -6,8 +6,10 @@
 
 **Cause.** Only the last believed reading could be taken back.
 
-**Fix.** The ledger remembers each register's largest *spike* of the last 90 minutes: one step's excess over the powers on both sides. One fall that loses at most 125% of it is believed. The same holds for the last step's excess over the power before it, since a new interval's power could fit a high boundary reading by chance.
+**Fix.** The ledger remembers each register's *spikes* of the last 90 minutes: a step's excess over the power before or after it, plus a quarter, and at most the step. One fall of at most a spike is believed.
 
-**Cost.** A real spike that is rolled back has the same registers, so that rollback raises no flag. It gains about one step at most, as a meter that stands still does, and the gap checks see both. Each meter has 96 more bytes of state.
+**Failed attempt.** The first fix took the excess over the higher of the two powers, and remembered only the largest. The meter tester, a model, showed that a change of the load as the high values began still suspended the meter. It also [let a register run backwards](bug-register-runs-backwards.md).
 
-**Tests.** `tests/market/test_honest_meters.py`: `test_high_value_in_several_believed_readings_has_no_lasting_effect` and the two tests after it.
+**Cost.** A real spike or change of the load that is rolled back has the same registers, so a fall by at most one such step raises no flag. It gains no more than a meter that stands still, and the gap checks see both. The ledger keeps the largest spike of each half hour, so after 60 minutes a larger one can have displaced it. Each meter has 288 more bytes of state.
+
+**Tests.** `tests/market/test_honest_meters.py`: `test_high_value_in_several_believed_readings_has_no_lasting_effect` and the two tests after it, and `test_high_values_have_no_lasting_effect_if_the_load_changes_at_their_ends`.

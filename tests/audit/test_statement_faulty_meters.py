@@ -46,6 +46,15 @@ READINGS_BY_FAULT = {
     "first queue in parts": list_readings(
         0, lambda minute: delay_until(0, 43 if minute < 15 else 61)(minute)
     ),
+    "first queue with a gap": [
+        item for item in list_readings(0, delay_until(0, 61)) if not 16 < item[1] < 43
+    ],
+    "first queue with an idle gap": [
+        item
+        for item in list_readings(0, delay_until(0, 61), extra_wh=lambda minute: -16_000 * (minute > 16))
+        if not 16 < item[1] < 43
+    ],
+    "undone high values": list_readings(extra_wh=lambda minute: 9_000 * (22 <= minute < 44)),
     "first heat value": list_readings(heat_wh=lambda minute: (70_000_123 + minute) * (minute >= 37)),
     "high boundary reading": list_readings(extra_wh=lambda minute: 9_000 * (minute == 45)),
     "high boundary reading, late successors": list_readings(

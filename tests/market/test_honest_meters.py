@@ -165,6 +165,38 @@ def test_spike_excuses_only_one_recent_fall_of_its_size(falls_wh):
     assert district.list_rules() == ["meter_rollback"]
 
 
+@pytest.mark.parametrize("seed", range(40))
+def test_undone_spikes_never_take_a_register_below_its_earlier_value(seed):
+    """Each cycle rises in one step, and then falls by up to 130% of it."""
+    generator, district = random.Random(seed), SingleMeter(1_000)
+    register_wh, index, max_ratio = 5_000_001, 0, generator.choice([1.02, 1.1, 1.24, 1.3])
+    for _ in range(10):
+        rise_wh = int(generator.uniform(0.1, 0.9) * district.rating_w / 360)
+        end_wh = register_wh + rise_wh - int(generator.uniform(0.7, max_ratio) * rise_wh)
+        values_wh = [register_wh] * 2 + [register_wh + rise_wh] * generator.randrange(1, 4) + [end_wh] * 2
+        district.submit([(10_000 * number, value_wh, 0) for number, value_wh in enumerate(values_wh, index)])
+        assert 5_000_001 + district.sum_spans_wh() >= register_wh
+        if end_wh < register_wh:
+            break
+        assert (5_000_001 + district.sum_spans_wh(), district.list_rules()) == (end_wh, [])
+        register_wh, index = end_wh, index + len(values_wh)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_high_values_have_no_lasting_effect_if_the_load_changes_at_their_ends(seed):
+    generator, district = random.Random(seed), SingleMeter()
+    max_step_wh, start = district.rating_w // 60, generator.randrange(3, 150)
+    end = start + generator.randrange(2, 60)
+    changes = {start + generator.randrange(2), end + generator.randrange(2), *range(0, start - 2, 20)}
+    glitch_wh, samples, register_wh = generator.randrange(max_step_wh // 10, max_step_wh // 2), [], 5_000_001
+    for index in range(end + 100):
+        if index in changes:
+            step_wh = generator.randrange(max_step_wh // generator.choice([2, 10]))
+        register_wh += step_wh
+        samples.append((index * MINUTE_MS, register_wh + glitch_wh * (start <= index < end), 0))
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
 @pytest.mark.parametrize("rollback_wh", [0, 2_000_000])
 def test_first_heat_value_leaves_electricity_billed_and_checked(rollback_wh):
     district = SingleMeter()

@@ -268,9 +268,7 @@ def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, s
             queue.append(bench.meter.sign_reading(reading_ms, (CLEAN_WH[0] + 4000 * index, 0, 0, 0)))
         entries, queue = (queue, []) if index + 1 >= queued_count else ([], queue)
         reasons += bench.commit(entries, time_ms)
-    measured_count = 7 * 15 - slow_count
-    expected_wh = 4000 * measured_count + 50_000 * (12 * 15 - measured_count) / 15
-    assert bench.get_billed_wh() == pytest.approx(expected_wh, abs=1)
+    assert bench.get_billed_wh() == pytest.approx(5 * 50_000 + 7 * 60_000, abs=1)
     assert set(reasons) == ({Reason.STALE_READING} if slow_count > 15 else set())
     assert bench.accounts.metering.holds == {}
 
@@ -288,6 +286,27 @@ def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
         bench.commit(queue[:count], time_ms)
         del queue[:count]
     assert bench.get_billed_wh() == 480_000
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_first_queue_with_a_gap_is_billed_in_full_at_any_load(seed):
+    """A gap with almost no energy passes for a step of the clock, which leaves as much time estimated."""
+    bench, generator = Bench(), np.random.default_rng(seed)
+    start, length = generator.integers(5, 60), generator.integers(19, 45)
+    steps_wh = np.full(8 * 15, 6_000)
+    steps_wh[start : start + length] = gap_step_wh = generator.choice([0, 300, 2_000, 6_000])
+    entries = [
+        bench.meter.sign_reading(
+            bench.start_ms + MINUTE_MS * minute, (CLEAN_WH[0] + int(steps_wh[:minute].sum()), 0, 0, 0)
+        )
+        for minute in range(8 * 15 + 1)
+        if not start < minute < start + length
+    ]
+    for index in range(1, 9):
+        assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    estimated_wh = 50_000 * (length - 1) / 15 * (gap_step_wh < 2_000)
+    assert bench.get_billed_wh() == pytest.approx(steps_wh.sum() + estimated_wh, abs=2)
 
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():
@@ -312,7 +331,9 @@ def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(sett
         expected = [] if index == settled_count > 0 else [Reason.STALE_READING]
         assert bench.read(index, value, clock_offset_ms=offset_ms) == expected
     assert not any(bench.read_all(CLEAN_WH[3:7], settled_count + 3))
-    assert bench.get_billed_wh() == (settled_count + 3) * 50_000 + 3 * 60_000
+    # The registers are billed from the accepted reading's arrival on, two minutes into its interval.
+    expected_wh = 50_000 * (5 + 2 / 15) + 6 * 60_000 if settled_count else 3 * 50_000 + 3 * 60_000
+    assert bench.get_billed_wh() == round(expected_wh)
 
 
 def test_backdated_readings_leave_nothing_in_the_state():

@@ -2,14 +2,14 @@
 
 from typing import Final
 
-from gridquorum.market.metering.clock_checks import confirm_clock, detect_clock_step
+from gridquorum.market.metering.clock_checks import confirm_clock, estimate_clock_step_ms
 from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS
 from gridquorum.market.metering.meter_table import (
-    BASE,
     BASE_ARRIVAL_MS,
     LAST_REFUSED,
     LAST_SPAN,
     NO_SAMPLE_MS,
+    PREVIOUS_BASE,
     REGISTER_COUNT,
     REGISTERS_WH,
     TIME_MS,
@@ -32,9 +32,9 @@ from gridquorum.protocol.units import (
 )
 
 # An advance is a row. It begins with the span from the base, and then has the one from the last refused
-# reading; the end of either is 0 if there is none. IS_NEW_BASE says that no span leads to the reading.
+# reading; the end of either is 0 if there is none. CLOCK_STEP_MS is to be added to the held spans' times.
 TAIL: Final = SPAN_COLUMN_COUNT
-HOLD, IS_NEW_BASE, ADVANCE_COLUMN_COUNT = range(2 * SPAN_COLUMN_COUNT, 2 * SPAN_COLUMN_COUNT + 3)
+HOLD, CLOCK_STEP_MS, ADVANCE_COLUMN_COUNT = range(2 * SPAN_COLUMN_COUNT, 2 * SPAN_COLUMN_COUNT + 3)
 # Why its span is not billed yet; see `held_spans.py`.
 NO_HOLD, CLOCK_HOLD, BOUNDARY_HOLD = range(3)
 # A step is a jump if it exceeds the previous power's by this energy and by 2% of an interval's.
@@ -49,18 +49,22 @@ def advance_meter(
 
     `is_believed` imposes the ledger's verdict on a `meter` that lacks earlier readings.
     """
-    if detect_clock_step(meter, sample, block_ms):
-        meter[BASE + TIME_MS] = meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
+    clock_step_ms = estimate_clock_step_ms(meter, sample, block_ms)
+    if clock_step_ms:
+        meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     if has_sample(meter, LAST_REFUSED):
         write_span(meter, meter[LAST_REFUSED:], sample, advance[TAIL:])
-    base_ms, result = meter[BASE + TIME_MS], judge_registers(meter, sample, advance)
+    result = judge_registers(meter, sample, advance)
     if result != BELIEVED:
         if not is_believed:
             return result
         continue_base(meter, sample, advance)
         replace_base(meter, sample)
     meter[BASE_ARRIVAL_MS] = block_ms
-    advance[IS_NEW_BASE] = advance[END_MS] == 0 and sample[TIME_MS] != base_ms
+    advance[CLOCK_STEP_MS] = clock_step_ms
+    if advance[END_MS]:
+        advance[START_MS] += clock_step_ms
+        meter[PREVIOUS_BASE + TIME_MS] += clock_step_ms
     if not confirm_clock(meter, sample[TIME_MS], block_ms):
         advance[HOLD] = CLOCK_HOLD
     elif _is_boundary_jump(meter[LAST_SPAN:], advance, sample):

@@ -1,7 +1,7 @@
 """Tells a meter's first queue from a clock that is behind. Kernels call these functions.
 
 Both deliver old readings, but only a queue catches up. A meter's spans therefore wait until a timely reading
-*confirms* its clock. Before that, a constant delay is refused, and a step of the clock discards the spans.
+*confirms* its clock. Before that, a constant delay is refused, and a step of the clock shifts the spans.
 """
 
 from typing import Final
@@ -57,7 +57,18 @@ def detect_slow_clock(meter: Int64Array, time_ms: int, block_ms: int, founding_m
     return bool(is_early or time_ms - meter[DELAY_START_MS] >= CONSTANT_DELAY_MS)
 
 
-def detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> bool:
+def estimate_clock_step_ms(meter: Int64Array, sample: Int64Array, block_ms: int) -> int:
+    """Return by how much the clock was set forward between the base and `sample`, or 0."""
+    if not _detect_clock_step(meter, sample, block_ms):
+        return 0
+    # Readings of a queue arrive together, so the last span's length stands in for their spacing.
+    last_length_ms = min(meter[LAST_SPAN + END_MS] - meter[LAST_SPAN + START_MS], INTERVAL_MS)
+    spacing_ms = max(block_ms - meter[BASE_ARRIVAL_MS], last_length_ms, 1)
+    step_ms: int = max(sample[TIME_MS] - meter[BASE + TIME_MS] - spacing_ms, 0)
+    return step_ms
+
+
+def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> bool:
     """Whether the delay has fallen at once, without the energy of an outage in between."""
     delay_ms = block_ms - sample[TIME_MS]
     fall_ms, meter[LAST_DELAY_MS] = meter[LAST_DELAY_MS] - delay_ms, delay_ms
@@ -72,10 +83,10 @@ def detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> b
         total_wh, last_total_wh = total_wh + step_wh, last_total_wh + last[FIRST_STEP_WH + register]
     # The rating allows both, so the last power decides if the two times differ enough.
     length_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
-    if last_total_wh <= 0 or 2 * elapsed_ms > length_ms:
+    if not last[END_MS] or 2 * elapsed_ms > length_ms:
         return True
-    last_w = last_total_wh * HOUR_MS // (last[END_MS] - last[START_MS])
-    return is_within_rating(total_wh, last_w, (elapsed_ms + length_ms) // 2)
+    last_w = max(last_total_wh, 0) * HOUR_MS // (last[END_MS] - last[START_MS])
+    return is_within_rating(total_wh, last_w, min(2 * elapsed_ms, (elapsed_ms + length_ms) // 2))
 
 
 def confirm_clock(meter: Int64Array, time_ms: int, block_ms: int) -> bool:

@@ -12,7 +12,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.metering.advances import BOUNDARY_HOLD, CLOCK_HOLD, HOLD, IS_NEW_BASE, NO_HOLD, TAIL
+from gridquorum.market.metering.advances import BOUNDARY_HOLD, CLOCK_HOLD, CLOCK_STEP_MS, HOLD, NO_HOLD, TAIL
 from gridquorum.market.metering.usage import (
     END_MS,
     METER,
@@ -68,8 +68,9 @@ def _pass_meter_advances(hold: Hold | None, advances: Int64Array) -> tuple[Hold 
     reason, held = (hold.reason, [hold.spans]) if hold else (NO_HOLD, [])
     billed = [NO_SPANS]
     for advance in advances:
-        if advance[IS_NEW_BASE] and reason == CLOCK_HOLD:
-            held = []
+        if advance[CLOCK_STEP_MS]:
+            held = [np.concatenate((NO_SPANS, *held))]
+            held[0][:, [START_MS, END_MS]] += advance[CLOCK_STEP_MS]
         spans = advance[None, :SPAN_COLUMN_COUNT][: int(advance[END_MS] > 0)]
         if reason == BOUNDARY_HOLD:
             if not len(spans):

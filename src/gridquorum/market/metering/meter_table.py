@@ -12,6 +12,7 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 RECENT_READING_COUNT: Final = 4
 REGISTER_COUNT: Final = 2 * MARKET_COUNT
+SPIKE_SLOT_COUNT: Final = 4
 DIGEST_WORD_COUNT: Final = DIGEST_SIZE // 8
 
 # The columns of a sample, whose time is NO_SAMPLE_MS if there is none.
@@ -34,11 +35,13 @@ LINKS_END: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE
 # By register: the greatest common divisor of its first believed value and its steps, which is 0 while they
 # are; and by how much its steps have lately exceeded the rating, as those of a coarse register do.
 RESOLUTIONS_WH, EXCESSES_WH = LINKS_END, LINKS_END + REGISTER_COUNT
-# By register: its latest step's excess over the power before it; the largest recent excess over the powers on
-# both sides; and the time of that spike.
-RISES_WH, SPIKES_WH, SPIKE_TIMES_MS = (EXCESSES_WH + index * REGISTER_COUNT for index in range(1, 4))
+# By register: its latest step's excess over the power before it.
+RISES_WH: Final = EXCESSES_WH + REGISTER_COUNT
+# By register, a ring with a slot for each recent period: its largest spike, and the time of that.
+SPIKES_WH: Final = RISES_WH + REGISTER_COUNT
+SPIKE_TIMES_MS: Final = SPIKES_WH + REGISTER_COUNT * SPIKE_SLOT_COUNT
 # The span that ends at the base, or zeros.
-LAST_SPAN: Final = SPIKE_TIMES_MS + REGISTER_COUNT
+LAST_SPAN: Final = SPIKE_TIMES_MS + REGISTER_COUNT * SPIKE_SLOT_COUNT
 # For `overtaken_readings.py`. Bit i is set if the i-th number before the latest is unused. Then a sample.
 SKIPPED_NUMBERS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
 RUN_START: Final = SKIPPED_NUMBERS + 1

@@ -8,7 +8,8 @@ by no more than the meter's rating and resolution allow. Otherwise the reading i
 - Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
   base.
 - The base itself was the glitch if two readings continue the one before it, if their fall only undoes a
-  recent spike, or if it only read 0.
+  recent spike, or if it only read 0. A spike is a step's excess over the power on either side of it. It is at
+  most that step and excuses one fall, so no register is believed below its value before the spike.
 - They were a rollback if a later reading continues them instead, if they keep falling, or if they last. The
   meter is then suspended until a signed service record, because its registers pass the base again without
   having counted the energy between.
@@ -32,6 +33,7 @@ from gridquorum.market.metering.meter_table import (
     RESOLUTIONS_WH,
     RISES_WH,
     SAMPLE_SIZE,
+    SPIKE_SLOT_COUNT,
     SPIKE_TIMES_MS,
     SPIKES_WH,
     TIME_MS,
@@ -67,8 +69,9 @@ MAX_GLITCH_FALL_COUNT: Final = 2
 MAX_CLOCK_SETBACK_MS: Final = 14 * HOUR_MS
 # A small fall is a rollback only if the power that follows fits the base's this many times better.
 ROLLBACK_FIT_MARGIN: Final = 8
-# A spike's size follows from the powers around it, so a fall may exceed it by this fraction.
+# A spike's size is estimated from the powers around it, so this fraction is added.
 SPIKE_TOLERANCE_DIVISOR: Final = 4
+SPIKE_PERIOD_MS: Final = MAX_GLITCH_MS // (SPIKE_SLOT_COUNT - 1)
 # Of a market whose registers have only read 0.
 ASSUMED_RESOLUTION_WH: Final = 1_000
 _NO_REGISTER: Final = -1
@@ -100,8 +103,8 @@ def judge_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) -> 
         copy_columns(sample[REGISTERS_WH:], meter[RESOLUTIONS_WH:], REGISTER_COUNT)
     elif is_continued and _is_base_glitch(meter, sample):
         write_span(meter, base, sample, span)
-        for register in range(REGISTER_COUNT):
-            meter[RISES_WH + register] = meter[SPIKES_WH + register] = 0
+        for column in range(RISES_WH, SPIKE_TIMES_MS):
+            meter[column] = 0
         copy_columns(refused, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
     elif not _can_follow(meter, base, sample):
         if _is_base_unset(meter, sample) or not _is_excused(meter, sample):
@@ -154,8 +157,10 @@ def _is_true_zero(meter: Int64Array, sample: Int64Array, register: int) -> bool:
 
 
 def _get_recent_spike_wh(meter: Int64Array, register: int, time_ms: int) -> int:
-    is_recent = time_ms - meter[SPIKE_TIMES_MS + register] <= MAX_GLITCH_MS
-    spike_wh: int = max(meter[SPIKES_WH + register] * is_recent, meter[RISES_WH + register])
+    spike_wh: int = meter[RISES_WH + register]
+    for slot in range(register * SPIKE_SLOT_COUNT, (register + 1) * SPIKE_SLOT_COUNT):
+        if time_ms - meter[SPIKE_TIMES_MS + slot] <= MAX_GLITCH_MS:
+            spike_wh = max(spike_wh, meter[SPIKES_WH + slot])
     return spike_wh
 
 
@@ -196,7 +201,7 @@ def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     previous, refused = meter[PREVIOUS_BASE:], meter[LAST_REFUSED:]
     if refused[TIME_MS] != meter[GLITCH_START_MS] or sample[TIME_MS] == refused[TIME_MS]:
         return False
-    if _is_spike_undone(meter, sample):
+    if _is_spike_undone(meter):
         return True
     if not (has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
         return False
@@ -213,38 +218,44 @@ def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     )
 
 
-def _is_spike_undone(meter: Int64Array, sample: Int64Array) -> bool:
-    """Whether no register has lost more since the base than a recent spike had added to it."""
+def _is_spike_undone(meter: Int64Array) -> bool:
+    """Whether no register has fallen since the base by more than a recent spike had added to it."""
     base, refused = meter[BASE:], meter[LAST_REFUSED:]
     for register in range(REGISTER_COUNT):
         if not _is_plausible(meter, base, refused, register, 0):
-            step_wh = _compute_step_wh(meter, base, refused, register)
-            if step_wh >= 0:
-                return False
-            spike_wh = _get_recent_spike_wh(meter, register, refused[TIME_MS])
-            expected_wh = _extrapolate_step_wh(
-                meter, refused, sample, register, refused[TIME_MS] - base[TIME_MS]
-            )
-            if expected_wh - step_wh > spike_wh + spike_wh // SPIKE_TOLERANCE_DIVISOR:
+            fall_wh = -_compute_step_wh(meter, base, refused, register)
+            if not 0 < fall_wh <= _get_recent_spike_wh(meter, register, refused[TIME_MS]):
                 return False
     return not _can_follow(meter, base, refused)
 
 
 def _record_spikes(meter: Int64Array, sample: Int64Array) -> None:
-    """`sample` shows whether the step to the base was a spike, or the start of a higher power."""
+    """Either side of a step counts, because the load may have changed on the other."""
     previous, base = meter[PREVIOUS_BASE:], meter[BASE:]
+    period = base[TIME_MS] // SPIKE_PERIOD_MS
     for register in range(REGISTER_COUNT):
-        rise_wh = 0
+        rise_wh, slot = 0, register * SPIKE_SLOT_COUNT + period % SPIKE_SLOT_COUNT
         if has_sample(meter, PREVIOUS_BASE):
-            drop_wh = _compute_step_wh(meter, previous, base, register)
-            drop_wh -= _extrapolate_step_wh(meter, base, sample, register, base[TIME_MS] - previous[TIME_MS])
-            spike_wh = max(min(meter[RISES_WH + register], drop_wh), 0)
-            is_expired = base[TIME_MS] - meter[SPIKE_TIMES_MS + register] > MAX_GLITCH_MS
-            if is_expired or spike_wh >= meter[SPIKES_WH + register]:
-                meter[SPIKES_WH + register], meter[SPIKE_TIMES_MS + register] = spike_wh, base[TIME_MS]
-            rise_wh = _compute_step_wh(meter, base, sample, register)
-            rise_wh -= _extrapolate_step_wh(meter, previous, base, register, sample[TIME_MS] - base[TIME_MS])
+            expected_wh = _extrapolate_step_wh(
+                meter, base, sample, register, base[TIME_MS] - previous[TIME_MS]
+            )
+            drop_wh = _compute_spike_wh(_compute_step_wh(meter, previous, base, register), expected_wh)
+            spike_wh = max(meter[RISES_WH + register], drop_wh)
+            if (
+                meter[SPIKE_TIMES_MS + slot] // SPIKE_PERIOD_MS != period
+                or spike_wh >= meter[SPIKES_WH + slot]
+            ):
+                meter[SPIKES_WH + slot], meter[SPIKE_TIMES_MS + slot] = spike_wh, base[TIME_MS]
+            expected_wh = _extrapolate_step_wh(
+                meter, previous, base, register, sample[TIME_MS] - base[TIME_MS]
+            )
+            rise_wh = _compute_spike_wh(_compute_step_wh(meter, base, sample, register), expected_wh)
         meter[RISES_WH + register] = rise_wh
+
+
+def _compute_spike_wh(step_wh: int, expected_wh: int) -> int:
+    excess_wh = step_wh - expected_wh
+    return max(min(excess_wh + excess_wh // SPIKE_TOLERANCE_DIVISOR, step_wh), 0)
 
 
 def _extrapolate_step_wh(
