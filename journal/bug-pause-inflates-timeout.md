@@ -11,6 +11,10 @@ had become too old for a vote, so only this validator's complaint could end the 
 
 With 15 such pauses on real processes, the next block came after 9 s at most.
 
+That was not enough. The ledger tester, a model, first stalled the disk, which raised the estimate itself, and saw halts of
+41 to 84 s. So a validator also complains once its view's proposal is too old for its vote, whatever its deadline
+(`tests/simulator/test_stale_proposals.py`).
+
 **Test:** `tests/consensus/test_pacemaker.py`, `test_pause_that_counts_as_work_delays_a_complaint_by_under_8_s`.
 
 **Cost:** A block that suddenly needs over 7 s more than the usual deadline causes complaints.

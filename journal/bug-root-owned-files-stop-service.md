@@ -10,6 +10,9 @@ its next read.
 **Fix:** A file that root replaces keeps its owner, and a new one takes its directory's, which also covers `site init`.
 The commands for segments refuse another user, as `validator upgrade` does.
 
+At first this failed every write of a root that may not change owners, as in a container; the ledger tester, a model, found
+that. Such a file now stays root's.
+
 **Test:** `tests/deployment/test_validator_commands.py`, `test_file_that_root_stores_stays_readable_for_its_service` and
 `test_segments_are_changed_only_by_the_owner_of_the_data_directory`.
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation.events import DeviceOutage, SiteAttack
-from gridquorum.site.specification import CurtailableLoad, Generator
+from gridquorum.site.specification import CurtailableLoad, Generator, HeatPump
 from tests.attacks import provoked_corrections
 from tests.attacks.payments import compute_payments
 from tests.attacks.shells import add_shells
@@ -40,6 +40,29 @@ def test_phantom_supply_gains_the_shell_and_its_partner_nothing(has_full_cap):
     for partner in (HOSPITAL, STORE, PLANT):
         assert max(gains[partner] + gains[SHELL_SELLER] for gains in (paying_gains, default_gains)) < 1
     assert paying_gains[PLANT] > -0.05 * paying_gains[HOSPITAL]
+
+
+@mark_known_bug("a withdrawal counts only in a plan that raises the billed price")
+def test_phantom_supply_that_is_withdrawn_during_a_brief_outage_is_charged():
+    outage = DeviceOutage(("plant",), "generator", at_minute=72, duration_minutes=6)
+    district = run_district(add_shells(create_scenario(1150)), 9, PHANTOM_SUPPLY, outage, end_minute=4)
+    assert sum_lines(district, SHELL_SELLER, LineKind.WITHDRAWN_SUPPLY) > 1000
+
+
+def test_heat_pump_that_follows_a_scarce_electricity_price_pays_no_penalty():
+    """It has sold heat for intervals 2 and 3, before its first run."""
+    sites = (
+        create_site("pump", HeatPump(max_kw=400, cop=3), electricity=(400, 0), heat=(0, 1200)),
+        create_site("plant", Generator("electricity", 1000, 0.1), electricity=(0, 1000)),
+        create_site("works", CurtailableLoad("electricity", 1.0, 1300, 0.0, 9), electricity=(1500, 0)),
+        create_site("offices", CurtailableLoad("heat", "extra", 1, 0.0, 2), heat=(2000, 0)),
+        create_grid_site(1000, 0),
+    )
+    outage = DeviceOutage(("plant",), "generator", at_minute=5, duration_minutes=60)
+    scenario = replace(create_scenario(extra_load_kw={2: 900, 3: 900}), sites=sites, feeders=())
+    district = run_district(scenario, 4, outage, end_minute=4)
+    assert max(summary.prices_micros_per_kwh[1] for summary, _ in district.bills) > 1_900_000
+    assert sum_lines(district, 0, LineKind.WITHDRAWN_SUPPLY) == 0
 
 
 def test_outage_of_metered_supply_pays_only_for_its_own_energy():

@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import ExitStack, closing
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -208,3 +209,10 @@ def test_damaged_record_of_an_upgrade_names_its_remedy(config, caplog):
     (config.parent / "data" / "upgrade.json").touch()
     run_command("validator", "run", config, exit_code=2)
     assert "remove the file" in caplog.text
+
+
+def test_root_that_may_not_change_owners_still_stores_a_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "chown", mock.Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
+    replace_file(tmp_path / "marker", b"seat", PRIVATE_MODE)
+    assert (tmp_path / "marker").read_bytes() == b"seat"

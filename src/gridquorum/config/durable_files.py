@@ -4,7 +4,7 @@ import fcntl
 import os
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final
 
@@ -33,7 +33,9 @@ def _replace_keeping_owner(temporary_name: str, path: Path) -> None:
     """Root may repeat an `init`, whose files a service's user must still read."""
     if os.geteuid() == 0:
         status = (path if path.exists() else path.parent).stat()
-        os.chown(temporary_name, status.st_uid, status.st_gid, follow_symlinks=False)
+        # In a container, root may lack the right.
+        with suppress(OSError):
+            os.chown(temporary_name, status.st_uid, status.st_gid, follow_symlinks=False)
     os.replace(temporary_name, path)
 
 

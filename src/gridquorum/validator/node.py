@@ -389,6 +389,6 @@ class Node:
         self._complaint_terms = self.leader_monitor.find_complaint_terms(
             self.voter.faulty_term, self.store.voting_floor, timer
         )
-        if self.joint_recovery.step():
+        if self.joint_recovery.step() or (not self._complaint_terms and self.voter.has_stale_proposal(timer)):
             self._complaint_terms = range(self.simplex.term, self.simplex.term + 1)
         self.simplex.set_complaint(self.index, self._complaint_terms)

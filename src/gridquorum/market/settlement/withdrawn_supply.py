@@ -20,6 +20,8 @@ from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
 
 # Keeps a record within 64 bits.
 MAX_AMOUNT_MICROS: Final = 1 << 56
+# The most that a device supplies in one market per watt that it draws in the other.
+MAX_CONVERSION_FACTOR: Final = 8
 
 
 def record_withdrawals(
@@ -46,9 +48,12 @@ def record_withdrawals(
             {(item.site, item.market): item for item in new[interval].withdrawals},
         )
         old_prices, prices = (item[interval].spread_prices(feeders)[0] for item in (old, new))
-        # A higher price makes no site draw more, so each rise has helped to cause it.
-        rise_w = (new[interval].power_w - old_w).clip(0) * ((prices > old_prices) & (prices >= cap))
-        unproven_w = np.minimum(rise_w, -old_w - shown_w) * (net_w > 0)
+        # A higher price makes no site draw more in that market, so each rise has helped to cause it.
+        change_w = new[interval].power_w - old_w
+        rise_w = change_w.clip(0) * ((prices > old_prices) & (prices >= cap))
+        # A heat pump that gives up scarce electricity only follows that price.
+        explained_w = MAX_CONVERSION_FACTOR * np.minimum(-change_w, old_w).clip(0) * (prices >= cap)
+        unproven_w = np.minimum(rise_w - explained_w[:, ::-1], -old_w - shown_w) * (net_w > 0)
         for site, market in np.argwhere(unproven_w > 0).tolist():
             is_in_zone = prices[:, market] == prices[site, market]
             # A store that moves its supply to another scarce interval withdraws nothing.

@@ -23,6 +23,8 @@ from gridquorum.validator.voting.proposals import IdleSpacing
 
 MAX_PROPOSALS_PER_LEADER: Final = 4
 MIN_FETCH_DELAY_MS: Final = 5.0
+# If only this validator's clock is wrong, the others finalize a proposal within this time.
+STALE_COMPLAINT_DELAY_MS: Final = 1000.0
 
 
 @dataclass(slots=True)
@@ -152,6 +154,17 @@ class Voter:
         ):
             self._chain.append_to_log(digest)
             simplex.notarize(BlockId(context.view, digest), parent)
+
+    def has_stale_proposal(self, timer: Timer) -> bool:
+        """Whether this view's proposal has become too old for the own vote, which a quorum may need."""
+        simplex = self._simplex
+        candidate = self._candidates[simplex.leader].get(simplex.view)
+        return (
+            candidate is not None
+            and simplex.can_vote(VoteKind.NOTARIZE)
+            and timer.has_passed(candidate.arrival_ms + STALE_COMPLAINT_DELAY_MS)
+            and timer.has_time_passed(candidate.proposal.context.time_ms + self._limits.max_block_age_ms + 1)
+        )
 
     def _has_time_come(self, proposal: BlockProposal, timer: Timer) -> bool:
         """A leader cannot choose less than its parent's time, however far ahead that is."""

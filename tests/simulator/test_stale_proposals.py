@@ -1,0 +1,28 @@
+"""A proposal that is too old for a vote must not hold up the ledger until a long deadline."""
+
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.messages import BlockProposal
+from tests.simulator.checkers.progress import wait_until
+from tests.simulator.scripting import FOREVER_MS, run_to_height
+
+
+def test_validator_that_cannot_vote_for_a_stale_proposal_complains(create_cluster):
+    cluster = create_cluster(min_round_count=200)
+    run_to_height(cluster, 4)
+    cluster.hosts[3].crash(restart_delay_ms=FOREVER_MS)
+    stalled, deliver = cluster.hosts[2], cluster.hosts[2].handle_peer_message
+    # As after several stalls of its disk.
+    stalled.node.pacemaker._work_ms = 10_000.0
+    delayed = []
+
+    def delay_first_proposal(peer, message):
+        if isinstance(message, BlockProposal) and not delayed:
+            delayed.append(message)
+            cluster.scheduler.call_later(MAX_CLOCK_SKEW_MS + 500, lambda: deliver(peer, message))
+        else:
+            deliver(peer, message)
+
+    stalled.handle_peer_message = delay_first_proposal
+    wait_until(cluster, "a proposal", 5000, lambda: delayed)
+    height = delayed[0].context.height
+    wait_until(cluster, "the next blocks", MAX_CLOCK_SKEW_MS + 5000, lambda: cluster.ledger.height > height)
