@@ -203,7 +203,8 @@ def test_site_that_falls_silent_after_a_harmful_bid_is_held_instead_of_failing_t
 def test_responsive_site_that_leaves_its_row_is_named_and_not_held(power_w, imbalance_w):
     district = create_radial_district()
     district.lower_w[2, 0, 40] = district.upper_w[2, 0, 40] = power_w
-    solve_end = district.run_solve(lambda: sign_with_notices(district))
+    # Only a bid that causes a shortage needs a notice.
+    solve_end = district.run_solve((lambda: sign_with_notices(district)) if imbalance_w > 0 else None)
     failure = solve_end.failure
     assert (failure.market, failure.interval, failure.imbalance_w) == (0, FIRST_INTERVAL + 41, imbalance_w)
     assert (failure.sites, solve_end.is_retried) == ((2,), False)

@@ -89,6 +89,8 @@ def test_planted_bug_is_caught(name):
                 run_seed(seed, 4, **arguments)
             except IndexError as error:
                 # A trusted snapshot with a flipped bit can break execution before any check sees it.
+                if name != "trust_snapshot":
+                    raise
                 other_failures.append(error)
             except (CheckError, SafetyError, VerificationError) as error:
                 # A bug may break several rules, and the seed decides which of them is checked first.
