@@ -215,3 +215,23 @@ def test_bare_quorum_gets_a_longer_allowance_but_still_a_deadline(pacemaker):
     finalize_blocks(pacemaker, 100, delay_ms=BARE_QUORUM_FACTOR * MIN_ALLOWANCE_MS)
     pacemaker.expect_block(0.0)
     assert pacemaker.get_deadline_ms() == MIN_TIMEOUT_MS + (BARE_QUORUM_FACTOR - 1) * MIN_ALLOWANCE_MS
+
+
+def test_wait_limit_counts_from_the_end_of_the_latest_stall(pacemaker):
+    pacemaker.max_wait_ms = 5000.0
+    finalize_blocks(pacemaker, 10, delay_ms=20_000.0, work_ms=20_000.0)
+    pacemaker.expect_block(0.0)
+    assert pacemaker.get_deadline_ms() == pacemaker.timeout_ms == 5000.0
+    pacemaker.resumed_ms = 3000.0
+    assert pacemaker.get_deadline_ms() == 8000.0
+
+
+def test_wait_limit_is_suspended_while_honest_leaders_exceed_it(pacemaker):
+    pacemaker.max_wait_ms, pacemaker.round_trip_ms = 5000.0, 3000.0
+    fail_terms(pacemaker, range(MAX_FAULTY))
+    assert pacemaker.leader_timeout_ms == 5000.0
+    fail_terms(pacemaker, [MAX_FAULTY])
+    finalize_blocks(pacemaker, 20, delay_ms=6000.0)
+    assert pacemaker.leader_timeout_ms > 6000.0
+    finalize_blocks(pacemaker, 1, delay_ms=4000.0)
+    assert pacemaker.leader_timeout_ms == 5000.0

@@ -7,6 +7,9 @@ exceeds the budget. So one rule removes a leader that stalls, and one that is al
 
 A leader that takes over during a solve is on probation, with a smaller budget, since f leaders in a row may
 stall that solve. Its first round ends that, since faulty validators can second any one late follower.
+
+Stalls of this process or its disk count as work, and the estimates outlast them. So no wait exceeds
+`wait_limit_ms`, counted from the end of the latest stall.
 """
 
 from math import inf
@@ -47,6 +50,9 @@ class Pacemaker:
     def __init__(self, max_faulty: int) -> None:
         self.round_trip_ms = 0.0
         self.is_quorum_bare = False
+        self.max_wait_ms = inf
+        # When the latest stall of this process ended.
+        self.resumed_ms = -inf
         self.lateness_ms = 0.0
         self.promptness = PromptnessMonitor()
         self._max_faulty = max_faulty
@@ -55,6 +61,8 @@ class Pacemaker:
         self._scale = 1
         # The leaders that have timed out since the timeouts last changed or proved long enough.
         self._failed_leaders: set[int] = set()
+        # Since a block was last finalized within `max_wait_ms`.
+        self._timed_out_term_count = 0
         self._punctual_block_count = 0
         self._quick_block_count = 0
         self._has_timed_out = False
@@ -72,30 +80,39 @@ class Pacemaker:
         return self._compute_allowance_ms(self._round_work_ms)
 
     @property
+    def wait_limit_ms(self) -> float:
+        """More than f terms include an honest leader's. If they time out, blocks do need more time."""
+        return inf if self._timed_out_term_count > self._max_faulty else self.max_wait_ms
+
+    @property
     def timeout_ms(self) -> float:
-        return max(self._scale * MIN_TIMEOUT_MS, TIMEOUT_FACTOR * self.peak_allowance_ms)
+        return min(self._compute_timeout_ms(is_on_probation=False), self.wait_limit_ms)
 
     @property
     def leader_timeout_ms(self) -> float:
-        """How long after it is due a block exhausts an unused budget."""
-        if self._is_on_probation:
-            return max(
-                self._scale * MIN_PROBATION_TIMEOUT_MS, PROBATION_TIMEOUT_FACTOR * self.peak_allowance_ms
-            )
-        return self.timeout_ms
+        """How long after it is due a block is late, if the budget is unused."""
+        return min(self._compute_timeout_ms(self._is_on_probation), self.wait_limit_ms)
 
     @property
     def budget_ms(self) -> float:
-        return self.leader_timeout_ms - self.allowance_ms
+        return self._compute_timeout_ms(self._is_on_probation) - self.allowance_ms
+
+    @property
+    def full_budget_ms(self) -> float:
+        """The budget of a leader that is not on probation."""
+        return self._compute_timeout_ms(is_on_probation=False) - self.allowance_ms
 
     def get_deadline_ms(self) -> float:
         """When the leader has failed, unless a block is finalized first."""
         remaining_ms = self.budget_ms - self.lateness_ms
-        return -inf if remaining_ms < 0 else self._get_expected_ms() + remaining_ms
+        return (
+            -inf if remaining_ms < 0 else min(self._get_expected_ms() + remaining_ms, self._get_wait_end_ms())
+        )
 
     def has_timed_out(self, now_ms: float) -> bool:
         """Whether the pending or the last block has exhausted the budget by missing its allowance."""
-        return self._has_timed_out or max(self.get_deadline_ms(), self._get_expected_ms()) <= now_ms
+        deadline_ms = max(self.get_deadline_ms(), self._get_expected_ms())
+        return self._has_timed_out or min(deadline_ms, self._get_wait_end_ms()) <= now_ms
 
     def expect_block(self, now_ms: float) -> None:
         if self._due_ms is None:
@@ -133,6 +150,8 @@ class Pacemaker:
         self.lateness_ms = min(max(self.lateness_ms + charge_ms, 0.0), _MAX_LATENESS_SHARE * budget_ms)
         self._record_work(work_ms, closes_round)
         self._due_ms = None
+        if delay_ms <= self.max_wait_ms:
+            self._timed_out_term_count = 0
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._scale * delay_ms <= self.allowance_ms:
@@ -152,6 +171,7 @@ class Pacemaker:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
         if self.has_timed_out(now_ms):
             self._failed_leaders.add(leader)
+            self._timed_out_term_count += 1
             self._punctual_block_count = 0
         self._has_timed_out = False
         self._due_ms = None
@@ -167,9 +187,19 @@ class Pacemaker:
         work_ms = max(self._work_ms, self._pending_work_ms, min_work_ms)
         return self._scale * (MIN_ALLOWANCE_MS + _WORK_FACTOR * work_ms + 3 * self.round_trip_ms)
 
+    def _compute_timeout_ms(self, is_on_probation: bool) -> float:
+        if is_on_probation:
+            return max(
+                self._scale * MIN_PROBATION_TIMEOUT_MS, PROBATION_TIMEOUT_FACTOR * self.peak_allowance_ms
+            )
+        return max(self._scale * MIN_TIMEOUT_MS, TIMEOUT_FACTOR * self.peak_allowance_ms)
+
     def _get_expected_ms(self) -> float:
         factor = BARE_QUORUM_FACTOR if self.is_quorum_bare else 1
         return inf if self._due_ms is None else self._due_ms + factor * self.allowance_ms
+
+    def _get_wait_end_ms(self) -> float:
+        return inf if self._due_ms is None else max(self._due_ms, self.resumed_ms) + self.wait_limit_ms
 
     def _record_work(self, work_ms: float, closes_round: bool) -> None:
         work_ms = min(work_ms, _MAX_WORK_GROWTH * max(self._work_ms, self._round_work_ms) + _MAX_WORK_STEP_MS)

@@ -19,6 +19,8 @@ MAX_WINDOW_BATCH_COUNT: Final = 16
 _MIN_IDLE_BLOCK_WEIGHT: Final = 2048
 _MIN_ROUND_WINDOW_WEIGHT: Final = 4
 _EXECUTED_SITES_PER_MS: Final = 8
+# In maximum block ages. With 400 sites that is 5 s, half of the 10 s in which a block is promised.
+_MAX_WAIT_FACTOR: Final = 2.5
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
@@ -108,6 +110,7 @@ class Limits:
         )
         # A vote follows the block's execution, which can check a signature of every site.
         self.max_block_age_ms = MAX_CLOCK_SKEW_MS + site_count // _EXECUTED_SITES_PER_MS
+        self.max_wait_ms = _MAX_WAIT_FACTOR * self.max_block_age_ms
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
         for bucket, get_limits in self._buckets:
             bucket.set_limits(*get_limits())

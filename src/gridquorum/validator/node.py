@@ -265,6 +265,7 @@ class Node:
 
     def _take_full_step(self, timer: Timer) -> None:
         self._follow_roster()
+        self.pacemaker.max_wait_ms = self.limits.max_wait_ms
         self.leader_monitor.detect_down_peers(timer)
         self._advance_block(timer)
         # A complaint waits for the vote on the block that is being executed.

@@ -59,7 +59,7 @@ class Peers:
         self._lagging_relays: set[int] = set()
         # It never decreases, so a peer stays down until it is heard.
         self._silence_cutoff_ms = float("-inf")
-        self._running_ms = self._resumed_ms = float("-inf")
+        self._running_ms = self.resumed_ms = float("-inf")
 
     def list_connected(self) -> list[int]:
         return [index for index, peer in self.by_index.items() if peer.is_connected]
@@ -79,8 +79,8 @@ class Peers:
                 peer.duplicated_ms = now_ms
             peer.previous_instance, peer.is_port_unreachable = peer.status.instance, False
         peer.status, peer.status_ms = status, now_ms
-        self._detect_own_pause(now_ms)
-        if status.echo_us is not None and status.echo_us / 1000 >= self._resumed_ms:
+        self.detect_own_pause(now_ms)
+        if status.echo_us is not None and status.echo_us / 1000 >= self.resumed_ms:
             sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
             # A pause of the peer yields huge samples, which must not stretch the timeouts for long.
             sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
@@ -108,7 +108,7 @@ class Peers:
         return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
 
     def update_down_indexes(self, max_silence_ms: float, now_ms: float) -> None:
-        self._detect_own_pause(now_ms)
+        self.detect_own_pause(now_ms)
         self._silence_cutoff_ms = max(self._silence_cutoff_ms, now_ms - max_silence_ms)
         self.down_indexes = self._find_silent(self._silence_cutoff_ms)
 
@@ -152,8 +152,8 @@ class Peers:
             or (peer.status and (peer.status.height > height or peer.status.view > view))
         ]
 
-    def _detect_own_pause(self, now_ms: float) -> None:
+    def detect_own_pause(self, now_ms: float) -> None:
         """The statuses that have waited during a pause say nothing about the round trip."""
         if now_ms - self._running_ms > _MIN_PAUSE_MS:
-            self._resumed_ms = now_ms
+            self.resumed_ms = now_ms
         self._running_ms = now_ms

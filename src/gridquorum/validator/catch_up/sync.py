@@ -4,7 +4,7 @@ from collections.abc import Callable
 from itertools import takewhile
 from typing import Final
 
-from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.pacemaker import TIMEOUT_FACTOR, Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
@@ -122,7 +122,9 @@ class CatchUp:
         if self._lacking_since_ms is None:
             self._lacking_since_ms = timer.now_ms
         # What is lacking is usually on its way; a single peer's claim may be a lie.
-        delay_ms = pacemaker.allowance_ms if is_certain else pacemaker.timeout_ms
+        delay_ms = pacemaker.timeout_ms
+        if is_certain:
+            delay_ms = min(pacemaker.allowance_ms, delay_ms / TIMEOUT_FACTOR)
         # Without a proposal, there are no batches under way that a fetched block would duplicate.
         if is_certain and not has_proposal and not self._failure_count:
             delay_ms /= 4

@@ -118,7 +118,7 @@ class LeaderMonitor:
                     collection.due_ms if missing_sites else collection.end_ms, work_ms, now_ms
                 )
         if self._postponement.judge_round(collection.find_omitted_relays(missing_sites)):
-            return max(charge_ms, POSTPONEMENT_CHARGE_SHARE * (pacemaker.timeout_ms - pacemaker.allowance_ms))
+            return max(charge_ms, POSTPONEMENT_CHARGE_SHARE * pacemaker.full_budget_ms)
         return charge_ms
 
     def _judge_proposal(self, ready_ms: float, work_ms: float, now_ms: float) -> None:
@@ -145,6 +145,10 @@ class LeaderMonitor:
         peers.max_busy_ms = BUSY_MS_PER_SITE * len(self._chain.tip.state.roster.sites)
         margin_ms = pacemaker.peak_allowance_ms if self._dissemination.collection else pacemaker.timeout_ms
         silence_ms = STATUS_INTERVAL_MS + max(margin_ms, peers.max_busy_ms, MIN_SILENCE_MARGIN_MS)
+        peers.detect_own_pause(timer.now_ms)
+        pacemaker.resumed_ms = peers.resumed_ms
+        if timer.now_ms - peers.resumed_ms >= pacemaker.wait_limit_ms:
+            silence_ms = min(silence_ms, pacemaker.wait_limit_ms)
         peers.update_down_indexes(silence_ms, timer.now_ms)
         pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(peers.down_indexes)
         if leader := peers.by_index.get(self._simplex.leader):
