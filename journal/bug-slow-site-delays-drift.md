@@ -8,12 +8,12 @@
 
 **Fix:**
 - A repeat fails as `superseded` as soon as any other solve is due, which the same block opens.
-- A warm solve stops waiting for slow sites after 47 s. Once drift is due, the open solve has at most 25 s more, and the next one the rest of 50 s (`solve/drift_deadlines.py`).
-  These deadlines end no grace period and fail no solve.
+- Once drift is due, the open solve is to end within 25 s, and the next one within the rest of 50 s (`solve/drift_deadlines.py`).
+  These deadlines end no grace period. Their first version also ended pacing, which [failed feasible solves](bug-drift-deadlines-fail-solves.md).
 - The new test also showed that each solve had to find a slow site again, and held it if its first bid missed the grace period. The next solve now awaits it from round 1.
 - Only repeats count towards the limit of three, so a solve that drift has shortened is always refined.
 
-In 12 runs with a site that took 2.5 or 4.5 s, and three load steps each, the slowest step was planned after 54 s. In 60 random runs with a slow, irregular or silent site, most of them across a
+In 12 runs with a site that took 3 or 4.5 s, and two load steps each, the slowest step was planned after 58 s. In 60 random runs with a slow, irregular or silent site, most of them across a
 quarter-hour, it was 56 s. On real processes, with a grid agent that took 4.5 s, three steps took 62, 108 and 64 s before, and 36, 54 and 54 s after.
 
 **Rejected:** Restarting the open solve with the new shift discards the slow site's answers, and drift that keeps coming would postpone every plan.

@@ -26,6 +26,7 @@ from tests.market.plant_district import (
     create_grid_site,
     create_load,
     create_site,
+    get_prices,
     list_final_failures,
     start_district,
 )
@@ -201,3 +202,81 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(monkeypat
     monkeypatch.setattr(drift_trigger, "ALLOWANCE_BURST_COUNT", 1)
     _, latencies_s = run_load_steps("grid", 4500, (120, 126))
     assert max(latencies_s) < 60
+
+
+def run_drift_beside_slow_grid(events, *extra_sites):
+    """The grid connection is marginal throughout. Return the district, and each plan after a load step."""
+    sites = (
+        create_grid_site(2000, 200, import_price="tariff"),
+        create_site("factory", create_load(600, profile="work"), electricity=(1500, 0)),
+        create_site("offices", create_load(300, profile="work"), electricity=(1000, 400)),
+        *extra_sites,
+    )
+    columns = {
+        "tariff": np.repeat([0.2, 0.3, 0.2, 0.1, 0.2], [32, 16, 12, 32, 4]),
+        "work": np.repeat([1, 0.3, 1], [40, 52, 4]),
+    }
+    plans = []
+
+    def record_plan(_, transition):
+        if (end := transition.outcome.solve_end) and end.failure is None:
+            plans.append(transition.state.schedule.plan)
+
+    step = LoadStep(sites=("offices",), market="electricity", delta_kw=150, at_minute=2)
+    district = start_district(sites, (step, *events), columns, on_block=record_plan)
+    district.run_until(1)
+    plans.clear()
+    for time_s in range(118, 240):
+        district.run_until(time_s / 60)
+    return district, plans
+
+
+def assert_tariff_prices(plans):
+    assert plans
+    for plan in plans:
+        prices = plan.prices[ELECTRICITY] / PRICE_SCALE
+        assert (prices.min(), prices.max()) == pytest.approx((0.1, 0.31), abs=0.02)
+
+
+@pytest.mark.parametrize("delay_ms", [2200, 4500])
+def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
+    slow = SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms)
+    step = LoadStep(sites=("factory",), market="electricity", delta_kw=200, at_minute=2.1)
+    district, plans = run_drift_beside_slow_grid((slow, step))
+    assert not any(end.failure for end in district.solve_ends)
+    assert all(plan.rounds.all() for plan in plans)
+    assert_tariff_prices(plans)
+
+
+@pytest.mark.parametrize("outage_minute", [2.1, 2.25])
+def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute):
+    battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
+    generator = Generator(market="electricity", max_kw=400, cost_per_kwh=0.15)
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=2500),
+        DeviceOutage(sites=("plant",), device_type="generator", at_minute=outage_minute),
+    )
+    district, plans = run_drift_beside_slow_grid(
+        events,
+        create_site("plant", generator, electricity=(0, 400)),
+        create_site("store", battery, electricity=(200, 200)),
+    )
+    assert {end.failure.cause for end in district.solve_ends if end.failure} == {FailureCause.WITHDRAWN}
+    assert all(plan.rounds.all() for plan in plans)
+    assert_tariff_prices(plans)
+
+
+@pytest.mark.parametrize("delay_ms", [1900, 2800, 4500])
+def test_late_retry_awaits_the_first_bid_of_a_slow_site(delay_ms):
+    """Nobody can follow the shift of heat, so the solve is retried after the closing deadline."""
+    loads = create_load(200), create_load(1000, "heat")
+    works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
+    events = (
+        SiteSlow(sites=("grid",), at_minute=0.5, delay_ms=delay_ms),
+        LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
+    )
+    district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    district.run_until(2.01)
+    assert district.solve_ends[2].is_retried and list_final_failures(district) == []
+    assert district.state.schedule.plan.rounds.all()
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, abs=0.02)

@@ -32,7 +32,7 @@ from gridquorum.market.settlement.accounts import keep_target, plan_target, reco
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
-from gridquorum.market.solve.drift_deadlines import plan_drift_deadlines
+from gridquorum.market.solve.drift_deadlines import DriftDeadlines, plan_drift_deadlines
 from gridquorum.market.solve.failures import (
     describe_failure,
     describe_missed_solve,
@@ -120,14 +120,18 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
 
 
 def _open_first_attempt(state: State, block: BlockInput, task: Task) -> State:
+    deadlines = None
     if state.warm_start is not None and not task.is_repeat:
         timeout_ms = state.roster.parameters.solve_timeout_ms
         deadlines = plan_drift_deadlines(block.time_ms, state.drift_wait_start_ms, timeout_ms)
-        task = structs.replace(task, drift_deadlines=deadlines)
-    return _open_solve(structs.replace(state, drift_wait_start_ms=None), block, task)
+    return _open_solve(structs.replace(state, drift_wait_start_ms=None), block, task, deadlines)
 
 
-def _open_solve(state: State, block: BlockInput, task: Task) -> State:
+def _open_solve(
+    state: State, block: BlockInput, task: Task, drift_deadlines: DriftDeadlines | None = None
+) -> State:
+    """A retry does not inherit the drift deadlines, which could end its search at once."""
+    task = structs.replace(task, drift_deadlines=drift_deadlines or DriftDeadlines())
     parameters = state.roster.parameters
     lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
     standing_w, cases = _compute_standing_vectors(state, task), state.accounts.cases

@@ -1,8 +1,8 @@
 """The deadlines that let a plan answer drift within one timeout, however long a site makes each solve.
 
 A solve has the whole response time. If drift becomes due meanwhile, it keeps at most half of that, and the
-next solve gets the rest. These deadlines only end the search and the waiting for slow sites. The solve still
-fails only at its own timeout.
+next solve gets the rest. These deadlines only end a search that is near its result. The solve still awaits each
+slow site before it would be held, and has its whole timeout. A retry has no such deadlines.
 """
 
 from typing import Final
@@ -13,17 +13,17 @@ from msgspec import Struct
 DELIVERY_TIMEOUT_DIVISOR: Final = 6
 # The open solve, and the one that plans the drift.
 SOLVE_COUNT: Final = 2
-# Strictness, the search and pacing end by these fractions of the timeout before the plan is due.
+# Strictness and the search end by these fractions of the timeout before the plan is due.
 STRICT_TIMEOUT_DIVISOR: Final = 4
 CLOSING_TIMEOUT_DIVISOR: Final = 6
-PACING_TIMEOUT_DIVISOR: Final = 20
+# Drift does not end a search with a larger error, whose prices and rows can be far from the optimum.
+MAX_SHORTENED_ERROR_PERCENT: Final = 3200
 _NEVER_MS: Final = 1 << 62
 
 
 class DriftDeadlines(Struct, frozen=True, order=True):
     strict_ms: int = _NEVER_MS
     closing_ms: int = _NEVER_MS
-    pacing_ms: int = _NEVER_MS
 
 
 def plan_drift_deadlines(time_ms: int, wait_start_ms: int | None, timeout_ms: int) -> DriftDeadlines:
@@ -46,5 +46,5 @@ def _get_response_time_ms(timeout_ms: int) -> int:
 
 
 def _create_deadlines(end_ms: int, timeout_ms: int) -> DriftDeadlines:
-    divisors = STRICT_TIMEOUT_DIVISOR, CLOSING_TIMEOUT_DIVISOR, PACING_TIMEOUT_DIVISOR
+    divisors = STRICT_TIMEOUT_DIVISOR, CLOSING_TIMEOUT_DIVISOR
     return DriftDeadlines(*(end_ms - timeout_ms // divisor for divisor in divisors))

@@ -35,8 +35,7 @@ def plan_margin_reduction(topology: Topology, solve: Solve) -> tuple[MarginCuts,
     task, margins, prices = solve.task, solve.margins, solve.progress.prices
     if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.correction:
         return None
-    # A later retry might not finish.
-    if task.margin_cuts.reduced_limits or solve.is_past_closing_deadline or not margins.errors_w.any():
+    if task.margin_cuts.reduced_limits or not solve.has_time_for_retry or not margins.errors_w.any():
         return None
     zones = {1 + feeder: zone for zone, feeder in enumerate(solve.exchange.zones.feeders, 1)}
     limit_prices = prices[[zones.get(limit, 0) for limit in margins.limits.tolist()]]

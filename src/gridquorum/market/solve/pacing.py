@@ -7,6 +7,7 @@
    `phases.py` decides when pacing begins. It ends at a deadline, which leaves the others time to balance.
 4. A large supplier that has just fallen silent counts as slow for RETURN_TIMEOUT_MS: in the same solve if it
    has not bid there, and otherwise in a retry. So do the slow sites of a paced solve in its retry.
+   Their first bids are awaited even after the deadline.
 """
 
 from bisect import bisect_left
@@ -24,6 +25,8 @@ from gridquorum.protocol.units import Int64Array
 LATE_BID_TIMEOUT_MS: Final = 5_000
 # A round this long has used its whole collection window of 2 s.
 PACED_ROUND_MS: Final = 1_900
+# After this many quick rounds, the longest answer still arrives before its site is held.
+MAX_UNPACED_ROUND_COUNT: Final = MAX_STALE_ROUND_COUNT - (LATE_BID_TIMEOUT_MS // PACED_ROUND_MS + 1)
 # Enough for an agent to restart.
 RETURN_TIMEOUT_MS: Final = 10_000
 # An answer within half of this shows that a lost site is not slow.

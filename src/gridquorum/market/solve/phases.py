@@ -39,7 +39,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    imbalance at the maximum price, or must last a minimum number of rounds.
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
    search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
-   or becomes long. So no solve ends before they have answered its last prices.
+   or becomes long. So no solve ends before they have answered its last prices. A solve that would fail while
+   one of them is held awaits it until the deadline, and none is OVERDUE before their first bids.
 10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
     and awaits that site once more.
 11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
@@ -378,8 +379,12 @@ def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> So
         return solve
     least_excess_w = MIN_TOLERANCE_W if signs[1:].any() else tolerance_w
     is_proven = is_infeasibility_proven(solve.exchange, observation, least_excess_w)
-    if not (is_proven or _is_closing_finished(solve)):
+    # A slow site's answers to the smallest steps are still to come.
+    is_awaiting = solve.pacing.is_active(solve.time_ms) and solve.is_slow.any()
+    if not (is_proven or (_is_closing_finished(solve) and not is_awaiting)):
         return solve
+    if solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT) and solve.pacing.end_ms != solve.task.deadline_ms:
+        return replace(solve, pacing=replace(solve.pacing, end_ms=solve.task.deadline_ms))
     bids, signs = solve.bids, solve.exchange.zones.spread_signs(signs)
     is_obstructing = observation.is_held & (((bids.answers.power_w - bids.held_w) * signs).sum((1, 2)) > 0)
     if is_obstructing.any():
@@ -392,8 +397,10 @@ def _advance_progress(
 ) -> Progress:
     """Return the phase by rules 3 to 5, with this round's step and prices."""
     progress, phase = solve.progress, solve.progress.phase
-    # Shrinking steps make the marginal costs swing.
-    is_worse = phase == Phase.OVERDUE and accuracy.error_percent > progress.error_percent
+    # Shrinking steps make the marginal costs swing, and the error does not cover a site that is held.
+    is_worse = phase == Phase.OVERDUE and (
+        accuracy.error_percent > progress.error_percent or solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT)
+    )
     if (is_step and not is_worse) or progress.prices is None:
         progress = replace(progress, prices=accuracy.estimate, error_percent=accuracy.error_percent)
     if is_step:
@@ -406,7 +413,8 @@ def _advance_progress(
     min_submission_count = parameters.min_round_count * site_count
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return replace(progress, step_count=0)
-    if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
+    is_due = progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline
+    if phase == Phase.OVERDUE or (is_due and not solve.lacks_slow_site):
         return replace(progress, phase=Phase.OVERDUE)
     if solve.is_waiting:
         return replace(progress, phase=Phase.SEARCHING)

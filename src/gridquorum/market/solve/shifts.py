@@ -31,8 +31,7 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
     is_harmful = np.zeros(VECTOR_SHAPE, np.bool_)
     if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.correction or not shift_w.any():
         return is_harmful
-    # A later retry might not finish.
-    if not solve.is_past_closing_deadline:
+    if solve.has_time_for_retry:
         signs = -np.sign(shift_w)
         for threshold in compute_price_thresholds(topology):
             is_harmful |= (prices[0] * signs > threshold) & (solve.first_prices * signs <= threshold)

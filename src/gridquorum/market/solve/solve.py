@@ -13,8 +13,8 @@ from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import MarginCuts, Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.drift_deadlines import DriftDeadlines
-from gridquorum.market.solve.pacing import Pacing
+from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_ERROR_PERCENT, DriftDeadlines
+from gridquorum.market.solve.pacing import MAX_UNPACED_ROUND_COUNT, Pacing
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
 from gridquorum.protocol.encoding import encode_power_vector
@@ -170,15 +170,34 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def is_past_closing_deadline(self) -> bool:
-        """Drift does not shorten a grace period, which is the defence against a censoring leader."""
-        return self.time_ms >= self.task.closing_deadline_ms or (
+        return self.time_ms >= self.task.closing_deadline_ms or self.is_shortened
+
+    @property
+    def has_time_for_retry(self) -> bool:
+        """A later retry might not finish."""
+        return self.time_ms < self.task.closing_deadline_ms
+
+    @property
+    def is_shortened(self) -> bool:
+        """Whether drift has ended the search. A grace period, the defence against censors, goes first."""
+        return (
             self.time_ms >= self.task.drift_deadlines.closing_ms
+            and self.progress.error_percent <= MAX_SHORTENED_ERROR_PERCENT
             and not self.grace.is_active(self.time_ms, self.round)
         )
 
     @property
     def is_paced(self) -> bool:
-        return self.pacing.is_active(self.time_ms) and self.time_ms < self.task.drift_deadlines.pacing_ms
+        """A first bid is awaited whatever the time. Drift ends only the pacing that no slow site needs."""
+        if not self.pacing.is_active(self.time_ms):
+            return self.lacks_slow_site
+        is_needed = self.lacks_slow_site or self.has_stale_slow_site(MAX_UNPACED_ROUND_COUNT)
+        return is_needed or not self.is_shortened
+
+    @property
+    def lacks_slow_site(self) -> bool:
+        """Whether a slow site has yet to send its first bid."""
+        return bool((self.is_slow & (self.participation.heard_rounds == 0)).any())
 
     @property
     def is_in_grace(self) -> bool:
@@ -240,6 +259,11 @@ class Solve(Struct, frozen=True, dict=True):
         if not (self.is_paced and is_awaited.any()):
             is_awaited = self.participation.find_awaited(self.round, self.is_in_grace)
         return frozenset(np.flatnonzero(is_awaited & ~self.bids.is_contained).tolist())
+
+    def has_stale_slow_site(self, max_round_count: int) -> bool:
+        """Whether a slow site's accepted vector is over `max_round_count` rounds old."""
+        rounds = self.bids.accepted_rounds
+        return bool((self.is_slow & (rounds > 0) & (self.round - rounds > max_round_count)).any())
 
     def is_bid_pending(self, bid: Bid) -> bool:
         return (

@@ -1,0 +1,25 @@
+# Drift deadlines failed feasible solves beside a slow site
+
+**Found by:** the tester of the solves, a model, on real processes. It was a regression of [the fix for delayed drift](bug-slow-site-delays-drift.md).
+
+**Symptom:** The grid's agent took 2.2 to 3 s. After two load steps, drift solves failed as `unconverged` with half of their timeout left, and the retries published the grid's held row at prices down to -256.
+After a generator's trip, the retries failed as `infeasible` without the grid's bid.
+
+**Cause:** The drift deadline ended pacing even if only the slow site could balance. Rounds then took 25 ms, that site was held, and the steps reached their minimum. A retry inherited the expired deadlines, so it
+was overdue after one round and rejected the slow site's first bid. A retry after the solve's own closing deadline did the same to a site that took over 2 s.
+
+**Fix:**
+- A shortened solve runs quick rounds only while no slow site is about to be held.
+- Drift does not end a search whose error is over 32 times the target, and a retry has no drift deadlines. Drift no longer suppresses the retry for a harmful shift or margin.
+- A retry awaits each slow site's first bid, and is not overdue before it.
+- A solve does not fail as `unconverged` while it is paced. If it would fail while a slow site is held, it is paced until its timeout.
+- An overdue solve's prices do not move while a slow site is held.
+
+**Failed attempts:** Pacing every round of a shortened solve was right, but planned drift after up to 92 s in the district of the existing tests (now 58 s).
+Without the limit on the error, a trip beside a grid agent of 4.5 s gave a price of 1.82 and then a timeout.
+
+**Still open:** If only a slow site can balance, a second load step took up to 67 s to be planned, and 76 s with a battery and an agent of 4.5 s. That site needs several answers for each of two solves.
+
+**Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent.
+
+**Test:** `tests/market/test_slow_sites.py`, from `test_drift_fails_no_solve_that_only_a_slow_site_can_balance` on.
