@@ -5,6 +5,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from gridquorum.market import solve_lifecycle
 from gridquorum.market.metering import drift_trigger
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Trigger
@@ -35,6 +36,12 @@ from tests.market.plant_district import (
 @pytest.fixture(autouse=True)
 def close_rounds_quickly(monkeypatch):
     monkeypatch.setattr(in_process, "ROUND_MS", 25)
+
+
+@pytest.fixture
+def postpone_retry(monkeypatch):
+    """An infeasible shift is then retried only after its proof, as an infeasible range or margin is."""
+    monkeypatch.setattr(solve_lifecycle, "find_unfollowed_shifts", lambda *_: np.False_)
 
 
 @cache
@@ -78,6 +85,7 @@ def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, 
     assert duration_ms < 45_000
 
 
+@pytest.mark.usefixtures("postpone_retry")
 def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
     """Nobody can follow the shift of heat, which the paced rounds take over 30 s to prove."""
     loads = create_load(200), create_load(1000, "heat")
@@ -248,12 +256,19 @@ def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
     assert_tariff_prices(plans)
 
 
-@pytest.mark.parametrize("outage_minute", [2.1, 2.25])
-def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute):
+@pytest.mark.parametrize(
+    ("outage_minute", "delay_ms"),
+    [
+        (2.1, 2500),
+        (2.25, 2500),
+        pytest.param(2.1, 4500, marks=mark_known_bug("one timeout has too few answers for a large change")),
+    ],
+)
+def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, delay_ms):
     battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
     generator = Generator(market="electricity", max_kw=400, cost_per_kwh=0.15)
     events = (
-        SiteSlow(sites=("grid",), at_minute=1, delay_ms=2500),
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms),
         DeviceOutage(sites=("plant",), device_type="generator", at_minute=outage_minute),
     )
     district, plans = run_drift_beside_slow_grid(
@@ -267,6 +282,7 @@ def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute):
 
 
 @pytest.mark.parametrize("delay_ms", [1900, 2800, 4500])
+@pytest.mark.usefixtures("postpone_retry")
 def test_late_retry_awaits_the_first_bid_of_a_slow_site(delay_ms):
     """Nobody can follow the shift of heat, so the solve is retried after the closing deadline."""
     loads = create_load(200), create_load(1000, "heat")
@@ -280,3 +296,30 @@ def test_late_retry_awaits_the_first_bid_of_a_slow_site(delay_ms):
     assert district.solve_ends[2].is_retried and list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
     assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, abs=0.02)
+
+
+@pytest.mark.parametrize("delay_ms", [3500, 4500])
+@pytest.mark.usefixtures("postpone_retry")
+def test_pacing_leaves_time_to_retry_without_an_infeasible_shift(delay_ms):
+    loads = create_load(200), create_load(1000, "heat")
+    works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
+    events = (
+        SiteSlow(sites=("boiler",), at_minute=0.5, delay_ms=delay_ms),
+        LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
+    )
+    district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    district.run_until(2.01)
+    assert district.solve_ends[2].is_retried and list_final_failures(district) == []
+    assert district.state.schedule.plan.rounds.all()
+
+
+def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_electricity():
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=4500),
+        LoadStep(sites=("laundry",), market="heat", delta_kw=300, at_minute=2),
+    )
+    laundry = create_site("laundry", create_load(1000, "heat"), heat=(1500, 0))
+    district, plans = run_drift_beside_slow_grid(events, laundry, create_boiler_site(1000))
+    assert list_final_failures(district) == []
+    assert all(plan.rounds.all() and plan.shift_w[ELECTRICITY].any() for plan in plans)
+    assert_tariff_prices(plans)

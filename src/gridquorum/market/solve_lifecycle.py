@@ -50,6 +50,7 @@ from gridquorum.market.solve.shifts import (
     compute_price_thresholds,
     describe_harmful_shift,
     find_harmful_shifts,
+    find_unfollowed_shifts,
     reduce_shift,
 )
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
@@ -116,6 +117,10 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return _restart_after_withdrawal(state, solve, block, findings)
     if solve.has_ended:
         return _end_solve(state, solve, block, findings)
+    if (is_unfollowed := find_unfollowed_shifts(state.roster.topology, solve)).any():
+        retry = structs.replace(solve.task, shift_w=solve.task.shift_w * ~is_unfollowed)
+        failure = describe_harmful_shift(solve.task, is_unfollowed)
+        return _restart_solve(state, solve, retry, failure, block, findings)
     return structs.replace(state, solve=solve)
 
 
@@ -284,6 +289,9 @@ def _pace_retry(state: State, ended: Solve, lost_sites: tuple[int, ...]) -> Stat
     end_ms = ended.task.pacing_deadline_ms if lost_sites else ended.pacing.end_ms
     if (retry := state.solve) is None or end_ms is None or retry.task.deadline_ms != ended.task.deadline_ms:
         return state
+    # A large site needs several answers, however late the retry begins.
+    if ended.pacing.is_active(ended.task.closing_deadline_ms) and not retry.has_time_for_retry:
+        end_ms = retry.extended_pacing_deadline_ms
     return _await_sites(state, (*lost_sites, *np.flatnonzero(ended.is_slow).tolist()), end_ms)
 
 
@@ -380,12 +388,17 @@ def _is_schedule_outdated(state: State, task: Task) -> bool:
 def _restart_after_withdrawal(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     """The header names no site, since that would show whose plant has failed."""
     task, failure = solve.task, SolveFailure(0, solve.task.first_interval, 0, FailureCause.WITHDRAWN)
-    findings.solve_end = SolveEnd(
-        solve.number, task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
-    )
     # The retry serves the requests so far, unless it may plan only one interval.
     state = structs.replace(state, is_solve_requested=task.correction is not None)
-    return _pace_retry(_open_solve(state, block, plan_restart(task, block.time_ms)), solve, ())
+    return _restart_solve(state, solve, plan_restart(task, block.time_ms), failure, block, findings)
+
+
+def _restart_solve(
+    state: State, solve: Solve, retry: Task, failure: SolveFailure, block: BlockInput, findings: Findings
+) -> State:
+    counts, imbalance_w = (solve.round - 1, solve.submission_count), abs(failure.imbalance_w)
+    findings.solve_end = SolveEnd(solve.number, retry.trigger, *counts, imbalance_w, failure, is_retried=True)
+    return _pace_retry(_open_solve(state, block, retry), solve, ())
 
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:

@@ -1,8 +1,8 @@
 """The deadlines that let a plan answer drift within one timeout, however long a site makes each solve.
 
 A solve has the whole response time. If drift becomes due meanwhile, it keeps at most half of that, and the
-next solve gets the rest. These deadlines only end a search that is near its result. The solve still awaits each
-slow site before it would be held, and has its whole timeout. A retry has no such deadlines.
+next solve gets the rest. These deadlines only end a search that is near its result. The solve still awaits
+each slow site before it would be held, and has its whole timeout. A retry has no such deadlines.
 """
 
 from typing import Final

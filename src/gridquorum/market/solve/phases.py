@@ -40,7 +40,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
    search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
    or becomes long. So no solve ends before they have answered its last prices. A solve that would fail while
-   one of them is held awaits it until the deadline, and none is OVERDUE before their first bids.
+   one of them is held awaits it while that leaves time for a retry. None is OVERDUE before their first
+   bids.
 10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
     and awaits that site once more.
 11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
@@ -383,8 +384,9 @@ def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> So
     is_awaiting = solve.pacing.is_active(solve.time_ms) and solve.is_slow.any()
     if not (is_proven or (_is_closing_finished(solve) and not is_awaiting)):
         return solve
-    if solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT) and solve.pacing.end_ms != solve.task.deadline_ms:
-        return replace(solve, pacing=replace(solve.pacing, end_ms=solve.task.deadline_ms))
+    end_ms = solve.extended_pacing_deadline_ms
+    if solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT) and solve.time_ms < end_ms:
+        return replace(solve, pacing=replace(solve.pacing, end_ms=end_ms))
     bids, signs = solve.bids, solve.exchange.zones.spread_signs(signs)
     is_obstructing = observation.is_held & (((bids.answers.power_w - bids.held_w) * signs).sum((1, 2)) > 0)
     if is_obstructing.any():
@@ -480,7 +482,7 @@ def _admit_bids(
     new_rounds = heard_rounds * (heard_rounds > solve.participation.heard_rounds)
     pacing, task = solve.pacing.close_round(new_rounds, solve.time_ms), solve.task
     if pacing.end_ms == task.pacing_deadline_ms and pacing.has_overrun(new_rounds * solve.is_slow):
-        pacing = replace(pacing, end_ms=task.extended_pacing_deadline_ms)
+        pacing = replace(pacing, end_ms=solve.extended_pacing_deadline_ms)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
     return replace(
         solve,

@@ -8,6 +8,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
+from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.solve import Phase, Solve, Task
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.outcome import SolveFailure
@@ -27,19 +28,38 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
     That is where the shift takes the members' rows past the grid contract, or where it pushes a price beyond
     the scarcity price or the price cap.
     """
-    shift_w, prices = solve.task.shift_w, solve.progress.prices
-    is_harmful = np.zeros(VECTOR_SHAPE, np.bool_)
-    if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.correction or not shift_w.any():
+    shift_w, is_harmful = solve.task.shift_w, np.zeros(VECTOR_SHAPE, np.bool_)
+    if solve.progress.phase != Phase.PUBLISHED or solve.correction or not shift_w.any():
         return is_harmful
     if solve.has_time_for_retry:
-        signs = -np.sign(shift_w)
         for threshold in compute_price_thresholds(topology):
-            is_harmful |= (prices[0] * signs > threshold) & (solve.first_prices * signs <= threshold)
+            is_harmful |= _find_passed_threshold(solve, threshold)
     import_w = shift_w[ELECTRICITY] - solve.bids.answers.power_w[topology.grid_sites, ELECTRICITY].sum(0)
     excess_w = import_w * DIRECTION_SIGNS[:, None] - solve.margins.limits_w[GRID_LIMIT, ELECTRICITY]
     is_shifted = shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None] > 0
     is_harmful[ELECTRICITY] |= ((excess_w > MIN_TOLERANCE_W) & is_shifted).any(0)
     return is_harmful
+
+
+def find_unfollowed_shifts(topology: Topology, solve: Solve) -> Mask:
+    """Return where an open solve, which a large slow site paces, is to give up its shift at once.
+
+    Raising the price to its maximum would prove the shift infeasible, but leave too few rounds for the retry.
+    """
+    is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.correction is None
+    if is_paced and not (solve.lacks_slow_site or solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT)):
+        scarcity_price, cap = compute_price_thresholds(topology)
+        if _find_passed_threshold(solve, cap).any():
+            return _find_passed_threshold(solve, scarcity_price) | _find_passed_threshold(solve, cap)
+    return np.zeros(VECTOR_SHAPE, np.bool_)
+
+
+def _find_passed_threshold(solve: Solve, threshold: int) -> Mask:
+    """Return where this solve has moved a price beyond `threshold`, in the direction of the shift."""
+    signs = -np.sign(solve.task.shift_w)
+    prices = solve.first_prices if solve.progress.prices is None else solve.progress.prices[0]
+    is_passed: Mask = (prices * signs > threshold) & (solve.first_prices * signs <= threshold)
+    return is_passed
 
 
 def describe_harmful_shift(task: Task, is_harmful: Mask) -> SolveFailure:

@@ -2,6 +2,7 @@
 
 from enum import Enum, auto
 from functools import cached_property
+from typing import Final
 
 import numpy as np
 from msgspec import Struct
@@ -22,6 +23,10 @@ from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Trigger
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
+
+# Pacing leaves this fraction of an attempt's time to a retry. A cold solve needs more rounds.
+RETRY_TIME_DIVISOR: Final = 5
+COLD_RETRY_TIME_DIVISOR: Final = 20
 
 
 class Phase(Enum):
@@ -88,11 +93,6 @@ class Task(Struct, frozen=True):
     def pacing_deadline_ms(self) -> int:
         """It is after the closing deadline, since the others could not balance without a large site."""
         return (self.closing_deadline_ms + self.deadline_ms) // 2
-
-    @property
-    def extended_pacing_deadline_ms(self) -> int:
-        """For a large site that answers only every second or third paced round."""
-        return self.deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 10
 
 
 class Progress(Struct, frozen=True):
@@ -187,6 +187,12 @@ class Solve(Struct, frozen=True, dict=True):
         )
 
     @property
+    def extended_pacing_deadline_ms(self) -> int:
+        """For a large site that misses whole paced rounds, or one without which the solve would fail."""
+        divisor = COLD_RETRY_TIME_DIVISOR if self.is_cold else RETRY_TIME_DIVISOR
+        return self.task.deadline_ms - (self.task.deadline_ms - self.pacing.start_times_ms[0]) // divisor
+
+    @property
     def is_paced(self) -> bool:
         """A first bid is awaited whatever the time. Drift ends only the pacing that no slow site needs."""
         if not self.pacing.is_active(self.time_ms):
@@ -274,8 +280,8 @@ class Solve(Struct, frozen=True, dict=True):
         )
 
     def list_overrunning_sites(self) -> tuple[int, ...]:
-        """Return the slow sites, if a large one has missed a whole paced round."""
-        has_overrun = self.pacing.end_ms == self.task.extended_pacing_deadline_ms
+        """Return the slow sites, if pacing has been extended for one of them."""
+        has_overrun = self.pacing.is_active(self.task.pacing_deadline_ms)
         return tuple(np.flatnonzero(self.is_slow & has_overrun).tolist())
 
     def find_responsive_sites(self) -> Mask:
