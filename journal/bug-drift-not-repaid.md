@@ -17,7 +17,7 @@ have gained by that, and were charged for its default: a coalition gained 121, a
 With 60% under a shift of either sign, a price that had been high stayed at that bound for no reason.
 
 **A side effect.** Larger shifts enlarged a loss of the grid connection: in a shortage it bought a positive shift back at the scarce price, and that negative rent
-is not refunded. An interval whose price is at its cap now gets no further positive shift. The loss remains at lower congested prices.
+is not refunded. An interval whose price is at its cap now gets no further positive shift. Nor does [a congested one](bug-shift-costs-congested-grid.md).
 Where a shift lowered the price, the connection's sales at its tariff also counted as a gain, for which a default charged it. They no longer do.
 
 **Cost.** Where no site can respond, a shifted interval's price is up to 60% above the tariff, and the grid still takes the shift. A response that costs

@@ -21,5 +21,8 @@ last bid would be published.
 requests, and counts twice per solve, in the first quarter of the timeout. A plant that fails later, or while the request is on its way, is
 treated like one that fails just after the publication.
 
+**Still open.** A plant that fails over 15 s into a solve is published, until the next solve. If a late withdrawal counted, any site could leave the restart too little time, and so fail every slow solve.
+`test_solve_does_not_publish_bids_that_were_withdrawn_after_16_seconds` is expected to fail.
+
 **Test.** `tests/market/test_unfollowed_schedules.py`, and the restored
 `test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step`.

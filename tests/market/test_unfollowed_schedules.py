@@ -10,6 +10,7 @@ from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district
+from tests.known_bugs import mark_known_bug
 from tests.market.district import District
 from tests.market.metered_district import START_INTERVAL
 
@@ -51,6 +52,18 @@ def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_c
             break
     assert district.outcome.open_solve.solve == first_solve + restart_count
     assert district.run_solve().failure is None
+
+
+@mark_known_bug("a withdrawal counts only in the first quarter of the timeout")
+def test_solve_does_not_publish_bids_that_were_withdrawn_after_16_seconds():
+    district = District()
+    district.run_solve()
+    solve = district.open_solve().solve
+    district.commit(elapsed_ms=8000, closes_round=False)
+    request = district.sign(SolveRequest(1, district.height, solve), 1)
+    district.commit([request], elapsed_ms=8000, closes_round=False)
+    district.run_solve()
+    assert district.state.schedule.plan.solve != solve
 
 
 def run_halt(monkeypatch, is_confirmation_seen, delay_ms=0):
@@ -95,6 +108,12 @@ def test_halt_after_a_confirmation_costs_no_fee_whichever_row_the_sites_follow(m
         lines = [line for line in bills[PLANT].lines if line.kind not in (LineKind.RENT, LineKind.BALANCING)]
         assert sum(line.amount_micros for line in lines) == pytest.approx(followed_w * price / 4000, rel=0.01)
     assert len(roots) == 1
+
+
+@mark_known_bug("the ledger is the same whether or not a site has seen the confirmation")
+def test_halt_binds_the_row_that_a_site_has_followed(monkeypatch):
+    _, followed_w, _, bills = run_halt(monkeypatch, is_confirmation_seen=False)
+    assert bills[PLANT].scheduled_w[0] == pytest.approx(followed_w, abs=2000)
 
 
 def test_halt_long_after_a_confirmation_waives_no_fee(monkeypatch):

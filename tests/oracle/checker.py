@@ -8,6 +8,7 @@ from itertools import islice, pairwise
 
 import numpy as np
 
+from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
 from tests.oracle.central import compute_overloads, solve_best_response, solve_central
@@ -178,6 +179,7 @@ class RunChecker:
         if differing_ids := {site.id for site in scenario.sites} ^ schedule.rows_kw.keys():
             raise RunFileError(f"{schedule_path}: missing or unknown sites: {sorted(differing_ids)[:5]}")
         inputs = PlanInputs(schedule.first_interval, schedule.target_kw)
+        inputs.account_unit_value = choose_account_unit(scenario).value
         state_path = get_state_path(self._output_directory, solve)
         if state_path.exists() or schedule.first_interval != scenario.start_interval:
             state = read_json(state_path)

@@ -188,6 +188,7 @@ class Driver:
     def describe_inputs(self):
         """Return the current plan's inputs in the oracle's terms."""
         inputs = PlanInputs(self.interval, self.shift_w / 1000)
+        inputs.account_unit_value = self.genesis.parameters.account_unit.value
         for index, site in enumerate(self.scenario.sites):
             inputs.states[site.id] = self._describe_states(index)
             if self.previous_w is not None:

@@ -31,6 +31,8 @@ class PlanInputs:
     """As the state file has it. The first interval has then begun, and its values are means."""
     first_flows_kw: dict = field(default_factory=dict)
     """In a correction, by feeder id and market: the schedule's flow in the first interval."""
+    account_unit_value: float = 1.0
+    """In the scenario's currency. Only the cost of leaving `previous_kw` depends on it."""
 
     def subtract_margins(self, feeder, market, limits_kw):
         """`limits_kw` has the largest supply and draw by interval. The grid's `feeder` is None."""
@@ -63,6 +65,7 @@ class SiteModel:
         self._program = program
         self._forecast = forecast
         self._first_interval = inputs.first_interval
+        self._account_unit_value = inputs.account_unit_value
         self._draws = {market: [] for market in MARKETS}
         self._costs = []
         self._grids = []  # Each one's net export, and its export and import limits.
@@ -305,13 +308,19 @@ class SiteModel:
     def _add_rescheduling_cost(self, grid, target_kw, previous_kw):
         is_charged = (target_kw != 0) & ~np.isnan(previous_kw)
         change = (self.draw_kw[0] - previous_kw)[is_charged]
+        import_price, export_price = (
+            np.maximum(np.abs(self._get_series(price)), 0.05 * self._account_unit_value)
+            for price in (grid.import_price, grid.export_price)
+        )
+        tariff = np.where(previous_kw > 0, export_price, import_price)
+        response_cost = np.where(target_kw < 0, 0.6 * import_price, 0.15 * tariff)
         # The site's draw rises when it imports less.
-        for sign, default_share in ((1, 0.15), (-1, np.where(target_kw < 0, 0.6, 0.15))):
+        for sign, default_cost in ((1, 0.15 * tariff), (-1, response_cost)):
             cost = grid.rescheduling_cost_per_kwh
             distance = self._add_variables(
                 0,
                 np.where(is_charged, np.inf, 0),
-                default_share * np.abs(self._get_series(grid.import_price)) if cost is None else cost,
+                default_cost if cost is None else cost,
                 scale=0.05 * self._get_series(grid.max_import_kw).max(),
             )
             self._program.require_between(change * sign - distance[is_charged], upper=0.0)

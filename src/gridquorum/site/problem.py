@@ -37,6 +37,8 @@ FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repe
 DEMAND_RESPONSE_COST_PER_TARIFF = 0.6
 # Any other change. A lower price would pay for waste, and make honest sellers seem to gain from a default.
 RESCHEDULING_COST_PER_TARIFF = 0.15
+# In units of account. A lower tariff counts as this, or the grid would take every shift at no cost.
+MIN_RESCHEDULING_TARIFF = 0.05
 _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
 
 
@@ -299,13 +301,18 @@ def _describe_relaxation(description: str) -> str:
     return f"{description} cannot be met; the plan is the nearest one within the site's limits"
 
 
-def _compute_rescheduling_costs(context: PlanContext, grid: Grid, shift_signs: Int64Array) -> FloatArray:
+def _compute_rescheduling_costs(context: PlanContext, grid: Grid, rescheduling: Rescheduling) -> FloatArray:
     """Return by interval the cost per kWh of importing less than the row in force, and of importing more."""
     if grid.rescheduling_cost_per_kwh is not None:
         return np.full((2, HORIZON), grid.rescheduling_cost_per_kwh)
-    shares = np.full((2, HORIZON), RESCHEDULING_COST_PER_TARIFF)
-    shares[1, shift_signs < 0] = DEMAND_RESPONSE_COST_PER_TARIFF
-    return np.asarray(shares * np.abs(context.get_series(grid.import_price)))
+    import_prices, export_prices = (
+        np.abs(context.get_series(price)).clip(MIN_RESCHEDULING_TARIFF * context.account_unit_value)
+        for price in (grid.import_price, grid.export_price)
+    )
+    is_exporting = rescheduling.scheduled_w[ELECTRICITY] > 0
+    costs = RESCHEDULING_COST_PER_TARIFF * np.where(is_exporting, export_prices, import_prices)
+    response_costs = DEMAND_RESPONSE_COST_PER_TARIFF * import_prices
+    return np.stack((costs, np.where(rescheduling.shift_signs < 0, response_costs, costs)))
 
 
 def _add_rescheduling_cost(
@@ -313,7 +320,7 @@ def _add_rescheduling_cost(
 ) -> None:
     """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
     costs = [
-        _compute_rescheduling_costs(context, model.device, rescheduling.shift_signs)
+        _compute_rescheduling_costs(context, model.device, rescheduling)
         for model, _, outage_length, _ in devices
         if outage_length < HORIZON and isinstance(model.device, Grid)
     ]

@@ -59,6 +59,8 @@ class ScheduledInterval(Protocol):
     @property
     def unshifted_grid_w(self) -> int: ...
     @property
+    def congested_grid_w(self) -> int: ...
+    @property
     def price_caps(self) -> tuple[int, ...]: ...
     @property
     def shadow_prices(self) -> tuple[int, ...]: ...
@@ -231,13 +233,8 @@ def plan_shift(
         new_qwh *= abs(new_qwh) >= _get_min_drift_qwh(topology)
         for column, share_qwh in enumerate(divide_evenly(new_qwh, REPAYMENT_INTERVAL_COUNT)):
             if position := positions.get(time_ms // INTERVAL_MS + 1 + column):
-                cap_w = _get_shift_cap_w(topology, position.draw_w[market])
-                # Nobody can draw more in a shortage, and the grid would buy the shift back at its price.
-                is_scarce = 0 < position.price_caps[market] <= position.shadow_prices[market]
-                max_w = max(position.shift_w[market], 0) if is_scarce else cap_w
-                shift_w[market, column] = min(
-                    clip_magnitude(position.shift_w[market] - share_qwh, cap_w), max_w
-                )
+                min_w, max_w = _compute_shift_bounds(topology, position, market)
+                shift_w[market, column] = min(max(position.shift_w[market] - share_qwh, min_w), max_w)
     return replace(
         drift,
         planned_qwh=planned_qwh,
@@ -337,6 +334,15 @@ def _add_drift(
         capped_qwh[sites] += excess_qwh
         drift = replace(drift, capped_qwh=drift.capped_qwh | {drift.interval: capped_qwh})
     return replace(drift, accounts=accounts, counted_qwh=counted_qwh)
+
+
+def _compute_shift_bounds(topology: Topology, position: ScheduledInterval, market: int) -> tuple[int, int]:
+    """In a shortage or under congestion, the grid connection would buy a further shift back at a loss."""
+    cap_w = _get_shift_cap_w(topology, position.draw_w[market])
+    old_w = clip_magnitude(position.shift_w[market], cap_w)
+    grid_w = position.congested_grid_w if market == ELECTRICITY else 0
+    is_scarce = grid_w < 0 or 0 < position.price_caps[market] <= position.shadow_prices[market]
+    return min(old_w, 0) if grid_w > 0 else -cap_w, max(old_w, 0) if is_scarce else cap_w
 
 
 def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:

@@ -19,6 +19,7 @@ from gridquorum.market.settlement.rent import (
     Rent,
     RentTrade,
     Tariffs,
+    compute_rent_micros,
     get_terms,
     revise_rent,
     trade_rent,
@@ -95,6 +96,13 @@ class Position(Record, frozen=True):
     @property
     def traded_micros(self) -> Int64Array:
         return unpack_array(self.packed_traded_micros, MARKET_COUNT)
+
+    @property
+    def congested_grid_w(self) -> int:
+        """The grid connection's electricity if the last plan's price includes rent, and otherwise 0."""
+        price, power_w = self.shadow_prices[ELECTRICITY], self.power_w[:, ELECTRICITY]
+        rows = ((rent.terms, int(power_w[site])) for site, rent in self.rents.items())
+        return sum(row_w for terms, row_w in rows if compute_rent_micros(terms, price, row_w))
 
     def spread_prices(self, feeders: Int64Array) -> Int64Array:
         """Return the last, lowest and highest billed prices, each by item of `feeders` and market."""

@@ -1,0 +1,12 @@
+# A load step in an interval's last seconds is not corrected in it
+
+**Found by** the project's own measurements of corrections.
+
+**How it showed.** A step of 300 kW, 9 s before the quarter-hour, left a mean of 1,003 kW against a limit of 1,000 kW.
+
+**Cause.** A meter needs 4 s to show a power, and no correction begins in the last 8 s, since it could not take effect in time.
+
+**Still open.** Shorter times would only move the boundary: some step always comes too late for a reading, a solve and its finality. A margin for it would have to cover every site's whole connection.
+The step adds at most 1.3% of its size to the mean.
+
+**Test.** `test_step_in_the_last_15_seconds_is_corrected` is expected to fail for 9 s.
