@@ -118,9 +118,10 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     if solve.has_ended:
         return _end_solve(state, solve, block, findings)
     if (is_unfollowed := find_unfollowed_shifts(state.roster.topology, solve)).any():
-        retry = structs.replace(solve.task, shift_w=solve.task.shift_w * ~is_unfollowed)
         failure = describe_harmful_shift(solve.task, is_unfollowed)
-        return _restart_solve(state, solve, retry, failure, block, findings)
+        _, old_shift_w = keep_target(state.accounts, solve.task.first_interval)
+        if retry := reduce_shift(solve, failure.market, old_shift_w):
+            return _restart_solve(state, solve, retry, failure, block, findings)
     return structs.replace(state, solve=solve)
 
 

@@ -42,15 +42,17 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
 
 
 def find_unfollowed_shifts(topology: Topology, solve: Solve) -> Mask:
-    """Return where an open solve, which a large slow site paces, is to give up its shift at once.
+    """Return where a shift has pushed a price beyond the cap, in an open solve that a large site paces.
 
     Raising the price to its maximum would prove the shift infeasible, but leave too few rounds for the retry.
     """
-    is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.correction is None
+    is_paced = (
+        solve.pacing.is_active(solve.task.closing_deadline_ms)
+        and solve.correction is None
+        and solve.is_slow.any()
+    )
     if is_paced and not (solve.lacks_slow_site or solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT)):
-        scarcity_price, cap = compute_price_thresholds(topology)
-        if _find_passed_threshold(solve, cap).any():
-            return _find_passed_threshold(solve, scarcity_price) | _find_passed_threshold(solve, cap)
+        return _find_passed_threshold(solve, compute_price_thresholds(topology)[1])
     return np.zeros(VECTOR_SHAPE, np.bool_)
 
 
