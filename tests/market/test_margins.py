@@ -4,6 +4,7 @@ import pytest
 from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.margins import MarginCuts, compute_margins
 from gridquorum.market.metering.limit_flows import GRID_LIMIT, estimate_errors
+from gridquorum.market.settlement.positions import Position
 from gridquorum.protocol.outcome import Margin
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
@@ -52,7 +53,9 @@ def test_a_margin_that_cannot_be_kept_gives_way(kind):
     assert feeders == ([None] if kind == "feeder" else [])
 
 
-def test_a_positive_shift_does_not_raise_the_import_past_the_contract():
+def test_a_positive_shift_does_not_raise_the_import_past_the_contract(monkeypatch):
+    """An interval gets no such shift if the last plan has already shown the congestion."""
+    monkeypatch.setattr(Position, "congested_grid_w", 0)
     step = LoadStep(sites=("plant",), market="electricity", delta_kw=-200, at_minute=1, duration_minutes=10)
     district = start_district("grid", events=(step,))
     district.run_until(16)
