@@ -153,6 +153,9 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "timestamp,base\n27.03.2027 - 28.03.2027,400",
         "start,end,base\n27.03.2027 10:00,27.03.2027 12:00,400",
         "date,from,to,base\n27.03.2027,10:00,10:45,400",
+        "timestamp,valid_until,base\n27.03.2027 10:00,27.03.2027 12:00,400",
+        "start,end_utc,base\n2027-03-27T10:00Z,2027-03-27T12:00Z,400",
+        "date,start_time,interval_end,base\n27.03.2027,10:00,12:00,400",
         "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
         "date,from,to,base\n"
         + "".join(f"27.03.2027,{n}:00,{n + 1 + n // 13}:00,400\n" for n in range(10, 14)),

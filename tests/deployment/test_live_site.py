@@ -16,10 +16,13 @@ from aiohttp.test_utils import TestClient, TestServer
 
 from gridquorum.client import SubmitResult
 from gridquorum.client.readings import format_reading, parse_reading
+from gridquorum.config.cards import read_meter_card
 from gridquorum.local_io.messages import decode_message
 from gridquorum.network import SystemClock
+from gridquorum.protocol.changes import AppliedChange, MeterExchange
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.control.controller import Controller
@@ -478,3 +481,18 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
 def test_malformed_measurement_is_explained(data, expected):
     with pytest.raises(InputError, match=expected):
         decode_message("test", data, Measurement)
+
+
+def test_meter_that_the_ledger_has_installed_is_accepted_after_a_restart(root, setup):
+    card = read_meter_card(founders.create_meter(root, "M-second"))
+    change = AppliedChange(1, START_MS, MeterExchange(setup.index, card, 1, 1))
+    line = sign_reading(root, "M-second", 0).encode()
+
+    def send_reading(site):
+        site.accept_input(InputKind.READING, "test", line)
+        return site.get_status().queued_reading_count
+
+    with pytest.raises(InputError, match="not signed by this site's meter"):
+        run_with_site(setup, send_reading)
+    run_with_site(setup, lambda site: site._record_members(Members(setup.genesis, [change])))
+    assert run_with_site(setup, send_reading) == 1

@@ -380,7 +380,7 @@ def test_measurement_counts_once_after_a_step_back_across_a_boundary(is_correcte
     site.measure("storage", stored_kwh=150)
     for minute in (11, 16.1 if is_corrected else 15):
         site.set_minute(minute)
-    expected_kwh = 150 - 200 / 0.95 * (14 if is_corrected else 30) / 60
+    expected_kwh = 150 - 200 / 0.95 * (14 if is_corrected else 19) / 60
     assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)
 
 
@@ -411,3 +411,88 @@ def test_late_trip_is_undone_from_the_end_of_a_stores_range(stored_kwh):
     site.set_minute(16)
     site.measure("storage", 14, in_service=False, stored_kwh=stored_kwh)
     assert site.controller.planner.project_states(START + 2) == pytest.approx([100 - 80 / 6], abs=0.01)
+
+
+@pytest.mark.parametrize("is_missed", [False, True])
+@pytest.mark.parametrize("minute", [1, 13])
+def test_late_row_applies_only_from_its_adoption(minute, is_missed):
+    site = Site(BATTERY)
+    site.set_minute(minute)
+    row = create_row(START + 1, START, 0)
+    if is_missed:
+        site.controller.insert_commitments([row], row.height)
+    else:
+        site.controller.adopt_commitment(row)
+    expected_kwh = list_levels_kwh(site, 200 - 200 / 0.95 * minute / 60)[1]
+    assert site.list_set_points("storage", "discharge_kw")[0] == 0
+    assert site.controller.planner.project_states(START + 1) == pytest.approx([expected_kwh], abs=0.01)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("report_minutes", "idle_minutes"), [((13, 13), 1), ((5, 9), 5), ((15.5, 16), 1.5)])
+def test_device_that_returns_before_its_trip_is_known_follows_its_set_point(
+    report_minutes, idle_minutes, is_restarted
+):
+    site = Site(BATTERY)
+    for minute, report_minute in enumerate(report_minutes, start=1):
+        site.set_minute(report_minute)
+        site.measure("storage", report_minute - minute, in_service=minute == 2)
+        if is_restarted:
+            site.restart()
+    expected_kwh = 200 - 200 / 0.95 * (30 - idle_minutes) / 60
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)
+
+
+@pytest.mark.parametrize("step_minutes", [30, 200])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_brief_step_ahead_ends_no_outage(step_minutes, is_restarted):
+    site = Site(BATTERY)
+    site.measure("storage", in_service=False, expected_return=create_session(0, 30, 1).departure)
+    site.set_minute(step_minutes)
+    if is_restarted:
+        site.restart()
+    site.set_minute(1)
+    assert site.list_set_points("storage", "discharge_kw")[:3] == pytest.approx([0, 0, 200], abs=0.01)
+
+
+def plan_charge_kwh(site):
+    site.publish(site.controller.interval + 1)
+    return sum(site.list_set_points("ev_charger")[1:]) / 4
+
+
+@pytest.mark.parametrize("minute", [31, 50])
+@pytest.mark.parametrize("cause", ["outage", "override", "measurement"])
+def test_extended_session_gets_what_its_window_has_not_delivered(cause, minute):
+    site = Site(spec.EvCharger(100, (create_session(0, 40, 50),)))
+    site.set_minute(18)
+    if cause == "override":
+        set_override(site, "ev_charger", {"power_kw": 0.0}, minutes=12)
+    else:
+        site.measure("ev_charger", **({"in_service": False} if cause == "outage" else {"delivered_kwh": 10}))
+    site.set_minute(minute)
+    site.restart()
+    site.measure("ev_charger", in_service=True, sessions=(create_session(0, 180, 50),))
+    assert plan_charge_kwh(site) == pytest.approx(20, abs=0.01)
+
+
+@pytest.mark.parametrize(("minute", "expected_kwh"), [(2, 60), (14, 30)])
+def test_energy_counts_from_the_arrival_on(minute, expected_kwh):
+    site = Site(spec.EvCharger(200, (create_session(3, 180, 60),)))
+    site.set_minute(minute)
+    site.measure("ev_charger", delivered_kwh=30)
+    assert plan_charge_kwh(site) == pytest.approx(expected_kwh, abs=0.01)
+    assert site.controller.record.commitments[-1].compute_power_w(START + 1).sum() == pytest.approx(
+        4000 * expected_kwh, abs=50
+    )
+
+
+@pytest.mark.parametrize(
+    ("minute", "arrival_minute", "expected_kwh"), [(14, 1, 20), (29, 1, 20), (29, 29.5, 60)]
+)
+def test_measurement_belongs_to_the_session_that_had_arrived(minute, arrival_minute, expected_kwh):
+    site = Site(spec.EvCharger(200, (create_session(0, 180, 60),)))
+    site.set_minute(minute)
+    site.measure("ev_charger", delivered_kwh=40)
+    site.set_minute(minute + 0.9)
+    site.measure("ev_charger", sessions=(create_session(arrival_minute, 180, 60),))
+    assert plan_charge_kwh(site) == pytest.approx(expected_kwh, abs=0.01)

@@ -5,7 +5,8 @@ It has no clock, socket or file. A real site stores its record after each change
 
 import logging
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Final
 
 import msgspec
@@ -15,7 +16,7 @@ from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
@@ -150,7 +151,10 @@ class Controller:
             start_ms = round((self.interval + 1 - plan.problem.first_fraction) * INTERVAL_MS)
             for index in range(len(record.devices)):
                 self._exceptions.record_exceptions(index, self.interval, start_ms)
-        self._plan_commitment(commitment, plan)
+            self._plan_commitment(commitment, plan)
+        else:
+            with self._keep_present_states(binding_interval):
+                self._plan_commitment(commitment, plan)
         is_consecutive = record.commitments and commitment.solve == record.commitments[-1].solve + 1
         if is_consecutive and record.height == record.complete_height:
             record.complete_height = commitment.height
@@ -172,7 +176,8 @@ class Controller:
         for height in sorted(by_height):
             record.commitments = _append_commitment(record.commitments, by_height[height])
         if inserted := [item for item in record.commitments if item not in previous]:
-            self._plan_commitments(inserted[0].binding_interval)
+            with self._keep_present_states(inserted[0].binding_interval):
+                self._plan_commitments(inserted[0].binding_interval)
         self.on_change()
 
     def set_exit_interval(self, interval: int) -> None:
@@ -197,7 +202,9 @@ class Controller:
             self._check_temperature_step(location, index, record, state, measured_ms)
             self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
         if state is not None:
-            record.measured_state = state, measured_ms
+            record.measured_state, model = (state, measured_ms), self.planner.timelines[index].model
+            if isinstance(model, EvChargerModel) and not model.is_occupied(measured_ms):
+                state = 0.0  # The charger still shows the energy of the previous session.
             self._record_state(
                 index, *self._exceptions.advance_measurement(index, state, min(measured_ms, time_ms))
             )
@@ -320,6 +327,23 @@ class Controller:
         if interval > self.interval:
             self._advance_interval(interval)
 
+    @contextmanager
+    def _keep_present_states(self, binding_interval: int) -> Iterator[None]:
+        """A row that is adopted within its interval has had no effect until now."""
+        is_late = binding_interval <= self.interval and self._get_elapsed_fraction()
+        states = {}
+        for index in range(len(self.record.devices) if is_late else 0):
+            states[index] = self._exceptions.project_state(index, self.interval, self._time_ms)
+            self._exceptions.record_issued(index, self.interval, self._time_ms)
+        yield
+        for index, state in states.items():
+            if state is not None:
+                self._record_state(index, state, self._time_ms)
+
+    def _get_elapsed_fraction(self) -> float:
+        interval, elapsed_ms = divmod(self._time_ms, INTERVAL_MS)
+        return elapsed_ms / INTERVAL_MS if interval == self.interval else 0.0
+
     def _plan_commitments(self, min_binding_interval: int = 0) -> None:
         """Without the plans behind the rows, as after an edit of the devices, take the nearest ones."""
         current = self.record.find_commitment(self.interval)
@@ -343,6 +367,7 @@ class Controller:
         self.update_record().add_earlier_checkpoint(previous_interval)
         self._set_present(interval)
         for index, record in enumerate(self.record.devices.values()):
+            self._exceptions.record_window_end(index, previous_interval)
             self._exceptions.record_exceptions(index, previous_interval, interval * INTERVAL_MS)
             _end_expired_outage(record, interval)
         self._plan_commitments(previous_interval + HORIZON + 1)
@@ -352,10 +377,11 @@ class Controller:
     def _rewind_interval(self, interval: int) -> None:
         """The plans stay. What was reported before the clock's step back describes the present."""
         self._set_present(interval)
+        self.record.restore_outages(interval)
         for timeline, record in zip(self.planner.timelines, self.record.devices.values(), strict=True):
             timeline.discard_later_states(interval)
             if record.measured_state is not None and record.measured_state[1] // INTERVAL_MS > interval:
-                timeline.record_state(interval, record.measured_state[0])
+                timeline.record_state(interval, record.measured_state[0], self._get_elapsed_fraction())
             timeline.set_service(interval, record.is_in_service, record.return_interval)
 
     def _set_service(
@@ -366,7 +392,7 @@ class Controller:
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
             # A device stops at its trip, but restarts only when it gets a set-point.
             if is_in_service and not record.is_in_service:
-                self._exceptions.record_return(index, time_ms)
+                self._exceptions.record_return(index, record.measured_ms, time_ms)
             elif record.is_in_service and not is_in_service:
                 self._exceptions.record_trip(index, min(record.measured_ms, time_ms), time_ms)
             record.is_in_service, record.return_interval = is_in_service, return_interval
@@ -384,17 +410,19 @@ class Controller:
             _logger.warning("%s: %s", location, problem)
         delivered_kwh = require_state(self.planner.project_states(self.interval)[index])
         timeline.model = model = EvChargerModel(charger, previous.start_interval)
-        old, new = previous.find_stay(self.interval), model.find_stay(self.interval)
+        old, new = previous.find_stay(self._time_ms), model.find_stay(self._time_ms)
+        measured_kwh, measured_ms = record.measured_state or (0.0, 0)
         if old is None or new is None or old.intervals.start != new.intervals.start:
-            delivered_kwh = 0.0
-        elif self.interval not in old.intervals:
+            # It may be the same vehicle, with a corrected or late report of its arrival.
+            is_measured = new is not None and new.arrival_ms <= measured_ms
+            advanced_kwh, _ = self._exceptions.advance_measurement(index, measured_kwh, measured_ms)
+            delivered_kwh = max(measured_kwh, advanced_kwh) if is_measured else 0.0
+        elif self.interval >= old.intervals.stop:
             # The model's state was reset after the last whole interval of the stay, which now goes on.
-            delivered_kwh = min(old.energy_kwh, charger.max_kw * INTERVAL_HOURS * len(old.intervals))
-            if (
-                record.measured_state is not None
-                and record.measured_state[1] >= old.intervals.stop * INTERVAL_MS
-            ):
-                delivered_kwh = record.measured_state[0]
+            is_measured = measured_ms >= old.intervals.stop * INTERVAL_MS
+            delivered_kwh = measured_kwh if is_measured else record.session_kwh
+        record.session_kwh = delivered_kwh
+        delivered_kwh *= model.is_occupied(self._time_ms)
         timeline.record_state(self.interval, delivered_kwh, timeline.get_elapsed_fraction(self.interval))
         self.record.needs_solve = True
 

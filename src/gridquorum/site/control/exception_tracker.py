@@ -11,8 +11,9 @@ from gridquorum.site.control import device_inputs
 from gridquorum.site.control.messages import Source
 from gridquorum.site.control.records import DeviceRecord, IssuedControls, SiteRecord, TimedControls
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
+from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
-from gridquorum.site.devices.model import require_state
+from gridquorum.site.devices.model import State, require_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
 from gridquorum.site.specification import ThermalZone
@@ -25,6 +26,10 @@ _logger: Final = logging.getLogger(__name__)
 
 def _cut_issued(issued: list[IssuedControls], end_ms: int) -> list[IssuedControls]:
     return [replace(item, end_ms=min(item.end_ms, end_ms)) for item in issued if item.start_ms < end_ms]
+
+
+def _slice_issued(issued: list[IssuedControls], start_ms: int) -> list[IssuedControls]:
+    return [replace(item, start_ms=max(item.start_ms, start_ms)) for item in issued if item.end_ms > start_ms]
 
 
 def _merge_issued(issued: list[IssuedControls]) -> list[IssuedControls]:
@@ -67,6 +72,21 @@ class ExceptionTracker:
             forecast, interval, segment.state, segment.controls_kw, fraction
         )
         return segment._replace(start_ms=time_ms, state=state)
+
+    def project_state(self, index: int, first_interval: int, time_ms: int) -> State:
+        """Return the state at `time_ms`; None if it changes only between intervals."""
+        segment = self._find_segment(index, first_interval, time_ms)
+        return None if segment is None else segment.state
+
+    def record_window_end(self, index: int, first_interval: int) -> None:
+        """A session whose window has ended since `first_interval` may still be extended."""
+        model, forecast = self._planner.timelines[index].model, self._planner.forecast
+        if isinstance(model, EvChargerModel):
+            interval = self._planner.present_interval
+            for window, _ in model.find_windows(forecast.timezone, first_interval, interval):
+                if window.stop <= interval:
+                    state = self.project_state(index, first_interval, window.stop * INTERVAL_MS - 1)
+                    self._get_record(index).session_kwh = float(state or 0.0)
 
     def record_issued(self, index: int, first_interval: int, time_ms: int) -> None:
         """Call before the set-points up to `time_ms` are replaced, or the state that they start from is."""
@@ -119,31 +139,38 @@ class ExceptionTracker:
 
     def record_trip(self, index: int, trip_ms: int, time_ms: int) -> None:
         """Record the state at `time_ms`, less the effect of the set-points after `trip_ms`."""
+        record = self._get_record(index)
+        self._record_elapsed_part(index, time_ms)
+        record.missed = _slice_issued(record.issued, trip_ms)
+        idle = [replace(item, controls_kw=[0.0] * len(item.controls_kw)) for item in record.missed]
+        self._replace_issued(index, idle)
+
+    def _replace_issued(self, index: int, followed: list[IssuedControls]) -> None:
+        """Correct the present state for a period in which the device's controls were `followed`."""
         record, timeline = self._get_record(index), self._planner.timelines[index]
         interval, forecast = self._planner.present_interval, self._planner.forecast
-        self._record_elapsed_part(index, time_ms)
-        if not record.issued or (state := timeline.project_state(forecast, interval)) is None:
+        if not followed or (state := timeline.project_state(forecast, interval)) is None:
             return
-        # A state that was measured after the trip stays.
-        start_ms, start_state = max(trip_ms, record.report_times_ms[0]), state
-        # The models are linear within their ranges, so an estimate of the state at the trip is enough.
+        # A state that was measured since then stays.
+        start_ms, start_state = max(followed[0].start_ms, record.report_times_ms[0]), state
+        # The models are linear within their ranges, so an estimate of the state at the start is enough.
         for item in reversed([item for item in record.issued if item.end_ms > start_ms]):
             reversal = replace(item, controls_kw=[-power_kw for power_kw in item.controls_kw])
             start_state = self._advance_state(index, start_state, reversal, start_ms)
-        running_state, _ = self.advance_measurement(index, start_state, start_ms)
-        record.issued = _cut_issued(record.issued, trip_ms) + [
-            IssuedControls(max(item.start_ms, trip_ms), item.end_ms, [0.0] * len(item.controls_kw))
-            for item in record.issued
-            if item.end_ms > trip_ms
-        ]
-        idle_state, _ = self.advance_measurement(index, start_state, start_ms)
+        assumed_state, _ = self.advance_measurement(index, start_state, start_ms)
+        earlier = _cut_issued(record.issued, followed[0].start_ms)
+        record.issued = earlier + followed + _slice_issued(record.issued, followed[-1].end_ms)
+        corrected_state, _ = self.advance_measurement(index, start_state, start_ms)
         timeline.record_state(
-            interval, state + idle_state - running_state, timeline.get_elapsed_fraction(interval)
+            interval, state + corrected_state - assumed_state, timeline.get_elapsed_fraction(interval)
         )
 
-    def record_return(self, index: int, time_ms: int) -> None:
-        timeline = self._planner.timelines[index]
+    def record_return(self, index: int, return_ms: int, time_ms: int) -> None:
+        """A device that returned before its trip was reported has found its set-points unchanged."""
+        record, timeline = self._get_record(index), self._planner.timelines[index]
         self._record_elapsed_part(index, time_ms)
+        self._replace_issued(index, _slice_issued(record.missed, return_ms))
+        record.missed = []
         if isinstance(timeline.model, GeneratorModel):
             # However short the outage was, the ramp begins at 0.
             timeline.record_state(self._planner.present_interval, 0.0)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.changes import AppliedChange
-from gridquorum.protocol.encoding import PowerVector, decode_power_vector
+from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
@@ -100,6 +100,10 @@ class DeviceRecord(msgspec.Struct):
     sessions_ms: int = 0
     # Oldest first, as far back as a measurement can still be dated.
     issued: list[IssuedControls] = []
+    # Out of service: the set-points that were in force between the trip and its report.
+    missed: list[IssuedControls] = []
+    # What a charger's latest session had received when its window ended or changed.
+    session_kwh: float = 0.0
 
     @property
     def report_times_ms(self) -> tuple[int, int, int]:
@@ -149,6 +153,8 @@ class SiteRecord(msgspec.Struct):
     earlier_checkpoints: list[Checkpoint] = []
     # Of the latest correction in which the site may have bid.
     correction_bid: CorrectionBid | None = None
+    # Of the site's meters that the agent has read from the ledger.
+    meter_keys: set[PublicKey] = set()
 
     @property
     def height(self) -> int:
@@ -183,6 +189,14 @@ class SiteRecord(msgspec.Struct):
         """Call when the devices' records are those of `interval`, and the time leaves that."""
         earlier = [item for item in self.earlier_checkpoints if item.interval < interval]
         self.earlier_checkpoints = [*earlier, self._create_checkpoint(interval)][-EARLIER_CHECKPOINT_COUNT:]
+
+    def restore_outages(self, interval: int) -> None:
+        """After a step back to `interval`, restore the outages that only the later time has ended."""
+        for checkpoint in self.earlier_checkpoints:
+            for name, device in self.devices.items():
+                old = checkpoint.devices.get(name, device)
+                if old.measured_ms == device.measured_ms and (old.return_interval or 0) > interval:
+                    device.is_in_service, device.return_interval = False, old.return_interval
 
     def find_commitment(self, interval: int) -> Commitment | None:
         begun = [item for item in self.commitments if item.binding_interval <= interval]

@@ -1,20 +1,33 @@
 """A charging point. Each session is a window: the whole intervals during which the vehicle is there."""
 
+import bisect
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_HOURS, INTERVAL_SECONDS
-from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling
+from gridquorum.config.times import convert_to_ms
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS
+from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling, State
 from gridquorum.site.devices.windowed_load import Window, WindowedLoadModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ChargingSession, EvCharger
+
+
+class Stay(NamedTuple):
+    arrival_ms: int
+    departure_ms: int
+    intervals: range
 
 
 class EvChargerModel(WindowedLoadModel[EvCharger]):
     def __init__(self, device: EvCharger, start_interval: int) -> None:
         super().__init__(device, start_interval)
         self._windows = [Window(get_session_intervals(item), item.energy_kwh) for item in device.sessions]
+        self._stays = [
+            Stay(convert_to_ms(item.arrival), convert_to_ms(item.departure), get_session_intervals(item))
+            for item in sorted(device.sessions, key=lambda item: item.arrival.timestamp())
+        ]
 
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         return [Coupling(0, ELECTRICITY, 1.0)]
@@ -27,10 +40,22 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
             if max(intervals.start, first, self.start_interval) < min(intervals.stop, end)
         ]
 
-    def find_stay(self, interval: int) -> Window | None:
-        """Return the window of the latest session whose first interval is not after `interval`."""
-        begun = [item for item in self._windows if item.intervals.start <= interval]
-        return max(begun, key=lambda item: item.intervals.start, default=None)
+    def advance_state(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
+    ) -> State:
+        """Energy counts from the arrival on, unless another vehicle was there in the same interval."""
+        start_ms = interval * INTERVAL_MS
+        if self.is_occupied(start_ms + INTERVAL_MS - 1) and not self.is_occupied(start_ms):
+            return self.advance_within(forecast, interval, state, controls_kw, 1.0)
+        return super().advance_state(forecast, interval, state, controls_kw)
+
+    def find_stay(self, time_ms: int) -> Stay | None:
+        """Return the latest session that has begun at `time_ms`."""
+        count = bisect.bisect(self._stays, time_ms, key=lambda item: item.arrival_ms)
+        return self._stays[count - 1] if count else None
+
+    def is_occupied(self, time_ms: int) -> bool:
+        return (stay := self.find_stay(time_ms)) is not None and time_ms < stay.departure_ms
 
 
 def get_session_intervals(session: ChargingSession) -> range:

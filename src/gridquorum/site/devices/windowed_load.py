@@ -47,7 +47,7 @@ class WindowedLoadModel(DeviceModel[LoadT]):
             start, stop = max(window.start, first) - first, min(window.stop, end) - first
             counted = range(max(window.start, self.start_interval), min(window.stop, end))
             remaining_kwh = energy_kwh * len(counted) / len(window)
-            if window.start < first + elapsed_fraction:
+            if window.start <= first:
                 remaining_kwh -= require_state(state)
             max_kw[start:stop] = self.device.max_kw
             continues[start : stop - 1] = is_last[stop - 1] = True

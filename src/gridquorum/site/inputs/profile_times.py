@@ -58,7 +58,7 @@ class TimeColumn(NamedTuple):
     is_end: bool
     # Of times without an offset, if it is declared or in the column's name.
     timezone: ZoneInfo | ZoneHint | None
-    # The column of the rows' ends, whose name has no other word than that of their starts.
+    # The column of the rows' ends, if the others have their starts.
     end_index: int | None
 
 
@@ -87,15 +87,21 @@ def choose_time_column(
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
-    end_indexes = (
-        index
-        for index, cell in enumerate(row[: len(header)])
-        if words[index] & _END_WORDS
-        and words[index] - _END_WORDS <= name_words | {"date", "time"}
-        and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
+    # The column of ends that is named like the starts has their zone. "Hour ending" is only a label.
+    end_index = min(
+        (
+            index
+            for index, cell in enumerate(row[: len(header)])
+            if words[index] & _END_WORDS
+            and "hour" not in words[index] - name_words
+            and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
+            and index not in indexes
+        ),
+        key=lambda index: len(words[index] - _END_WORDS - name_words - {"date", "time"}),
+        default=None,
     )
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
-    return TimeColumn(indexes, is_end, timezone, None if is_end else next(end_indexes, None))
+    return TimeColumn(indexes, is_end, timezone, None if is_end else end_index)
 
 
 def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:

@@ -1,6 +1,7 @@
 """Joins a site's inputs, its controller and its agent. Gateways call `save_input` and read the outputs."""
 
 import asyncio
+import dataclasses
 import logging
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
@@ -240,7 +241,10 @@ class LiveSite:
 
     def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
         if kind is InputKind.READING:
-            readings = parse_readings(self.setup, source, data, time_ms)
+            setup = dataclasses.replace(
+                self.setup, meter_keys=self.setup.meter_keys | self._record.meter_keys
+            )
+            readings = parse_readings(setup, source, data, time_ms)
             self._readings.check_capacity(source, len(readings))
             self._readings.add_readings(readings)
         elif kind is InputKind.FORECAST:
@@ -293,6 +297,7 @@ class LiveSite:
         if self._agent is not None:
             self._agent.record_members(members)
         self._forecasts.parameters = self._record.compute_parameters(members.genesis)
+        self._record.meter_keys.add(members.sites[self.setup.index].meter.key)
         self._save_change()
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
