@@ -40,8 +40,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
    search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
    or becomes long. So no solve ends before they have answered its last prices. A solve that would fail while
-   one of them is held awaits it while that leaves time for a retry. None is OVERDUE before their first
-   bids.
+   one of them is held awaits it while that leaves time for a retry. Until their first bids, each round
+   repeats its requests.
 10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
     and awaits that site once more.
 11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
@@ -193,6 +193,9 @@ def close_round(
             return solve
     if solve.round == 1 and not solve.is_cold:
         solve = replace(solve, first_imbalance_w=solve.imbalance_w)
+    if solve.lacks_slow_site:
+        # The prices would overshoot around its held row, and it has too few answers to undo that.
+        return replace(solve, round=solve.round + 1)
     observation = _observe_round(solve)
     is_counted, is_step = _find_counted_sites(solve), _is_step(solve, observation)
     solve = _adapt_weights(solve, observation, is_step)
@@ -415,8 +418,7 @@ def _advance_progress(
     min_submission_count = parameters.min_round_count * site_count
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return replace(progress, step_count=0)
-    is_due = progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline
-    if phase == Phase.OVERDUE or (is_due and not solve.lacks_slow_site):
+    if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
         return replace(progress, phase=Phase.OVERDUE)
     if solve.is_waiting:
         return replace(progress, phase=Phase.SEARCHING)
