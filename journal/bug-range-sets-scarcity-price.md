@@ -9,8 +9,8 @@ load was shed.
 
 **Fix:** A balanced solve is retried with the range quadrupled, up to three times, if a trusted site is at its range while
 the price is unusual (over 1.5 times the usual one plus the adder). A site that has missed its rows only gets its range
-doubled, and only at a scarcity price. A site with neither equipment nor credit gets nothing, in this retry or after an
-infeasible solve: a shell that had used up its credit could otherwise sell eight times its range in any shortage.
+doubled, and only at a scarcity price. Excluding sites with neither equipment nor credit was
+[undone](bug-repaired-standby-plant-locked-out.md).
 
 **Failed attempts:** Doubling at a scarcity price left a price of 0.8 instead of 0.07, and shed load where eight times the
 range was too little. Widening at an unusual price for every site let an energy centre that delivered nothing sell 718 kW again

@@ -8,7 +8,10 @@ from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.outcome import ScheduleSummary
 from gridquorum.protocol.units import HORIZON
-from tests.market.district import FIRST_INTERVAL, LIMIT_W
+from gridquorum.simulation.in_process import InProcessDistrict
+from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
+from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
+from tests.market.plant_district import create_load
 from tests.market.test_credit import (
     DEPOSIT_MICROS,
     METERED_W,
@@ -178,3 +181,65 @@ def test_returning_site_cancels_a_claim_only_if_it_closes_the_gap(is_needed):
     district.request_solve(3)
     assert district.run_solve().failure is None
     assert len(district.state.accounts.claims) == (not is_needed)
+
+
+def set_firm_power(district, site, interval_offset, power_w):
+    """The site bids `power_w` for one interval of the open solve, and 0 for the others."""
+    is_selected = (
+        np.arange(HORIZON) == FIRST_INTERVAL + interval_offset - district.open_solve().first_interval
+    )
+    district.lower_w[site, 0] = district.upper_w[site, 0] = power_w * is_selected
+
+
+def record_idle_day(district, sites):
+    """The rows of `sites` then no longer count as their history."""
+    measured_counts = HORIZON * np.isin(np.arange(len(district.state.standings)), sites)
+    credit = replace(district.state.accounts.credit, measured_counts=measured_counts)
+    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+
+
+def run_with_notices(district):
+    return district.run_solve(lambda: sign_with_notices(district))
+
+
+@pytest.mark.parametrize("is_bought", [False, True], ids=["other interval", "bought for the same interval"])
+def test_shortage_does_not_cut_a_need_that_has_not_caused_it(is_bought):
+    """40 kW are spare. Sites 3 and 4 have no history."""
+    district = create_radial_district()
+    record_idle_day(district, [3])
+    if is_bought:
+        set_firm_power(district, 3, 20, 25_000)
+        assert run_with_notices(district).failure is None
+    set_firm_power(district, 3, 20, 25_000)
+    set_firm_power(district, 4, 20 if is_bought else 80, 500_000)
+    district.lower_w[2, 0] = -340_000
+    assert run_with_retries(lambda: run_with_notices(district)).failure is None
+    assert district.get_schedule_w()[3].max() == 25_000
+    assert get_totals(district).first_cut_sites == (4,)
+
+
+def test_overload_does_not_cut_a_need_outside_its_feeder():
+    scenario = create_limited_scenario("feeder", [create_load(300)], plant_kw=1500)
+    plant, other, grid = scenario.sites
+    district = InProcessDistrict(replace(scenario, sites=(plant, replace(other, feeder="other"), grid)))
+    record_idle_day(district, [PLANT, FLEXIBLE_SITE])
+    district.run_until(0)
+    assert district.solve_ends[0].failure.feeder_name == "feeder"
+    assert district.state.schedule.plan.power_w[FLEXIBLE_SITE, 0] == pytest.approx(300_000)
+
+
+@pytest.mark.parametrize("sign", [1, -1], ids=["shortage", "surplus"])
+def test_liars_that_take_turns_fail_no_solve_and_cut_no_trade(sign):
+    """Site 2 has sold supply that its meter has not shown. Each attempt has one more liar."""
+    district = District(12)
+    district.lower_w[:] = district.upper_w[:] = 0
+    district.lower_w[2, 0] = -400_000
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
+    record_idle_day(district, district.sites)
+    assert run_with_notices(district).failure is None
+    for liar in range(3, 12):
+        set_firm_power(district, liar, 80, sign * 500_000)
+        if not (end := run_with_notices(district)).is_retried:
+            break
+    assert end.failure is None
+    assert district.get_schedule_w()[1:3, 0, 0] == pytest.approx([300_000, -300_000], abs=10_000)

@@ -11,7 +11,7 @@ COMMON_FIELDS: Final = {
     "site_id": "The site's id, as on its card.",
     "start": "The start of the 15-minute interval, or of the first one.",
     "is_held": "Whether the solve accepted no bid of the site, which therefore keeps its earlier plan.",
-    "is_cut": "Whether the row draws all that the meter's history allows, so that the need may be higher.",
+    "is_cut": "Whether the row draws or supplies all that the meter's history allows.",
     "prices_per_kwh": "The district's shadow prices for 96 intervals from `start`, before any cap.",
     "feeder_prices_per_kwh": "The shadow prices of each congested feeder, by its name.",
     "price_per_kwh": "The price that bills use, which is the shadow price within its cap.",

@@ -66,8 +66,10 @@ class Plan(Record, frozen=True):
     premiums: Premiums = ()
     margins: tuple[Margin, ...] = ()
     correction: Correction | None = None
-    # Like power_w: where a bid draws all that its range allows, and less than its bounds. None if nowhere.
+    # Like power_w: where a bid is at a limit of its range, and within its bounds. None if nowhere.
     is_cut: Annotated[Mask, BY_SITE] | None = None
+    # The sites whose earlier trades a retry has refused.
+    curtailed_sites: tuple[int, ...] = ()
 
     @property
     def amended_interval(self) -> int | None:

@@ -11,11 +11,13 @@ from gridquorum.market.corrections import open_correction, plan_correction, rela
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.ranges import (
+    BidRanges,
     clip_to_range,
     compute_bid_ranges,
-    find_extensible_sites,
     find_failing_ranges,
     find_suspended_sites,
+    find_trusted_sites,
+    measure_range,
 )
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
@@ -152,7 +154,8 @@ def _open_solve(
         limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     contained_sites = get_quarantined_sites(cases)
     if task.containment is not None:
-        limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin)
+        kept_w = measure_range(standing_w) * ~task.containment.had_excess
+        limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin, kept_w)
         contained_sites += task.containment.held_sites
     errors_w = state.accounts.metering.flow_errors_w
     margins = compute_margins(
@@ -160,6 +163,7 @@ def _open_solve(
     )
     correction, warm_start = None, state.warm_start
     if task.correction is not None:
+        limits = _keep_ranges_in_force(state, block, limits, bounds_w, task.first_interval)
         correction, margins = plan_correction(
             state, task.correction, margins, limits.held_w, block.time_ms, task.deadline_ms
         )
@@ -194,6 +198,16 @@ def _open_solve(
         first_prices=exchange.requests.prices,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
+
+
+def _keep_ranges_in_force(
+    state: State, block: BlockInput, limits: BidRanges, bounds_w: Int64Array, interval: int
+) -> BidRanges:
+    """A correction has no time to find the extensions again. The current rows may be an older plan's."""
+    bounds_w = np.where(_find_trusted_sites(state, block)[:, None, None], bounds_w, limits.allowed_w)
+    limits = limits.add_excess(np.minimum(sum(state.range_extensions_w), bounds_w - limits.allowed_w))
+    rows_w = [item.power_w for key, item in state.accounts.positions.items() if key >= interval]
+    return limits.include_rows(np.minimum(measure_range(np.stack(rows_w, -1)), bounds_w))
 
 
 def _include_current_interval(warm_start: WarmStart, interval: int, correction: Correction) -> WarmStart:
@@ -250,7 +264,9 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
                 state, margin_cuts=task.margin_cuts, is_ramp_relaxed=task.ramp_retry_count > 0
             )
             is_repeat_due = 0 < warm_start.overdue_count <= MAX_OVERDUE_REPEAT_COUNT
-            state = structs.replace(state, is_repeat_due=is_repeat_due)
+            state = structs.replace(
+                state, is_repeat_due=is_repeat_due, range_extensions_w=task.range_extensions_w
+            )
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)
@@ -350,11 +366,8 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
 
 def _find_trusted_sites(state: State, block: BlockInput) -> Mask:
     accounts = state.accounts
-    return find_extensible_sites(
-        state.roster.topology,
-        accounts.credit,
-        get_flagged_sites(accounts.cases),
-        block.time_ms // INTERVAL_MS,
+    return find_trusted_sites(
+        accounts.credit, get_flagged_sites(accounts.cases), block.time_ms // INTERVAL_MS
     )
 
 

@@ -26,7 +26,7 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, PublicKey, Record,
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import MissedSolve
-from gridquorum.protocol.units import MARKET_COUNT
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 RecordT = TypeVar("RecordT", bound=Record)
 # Their concatenation is a snapshot. Most of it is the state's own arrays, so a checkpoint copies little.
@@ -83,6 +83,7 @@ class State(Record, frozen=True):
     # Of the last plan for a whole day.
     margin_cuts: MarginCuts = MarginCuts()
     is_ramp_relaxed: bool = False
+    range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
 
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""

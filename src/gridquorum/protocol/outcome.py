@@ -349,7 +349,7 @@ class ScheduleRow(Record, frozen=True):
     power_w: PowerVector
     # The summary's premiums of the site's feeder, so that an agent needs only this leaf.
     premiums: Vector64 | None = None
-    # Where the site bid all the draw that its request allowed, so that its need may be higher. Each is
+    # Where the site bid all the draw or supply that its request allowed, and may have more. Each is
     # market * HORIZON + the column.
     cut_cells: IndexSet = ()
 

@@ -35,7 +35,7 @@ class BilledInterval:
             rent_micros += _compute_rent(terms, price, power_w[0]) - _compute_rent(
                 terms, price, self.row_w[0]
             )
-        is_free = self.is_cut & (power_w > self.row_w)
+        is_free = self.is_cut & (np.sign(power_w - self.row_w) != -np.sign(self.row_w))
         return abs(power_w - self.row_w) * ~is_free * self.adder // QWH_PER_KWH, rent_micros
 
     def apply_readings(self, measured_wh, covered_ms):

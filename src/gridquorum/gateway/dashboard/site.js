@@ -63,7 +63,7 @@ export function renderSite(site, view) {
       "Your planned power. It is negative when you supply the district.",
       site.is_held &&
         " The last solve accepted no bid of this site, so it keeps its earlier plan. Check its agent and its cases.",
-      site.is_cut && " The last solve limited its draw by its meter's history. More draw there costs no fee.",
+      site.is_cut && " The last solve limited its power by its meter's history. More power there costs no fee.",
     ),
     period.createChart("The site's schedule", [
       createPanel(series, { height: 130, hasZero: true, stepCount: 5 }),

@@ -102,7 +102,7 @@ function describeCutSites({ solve, cut_site_count: count, cut_site_ids: siteIds 
   return {
     title: `${formatCount(count, "site")} ${count === 1 ? "is" : "are"} cut`,
     paragraphs: [
-      `Solve ${solve} limited the draw of ${formatSites(siteIds, count)} by the meter's history. A cut site may draw more than its row.`,
+      `Solve ${solve} limited the draw or supply of ${formatSites(siteIds, count)} by the meter's history. A cut site may exceed its row.`,
     ],
     nextStep: "The owner of each tells the district whether it needs more.",
   };

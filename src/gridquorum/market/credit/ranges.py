@@ -71,8 +71,13 @@ class BidRanges(Struct, frozen=True):
     def add_excess(self, excess_w: Int64Array) -> "BidRanges":
         return replace(self, allowed_w=self.allowed_w + excess_w)
 
-    def remove_excess(self, is_removed: Mask, has_no_margin: Mask) -> "BidRanges":
-        allowed_w = np.select((has_no_margin, is_removed), (self.history_w, self.metered_w), self.allowed_w)
+    def include_rows(self, range_w: Int64Array) -> "BidRanges":
+        allowed_w, held_w = np.maximum(self.allowed_w, range_w), np.maximum(self.held_w, range_w)
+        return replace(self, allowed_w=allowed_w, held_w=held_w)
+
+    def remove_excess(self, is_removed: Mask, has_no_margin: Mask, kept_w: Int64Array) -> "BidRanges":
+        narrowed_w = kept_w.clip(self.metered_w, self.allowed_w)
+        allowed_w = np.select((has_no_margin, is_removed), (self.history_w, narrowed_w), self.allowed_w)
         return replace(self, allowed_w=allowed_w, held_w=np.minimum(self.held_w, allowed_w))
 
 
@@ -157,14 +162,6 @@ def find_trusted_sites(credit: Credit, flagged_sites: Collection[int], interval:
     is_trusted = ~find_suspended_sites(credit, interval)
     is_trusted[sorted(flagged_sites)] = False
     return is_trusted
-
-
-def find_extensible_sites(
-    topology: Topology, credit: Credit, flagged_sites: Collection[int], interval: int
-) -> Mask:
-    """Return the sites whose ranges a retry may widen. One without equipment needs credit for that."""
-    is_backed = _find_equipped_sites(topology, credit) | (credit.available_micros > 0)
-    return find_trusted_sites(credit, flagged_sites, interval) & is_backed
 
 
 def find_failing_ranges(credit: Credit) -> Mask:

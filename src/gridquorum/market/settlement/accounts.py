@@ -162,7 +162,7 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     if (interval := plan.amended_interval) is not None:
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
-    positions = record_withdrawals(topology, accounts.credit, old_positions, positions)
+    positions = record_withdrawals(topology, accounts.credit, plan, old_positions, positions)
     # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
     caps = np.where(
         is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh

@@ -23,7 +23,7 @@ class Terms(NamedTuple):
     # Both are 0 without a row.
     premiums: Int64Array
     adders: Int64Array
-    # A row that the ledger has cut is below its need, so more draw costs no adder.
+    # A row that the ledger has cut is less than its site would bid, so power beyond it costs no adder.
     is_cut: Mask
 
 
@@ -35,9 +35,10 @@ class DeviationCosts(NamedTuple):
 
 def compute_deviation_costs(deviation_qwh: Int64Array, terms: Terms) -> DeviationCosts:
     missed_qwh = (-deviation_qwh).clip(np.minimum(terms.row_w, 0), np.maximum(terms.row_w, 0))
+    is_beyond_row = np.sign(deviation_qwh) * terms.row_w >= 0
     return DeviationCosts(
         compute_values(deviation_qwh, terms.prices),
-        compute_values(np.abs(deviation_qwh) * ~(terms.is_cut & (deviation_qwh > 0)), terms.adders),
+        compute_values(np.abs(deviation_qwh) * ~(terms.is_cut & is_beyond_row), terms.adders),
         compute_values(missed_qwh, terms.premiums).clip(0),
     )
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.credit.ranges import MARGIN_PERCENT, SUPPLY, Credit
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
 from gridquorum.market.settlement.positions import Position, SupplyWithdrawal
 from gridquorum.market.settlement.prices import get_scarcity_cap
@@ -25,9 +26,9 @@ MAX_CONVERSION_FACTOR: Final = 8
 
 
 def record_withdrawals(
-    topology: Topology, credit: Credit, old: Mapping[int, Position], new: Mapping[int, Position]
+    topology: Topology, credit: Credit, plan: Plan, old: Mapping[int, Position], new: Mapping[int, Position]
 ) -> dict[int, Position]:
-    """Return `new`, which a plan has made of `old`, with the withdrawals that have raised a scarce price."""
+    """Return `new`, which `plan` has made of `old`, with the withdrawals that have raised a scarce price."""
     cap, positions = get_scarcity_cap(topology.members.parameters.billing), dict(new)
     intervals = [
         key for key, item in new.items() if old.get(key, item) is not item and _find_max_price(item) >= cap
@@ -42,6 +43,9 @@ def record_withdrawals(
         )
         gross_w, net_w = gross_w + change_w.clip(0), net_w + change_w
     shown_w = _compute_shown_supply(topology, credit.envelope_w)
+    if plan.is_cut is not None:
+        # These sites still bid all that they may, so the ledger has withdrawn their supply.
+        net_w[[site for site in plan.curtailed_sites if plan.is_cut[site].any()]] = 0
     for interval in intervals:
         old_w, records = (
             old[interval].power_w,

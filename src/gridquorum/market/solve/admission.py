@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, find_rows
 from gridquorum.market.block import Findings
-from gridquorum.market.credit.ranges import DRAW, BidRanges, find_excesses
+from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges, find_excesses
 from gridquorum.market.exchange.bids import read_answers
 from gridquorum.market.exchange.convexity import Answers, find_non_convex
 from gridquorum.market.exchange.history import AnswerHistory
@@ -129,10 +129,11 @@ class BidTable(Struct, frozen=True):
         return find_non_convex(self.answers, self.first) & self.has_first & (self.answered_rounds > 0)
 
     def find_cuts(self) -> Mask | None:
-        """Return where a bid draws all that its range allows, below its bounds. All sites must be asked."""
-        allowed_w = self.limits.allowed_w[..., DRAW]
-        is_limited = (allowed_w < self.bounds_w[..., DRAW]) & (self.answered_rounds > 0)[:, None]
-        is_cut: Mask = (self.answers.power_w >= allowed_w[..., None]) & is_limited[..., None]
+        """Return where a bid is at a limit of its range, within its bounds. All sites must be asked."""
+        allowed_w, power_w = self.limits.allowed_w, self.answers.power_w
+        is_limited = (allowed_w < self.bounds_w) & (self.answered_rounds > 0)[:, None, None]
+        is_cut: Mask = (power_w >= allowed_w[..., DRAW, None]) & is_limited[..., DRAW, None]
+        is_cut |= (power_w <= -allowed_w[..., SUPPLY, None]) & is_limited[..., SUPPLY, None]
         return is_cut if is_cut.any() else None
 
     def contain_sites(self, sites: list[int]) -> "BidTable":

@@ -18,7 +18,9 @@ from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import DAY_MS, HORIZON, Int64Array
 
-MAX_CONTAINMENT_COUNT: Final = 4
+MAX_CONTAINMENT_COUNT: Final = 6
+# This many retries narrow only the ranges of sites that have bid beyond them.
+TARGETED_CONTAINMENT_COUNT: Final = 2
 # A plan's mean draw has risen if it exceeds the last row's by this fraction of the metered range.
 RISE_DIVISOR: Final = 16
 
@@ -28,42 +30,49 @@ def plan_containment(
 ) -> Containment | None:
     """Return None if nothing that a retry may refuse adds to the imbalance, or if the shift could end it.
 
-    The first retry removes every excess in the failing direction. The ranges' margins go last, and only those
-    of the sites that had such an excess, or all if the solve has a violator.
+    Only a bid in a failing zone and interval counts. The last plan was balanced, so the excesses that were
+    added since then go first, and then the traded ones. The ranges' margins go last, and only those of the
+    sites that had an excess, or all if the solve has a violator.
     """
     bids, excess_w = solve.bids, find_failing_excesses(solve, tolerance_w)
     no_ranges = np.zeros_like(bids.bounds_w, np.bool_)
-    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, [], 0)
+    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, no_ranges, [], 0)
     if last.count >= MAX_CONTAINMENT_COUNT or not exceeds_shift(solve, excess_w, tolerance_w):
         return None
     power_w, signs = bids.answers.power_w, solve.exchange.zones.spread_signs(np.sign(excess_w))
 
-    def find_excesses(range_w: Int64Array) -> Mask:
+    def find_excesses(range_w: Int64Array, signs: Int64Array) -> Mask:
         beyond_w = power_w - clip_to_range(power_w, range_w)
         return measure_range(beyond_w * (beyond_w * signs > 0)) > 0
 
-    has_excess, has_no_margin = find_excesses(bids.limits.metered_w), last.has_no_margin
-    is_adding = ((power_w - bids.held_w) * signs).max((1, 2)) > tolerance_w
-    is_unannounced = is_unannounced & ~has_excess.any((1, 2))
+    is_added, has_no_margin = (power_w - bids.held_w) * signs > tolerance_w, last.has_no_margin
+    has_excess = has_added = find_excesses(bids.limits.metered_w, signs * is_added)
+    is_unannounced = is_unannounced & ~has_added.any((1, 2))
     held_sites = np.flatnonzero(
-        (is_suspended | is_unannounced | bids.find_contradictions()) & is_adding
+        (is_suspended | is_unannounced | bids.find_contradictions()) & is_added.any((1, 2))
     ).tolist()
     # Once the imbalance has reversed, an earlier retry's limits keep standby plant from ending it.
-    is_failing = measure_range(excess_w).max(0) > 0
-    is_narrowed = last.is_narrowed & ~is_failing[:, ::-1] | is_failing | last.had_excess
-    if not (has_excess.any() or held_sites or (last.is_narrowed & ~is_narrowed).any()):
-        has_violator = (is_suspended & (bids.violation_counts > 0)).any()
-        is_in_margin = find_excesses(bids.limits.history_w) & (last.had_excess | has_violator)
-        # The solve is repeated when a silent site returns, which may make a further cut needless.
-        if (
-            not is_in_margin.any()
-            or bids.max_width_w[find_missing_sites(solve)].sum() >= np.abs(excess_w).max()
-        ):
-            return None
-        has_no_margin = has_no_margin | is_in_margin
+    is_failing = np.broadcast_to(measure_range(signs) > 0, no_ranges.shape)
+    is_narrowed = last.is_narrowed & (is_failing | ~is_failing[..., ::-1]) | last.had_excess
+    if not (has_added.any() or held_sites or (last.is_narrowed & ~is_narrowed).any()):
+        has_excess = find_excesses(bids.limits.metered_w, signs)
+        if not has_excess.any():
+            has_violator = (is_suspended & (bids.violation_counts > 0)).any()
+            is_in_margin = find_excesses(bids.limits.history_w, signs) & (last.had_excess | has_violator)
+            # The solve is repeated when a silent site returns, which may make a further cut needless.
+            missing_w = bids.max_width_w[find_missing_sites(solve)].sum()
+            if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
+                return None
+            has_no_margin = has_no_margin | is_in_margin
+    # Liars that take turns would otherwise use up the retries.
+    if last.count >= TARGETED_CONTAINMENT_COUNT and has_added.any():
+        is_narrowed = is_narrowed | is_failing
+    if last.count == MAX_CONTAINMENT_COUNT - 1 and has_excess.any():
+        has_excess = is_failing
     return Containment(
-        is_narrowed,
+        is_narrowed | has_excess,
         last.had_excess | has_excess,
+        last.has_added | has_added,
         has_no_margin,
         sorted({*last.held_sites, *held_sites}),
         last.count + 1,

@@ -49,13 +49,19 @@ class CorrectionTask(Struct, frozen=True):
 class Containment(Struct, frozen=True):
     """What `count` retries of an infeasible solve have refused. Masks are by site, market and direction."""
 
-    # Where only the metered range may be bid, and where a failed attempt had a bid beyond it.
+    # Where only the metered range and that of the last row may be bid, and where only the former.
     is_narrowed: Mask
     had_excess: Mask
+    # Where a failed attempt had a bid beyond both the metered range and the last row.
+    has_added: Mask
     # Where only the meter's history may be bid.
     has_no_margin: Mask
     held_sites: list[int]
     count: int
+
+    def list_curtailed_sites(self) -> tuple[int, ...]:
+        """Return the sites that have lost their excess without having added to it."""
+        return tuple(np.flatnonzero(self.had_excess.any((1, 2)) & ~self.has_added.any((1, 2))).tolist())
 
 
 class Task(Struct, frozen=True):
@@ -307,7 +313,8 @@ class Solve(Struct, frozen=True, dict=True):
         if prices is None or self.progress.phase != Phase.PUBLISHED:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
-        terms = self.margins.published, self.correction, self.bids.find_cuts()
+        curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
+        terms = self.margins.published, self.correction, self.bids.find_cuts(), curtailed_sites
         earlier_count = self.warm_start.overdue_count if self.warm_start and task.is_repeat else 0
         overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
         return (

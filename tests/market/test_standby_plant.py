@@ -1,0 +1,128 @@
+"""Plant whose meter has never shown its supply can run, and pays for no cut that the ledger imposes."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.units import ELECTRICITY, HORIZON
+from gridquorum.simulation.events import DeviceOutage, LoadStep
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.attacks.test_money import sum_lines
+from tests.known_bugs import mark_known_bug
+from tests.market.plant_district import (
+    create_grid_site,
+    create_load,
+    create_site,
+    get_prices,
+    list_final_failures,
+    start_district,
+)
+from tests.market.test_containment import record_idle_day
+
+WORKS, STANDBY, LIAR = 1, 2, 3
+PEAK_INTERVALS, CHANGED_INTERVAL = [2, 3], 40
+
+
+def create_profile(intervals, value, default=0):
+    return np.where(np.isin(np.arange(HORIZON), intervals), value, default)
+
+
+def start_standby_district(min_kw=0, sheddable_kw=0, peak_intervals=PEAK_INTERVALS, **keys):
+    """The grid supplies 1,000 kW, and the works' peak is 1,400 kW. The standby plant has idled for a day."""
+    process = CurtailableLoad("electricity", "peak", sheddable_kw, 0.0, 20)
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", create_load(1, profile="load"), process, electricity=(2000, 0)),
+        create_site("standby", Generator("electricity", 1000, 0.25, min_kw), electricity=(0, 1000)),
+        create_site("liar", create_load(-1, profile="supply"), electricity=(0, 3000)),
+    )
+    columns = {
+        "load": create_profile(peak_intervals, 1400 - sheddable_kw, 800),
+        "peak": create_profile(peak_intervals, 1),
+        "supply": np.zeros(HORIZON),
+    }
+    district = start_district(sites, columns=columns, **keys)
+    record_idle_day(district, [STANDBY])
+    return district
+
+
+def change_forecast(district, minute, site, column, power_kw):
+    district.run_until(minute)
+    forecast = copy.deepcopy(district.agents[site].planner.forecast)
+    forecast.columns[column][CHANGED_INTERVAL] = power_kw
+    district.agents[site].controller.set_forecast(forecast, is_material=True)
+    for elapsed_minutes in (0.5, 1):
+        district.run_until(minute + elapsed_minutes)
+
+
+def list_cut_sites(district):
+    is_cut = district.state.schedule.plan.is_cut
+    return [] if is_cut is None else np.flatnonzero(is_cut.any((1, 2))).tolist()
+
+
+def get_max_supply_kw(district):
+    return -district.state.schedule.plan.power_w[STANDBY, ELECTRICITY].min() / 1000
+
+
+@pytest.mark.parametrize("min_kw", [0, 200])
+def test_false_surplus_cuts_only_the_liar(min_kw):
+    district = start_standby_district(min_kw, sheddable_kw=600)
+    change_forecast(district, 5, LIAR, "supply", 1500)
+    assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
+    assert list_cut_sites(district) == [LIAR]
+    district.run_until(64)
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) == 0
+    assert list_final_failures(district) == []
+
+
+def test_imposed_cut_of_supply_is_marked_and_not_charged():
+    """The works bids no draw for one interval, in which the plant's minimum output is then a surplus."""
+    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
+    change_forecast(district, 5, WORKS, "load", 30)
+    assert get_max_supply_kw(district) < 200
+    assert not any(position.withdrawals for position in district.state.accounts.positions.values())
+    assert list_cut_sites(district) == [STANDBY]
+    district.run_until(34)
+    assert district.bills[1][1][STANDBY].metered_wh[ELECTRICITY] < -40_000
+    assert sum_lines(district, STANDBY, LineKind.DEVIATION_ADDER, bills=slice(1, 2)) == 0
+
+
+@mark_known_bug("until its interval, a shell whose partner provokes a cut has the entries of an honest plant")
+def test_phantom_supply_that_a_provoked_cut_removes_is_charged():
+    outage = DeviceOutage(("standby",), "generator", at_minute=8)
+    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1], events=[outage])
+    change_forecast(district, 5, WORKS, "load", 30)
+    district.run_until(34)
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+
+
+def test_repaired_standby_plant_without_credit_ends_a_shortage():
+    """Its buy-back uses up its credit. The works' firm load then rises beyond the grid's limit."""
+    outage = DeviceOutage(("standby",), "generator", at_minute=2, duration_minutes=65)
+    district = start_standby_district(sheddable_kw=600, events=[outage])
+    district.run_until(68)
+    assert district.state.accounts.credit.available_micros[STANDBY] < 0
+    change_forecast(district, 68, WORKS, "load", 1400)
+    assert list_final_failures(district) == []
+    assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
+    assert get_prices(district).max() < 0.3
+
+
+@pytest.mark.parametrize("peak_intervals", [[1], [1, 2, 3]])
+def test_correction_keeps_a_range_extension(peak_intervals):
+    """The plant's credit covers 14 kW."""
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=3_000_000))
+    step = LoadStep(sites=("works",), market="electricity", delta_kw=100, at_minute=17, duration_minutes=13)
+    district = start_standby_district(0, 0, peak_intervals, events=[step], parameters=parameters)
+    for time_s in range(17 * 60, 18 * 60):
+        district.run_until(time_s / 60)
+        if district.state.schedule.plan.correction:
+            break
+    assert district.state.schedule.plan.correction
+    assert [end.failure for end in district.solve_ends if end.trigger == Trigger.CORRECTION] == [None]
+    for interval in peak_intervals:
+        assert district.state.schedule.plan.power_w[STANDBY, ELECTRICITY, interval - 1] < -380_000
