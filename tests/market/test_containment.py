@@ -37,22 +37,27 @@ def run_with_retries(run_solve):
 def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     district = create_radial_district()
     district.request_solve(SITE)
-    run_with_firm_bid(district, [[LIMIT_W], [0]])
+    assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
     assert run_with_retries(lambda: run_with_firm_bid(district, [[385_000], [0]])).failure is None
     assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
     assert district.state.accounts.penalties.due_micros == {}
 
 
-def test_higher_draw_inside_the_range_is_held_beside_a_violator():
+@pytest.mark.parametrize("has_violator", [False, True])
+def test_higher_draw_inside_the_range_is_held_only_beside_a_violator(has_violator):
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
     district.request_solve(SITE)
 
     def create_bids():
-        return [*district.create_bids([3]), district.create_bid(3, LIMIT_W + 1)]
+        return [*district.create_bids([3]), district.create_bid(3, (LIMIT_W + 1) * has_violator)]
 
-    assert run_with_retries(lambda: district.run_solve(create_bids)).failure is None
-    assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
+    end = district.run_solve(create_bids)
+    assert SITE in end.failure.sites and end.is_retried == has_violator
+    if has_violator:
+        assert run_with_retries(lambda: district.run_solve(create_bids)).failure is None
+        assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
+        assert SITE not in district.state.accounts.penalties.due_micros
 
 
 def test_site_that_leaves_after_a_harmful_bid_is_held():
@@ -60,6 +65,7 @@ def test_site_that_leaves_after_a_harmful_bid_is_held():
     district.open_solve()
     district.commit([*district.create_bids([2]), district.create_bid(2, 0)])
     assert run_with_retries(lambda: district.run_solve(lambda: district.create_bids([2]))).failure is None
+    assert district.get_rows()[2].is_held
 
 
 @pytest.mark.parametrize(
