@@ -47,14 +47,15 @@ def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
 
 
 def test_byzantine_validators_alone_and_mixed(tmp_path):
-    report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed")
-    check_solve_counts(verdict, 12)
+    # In the slow first solve, the colluding sites may leave their relays before a forged bid is checked.
+    report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed", "corrupt_tags")
+    check_solve_counts(verdict, 13)
     full_submission_count = 16 * sum(solve.round_count for solve in report.solves)
     assert sum(solve.submission_count for solve in report.solves) < 0.7 * full_submission_count
     assert verdict.counts["false replies refused"] > 0
     assert ("bad_signature", None) in list_flags(report)
     modes = ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate")
-    equivocators = report.events[modes.index("equivocate")].validators + report.events[-2].validators
+    equivocators = report.events[modes.index("equivocate")].validators + report.events[-3].validators
     accused = {validator for rule, validator in list_flags(report) if rule == "vote_equivocation"}
     assert accused <= set(equivocators)
 

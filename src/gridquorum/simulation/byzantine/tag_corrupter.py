@@ -1,8 +1,8 @@
 """`corrupt_tags`: makes bids pass authentication at some validators only.
 
 The event's sites collude, so the relay has their keys: it gives a bid an invalid signature and MACs
-that are valid for chosen validators. The colluders forge one bid per round between them, so each failed
-publication check exposes only one site. The tags of honest sites' bids are garbled.
+that are valid for chosen validators. Each colluder forges a bid of the same site in every round, so the
+publication check meets one even if the last batch is lost. The tags of honest sites' bids are garbled.
 """
 
 import itertools
@@ -40,9 +40,9 @@ class TagCorrupter(Colluder):
         if (relayed := self._relay_honestly(collection, timer, tick)) is None:
             return None
         entries = list(relayed.batch.entries)
-        if collection and self.colluders[collection.round_id[1] % len(self.colluders)] == self.node.index:
-            for index in [index for index, entry in enumerate(entries) if self._may_forge(entry)][:1]:
-                entries[index] = _break_signature(entries[index])
+        if indexes := [index for index, entry in enumerate(entries) if self._may_forge(entry)]:
+            index = min(indexes, key=lambda index: entries[index].public_key)
+            entries[index] = _break_signature(entries[index])
         batch = structs.replace(relayed.batch, entry_bytes=tuple(entry.data for entry in entries))
         # Just enough validators to attest the batch, the leader among them; now and then one too few.
         count = self.committee.quorum - len(self.colluders) - (next(self._batch_numbers) % LOSS_PERIOD == 0)
