@@ -8,6 +8,6 @@
 
 **Fix.** A step moves the held spans forward and keeps the span across it, so the registers' whole advance is billed under either verdict. A gap passes for a step only with at most twice the energy that the last power gives between the two arrivals, plus two minutes (`clock_checks.py`).
 
-**Cost.** A gap with almost no energy has the same readings and arrivals as a corrected clock, so no rule can tell them apart. Its queue is then billed that much later, and as much time before it stays estimated. A slow clock whose load more than doubles as it is corrected passes for a queue with a gap.
+**Cost.** A gap that passes for a step [leaves as much time estimated](bug-first-queue-billed-twice.md). A slow clock whose load more than doubles as it is corrected passes for a queue with a gap.
 
 **Tests.** `tests/market/test_metering.py`: `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and `test_slow_clock_does_not_pass_as_a_first_queue`; `tests/audit/test_statement_faulty_meters.py`.

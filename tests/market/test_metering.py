@@ -17,6 +17,7 @@ from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
 from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
@@ -288,25 +289,42 @@ def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
     assert bench.get_billed_wh() == 480_000
 
 
-@pytest.mark.parametrize("seed", range(24))
-def test_first_queue_with_a_gap_is_billed_in_full_at_any_load(seed):
-    """A gap with almost no energy passes for a step of the clock, which leaves as much time estimated."""
-    bench, generator = Bench(), np.random.default_rng(seed)
-    start, length = generator.integers(5, 60), generator.integers(19, 45)
-    steps_wh = np.full(8 * 15, 6_000)
-    steps_wh[start : start + length] = gap_step_wh = generator.choice([0, 300, 2_000, 6_000])
+def check_first_queue(steps_wh, signed_minutes):
+    """`steps_wh` is by minute, for 8 intervals. All readings arrive at the end of the last one."""
+    bench = Bench()
     entries = [
         bench.meter.sign_reading(
             bench.start_ms + MINUTE_MS * minute, (CLEAN_WH[0] + int(steps_wh[:minute].sum()), 0, 0, 0)
         )
-        for minute in range(8 * 15 + 1)
-        if not start < minute < start + length
+        for minute in signed_minutes
     ]
     for index in range(1, 9):
         assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
         bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
-    estimated_wh = 50_000 * (length - 1) / 15 * (gap_step_wh < 2_000)
-    assert bench.get_billed_wh() == pytest.approx(steps_wh.sum() + estimated_wh, abs=2)
+    assert bench.get_billed_wh() == pytest.approx(steps_wh.sum(), abs=2)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_first_queue_with_a_gap_is_billed_in_full_at_any_load(seed):
+    generator = np.random.default_rng(seed)
+    start, length = generator.integers(5, 60), generator.integers(19, 45)
+    steps_wh = np.full(8 * 15, 6_000)
+    steps_wh[start : start + length] = generator.choice([0, 300, 2_000, 6_000])
+    check_first_queue(steps_wh, [*range(start + 1), *range(start + length, 8 * 15 + 1)])
+
+
+@pytest.mark.parametrize("period_minutes", [1, 15])
+@pytest.mark.parametrize("second_minute", range(30, 8 * 15 + 1, 15))
+def test_first_queue_with_a_gap_after_its_first_reading_is_billed_once(period_minutes, second_minute):
+    steps_wh = np.random.default_rng(second_minute).integers(0, 200, 8 * 15)
+    check_first_queue(steps_wh, [0, *range(second_minute, 8 * 15 + 1, period_minutes)])
+
+
+@mark_known_bug("an idle gap at the end of a first queue has the readings and arrivals of a corrected clock")
+def test_first_queue_that_ends_with_an_idle_gap_is_billed_once():
+    steps_wh = np.full(8 * 15, 6_000)
+    steps_wh[70:115] = 0
+    check_first_queue(steps_wh, [*range(71), *range(115, 8 * 15 + 1)])
 
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():

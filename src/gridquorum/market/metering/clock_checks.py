@@ -74,6 +74,10 @@ def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> 
     fall_ms, meter[LAST_DELAY_MS] = meter[LAST_DELAY_MS] - delay_ms, delay_ms
     if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE) or fall_ms <= MAX_EVEN_SPAN_MS:
         return False
+    # If `sample` was already late when the base arrived, both were queued, which explains the base's delay.
+    queued_ms = meter[BASE_ARRIVAL_MS] - sample[TIME_MS]
+    if queued_ms > MAX_TIMELY_DELAY_MS:
+        return False
     elapsed_ms = block_ms - meter[BASE_ARRIVAL_MS] + MAX_QUEUED_SPACING_MS
     last, total_wh, last_total_wh = meter[LAST_SPAN:], 0, 0
     for register in range(REGISTER_COUNT):
@@ -81,10 +85,10 @@ def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> 
         if step_wh < 0 or not is_within_rating(step_wh, get_rating_w(meter, register), elapsed_ms):
             return False
         total_wh, last_total_wh = total_wh + step_wh, last_total_wh + last[FIRST_STEP_WH + register]
-    # The rating allows both, so the last power decides if the two times differ enough.
+    # The rating allows both, so the last power decides. Without one, a queued `sample` shows no step.
+    if not last[END_MS]:
+        return bool(block_ms > meter[BASE_ARRIVAL_MS] and queued_ms < 0)
     length_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
-    if not last[END_MS] or 2 * elapsed_ms > length_ms:
-        return True
     last_w = max(last_total_wh, 0) * HOUR_MS // (last[END_MS] - last[START_MS])
     return is_within_rating(total_wh, last_w, min(2 * elapsed_ms, (elapsed_ms + length_ms) // 2))
 
