@@ -235,3 +235,38 @@ def test_zeros_after_a_registers_first_step_have_no_lasting_effect(zero_count, s
         for number, value_wh in enumerate(supplied_wh)
     ]
     check_honest(SingleMeter(), samples, -supplied_wh[-1])
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_high_values_of_a_coarse_register_have_no_lasting_effect(seed):
+    generator, district = random.Random(seed), SingleMeter(1_000)
+    step_wh, glitch_wh = generator.randrange(100, 1_500), 1_000 * generator.randrange(1, 6)
+    start = generator.randrange(3, 30)
+    end = start + generator.randrange(1, 60)
+    samples = [
+        (
+            index * MINUTE_MS,
+            (5_001 + step_wh * index // 1_000) * 1_000 + glitch_wh * (start <= index < end),
+            0,
+        )
+        for index in range(200)
+    ]
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_overlapping_high_values_of_all_registers_have_no_lasting_effect(seed):
+    generator, district, columns_wh = random.Random(seed), SingleMeter(1_000), []
+    district.accounts.metering.table[0, RATINGS_W + HEAT] = district.rating_w
+    for _ in range(4):
+        step_wh, glitch_wh = generator.choice([0, 501, 2_003]), generator.randrange(3_000, 16_000)
+        start = generator.randrange(3, 9)
+        end = start + generator.randrange(1, generator.choice([5, 5, 50]))
+        columns_wh.append([5_000_001 + step_wh * i + glitch_wh * (start <= i < end) for i in range(160)])
+    entries = [
+        district.physics.meters[0].sign_reading(district.start_ms + index * MINUTE_MS, registers_wh)
+        for index, registers_wh in enumerate(zip(*columns_wh, strict=True))
+    ]
+    district.commit(entries, district.start_ms + 160 * MINUTE_MS)
+    drawn_wh, supplied_wh = (values_wh[-1] - values_wh[0] for values_wh in columns_wh[:2])
+    assert (district.list_rules(), district.sum_spans_wh()) == ([], drawn_wh - supplied_wh)

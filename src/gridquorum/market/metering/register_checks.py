@@ -103,8 +103,8 @@ def judge_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) -> 
         copy_columns(sample[REGISTERS_WH:], meter[RESOLUTIONS_WH:], REGISTER_COUNT)
     elif is_continued and _is_base_glitch(meter, sample):
         write_span(meter, base, sample, span)
-        for column in range(RISES_WH, SPIKE_TIMES_MS):
-            meter[column] = 0
+        _rebase_on_refused(meter)
+        _record_spikes(meter, sample)
         copy_columns(refused, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
     elif not _can_follow(meter, base, sample):
         if _is_base_unset(meter, sample) or not _is_excused(meter, sample):
@@ -130,6 +130,19 @@ def continue_base(meter: Int64Array, sample: Int64Array, span: Int64Array) -> No
 def replace_base(meter: Int64Array, sample: Int64Array) -> None:
     meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     copy_columns(sample, meter[BASE:], SAMPLE_SIZE)
+
+
+def _rebase_on_refused(meter: Int64Array) -> None:
+    """Make the last refused sample the base. Only the registers that have fallen use up their spikes."""
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    _record_spikes(meter, refused)
+    for register in range(REGISTER_COUNT):
+        if _compute_step_wh(meter, base, refused, register) < 0:
+            meter[RISES_WH + register] = 0
+            for slot in range(register * SPIKE_SLOT_COUNT, (register + 1) * SPIKE_SLOT_COUNT):
+                meter[SPIKES_WH + slot] = 0
+    copy_columns(base, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
+    copy_columns(refused, base, SAMPLE_SIZE)
 
 
 def _is_excused(meter: Int64Array, sample: Int64Array) -> bool:
@@ -199,11 +212,13 @@ def _rebase_unset_market(meter: Int64Array) -> None:
 def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     """`sample` continues the refused one. Return whether the base was too high, and both are true."""
     previous, refused = meter[PREVIOUS_BASE:], meter[LAST_REFUSED:]
-    if refused[TIME_MS] != meter[GLITCH_START_MS] or sample[TIME_MS] == refused[TIME_MS]:
+    if sample[TIME_MS] == refused[TIME_MS]:
         return False
-    if _is_spike_undone(meter):
+    is_first = refused[TIME_MS] == meter[GLITCH_START_MS]
+    # Several registers may return from their high values in consecutive readings.
+    if (is_first or meter[GLITCH_FALL_COUNT] > 0) and _is_spike_undone(meter, refused):
         return True
-    if not (has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
+    if not (is_first and has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
         return False
     register = find_refused_register(meter)
     if _compute_step_wh(meter, meter[BASE:], refused, register) >= 0 or not _can_follow(
@@ -218,15 +233,15 @@ def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     )
 
 
-def _is_spike_undone(meter: Int64Array) -> bool:
+def _is_spike_undone(meter: Int64Array, sample: Int64Array) -> bool:
     """Whether no register has fallen since the base by more than a recent spike had added to it."""
-    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    base = meter[BASE:]
     for register in range(REGISTER_COUNT):
-        if not _is_plausible(meter, base, refused, register, 0):
-            fall_wh = -_compute_step_wh(meter, base, refused, register)
-            if not 0 < fall_wh <= _get_recent_spike_wh(meter, register, refused[TIME_MS]):
+        if not _is_plausible(meter, base, sample, register, 0):
+            fall_wh = -_compute_step_wh(meter, base, sample, register)
+            if not 0 < fall_wh <= _get_recent_spike_wh(meter, register, sample[TIME_MS]):
                 return False
-    return not _can_follow(meter, base, refused)
+    return not _can_follow(meter, base, sample)
 
 
 def _record_spikes(meter: Int64Array, sample: Int64Array) -> None:
@@ -236,36 +251,39 @@ def _record_spikes(meter: Int64Array, sample: Int64Array) -> None:
     for register in range(REGISTER_COUNT):
         rise_wh, slot = 0, register * SPIKE_SLOT_COUNT + period % SPIKE_SLOT_COUNT
         if has_sample(meter, PREVIOUS_BASE):
-            expected_wh = _extrapolate_step_wh(
-                meter, base, sample, register, base[TIME_MS] - previous[TIME_MS]
-            )
-            drop_wh = _compute_spike_wh(_compute_step_wh(meter, previous, base, register), expected_wh)
+            drop_wh = _compute_spike_wh(meter, previous, base, base, sample, register)
             spike_wh = max(meter[RISES_WH + register], drop_wh)
             if (
                 meter[SPIKE_TIMES_MS + slot] // SPIKE_PERIOD_MS != period
                 or spike_wh >= meter[SPIKES_WH + slot]
             ):
                 meter[SPIKES_WH + slot], meter[SPIKE_TIMES_MS + slot] = spike_wh, base[TIME_MS]
-            expected_wh = _extrapolate_step_wh(
-                meter, previous, base, register, sample[TIME_MS] - base[TIME_MS]
-            )
-            rise_wh = _compute_spike_wh(_compute_step_wh(meter, base, sample, register), expected_wh)
+            rise_wh = _compute_spike_wh(meter, base, sample, previous, base, register)
         meter[RISES_WH + register] = rise_wh
 
 
-def _compute_spike_wh(step_wh: int, expected_wh: int) -> int:
-    excess_wh = step_wh - expected_wh
-    return max(min(excess_wh + excess_wh // SPIKE_TOLERANCE_DIVISOR, step_wh), 0)
-
-
-def _extrapolate_step_wh(
-    meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int, duration_ms: int
+def _compute_spike_wh(
+    meter: Int64Array,
+    start: Int64Array,
+    end: Int64Array,
+    reference_start: Int64Array,
+    reference_end: Int64Array,
+    register: int,
 ) -> int:
-    """Return the step in `duration_ms` at the power between two samples, or MAX_STEP_WH after a long time."""
+    """Return the excess of the step from `start` to `end` over the power between the reference samples."""
+    duration_ms: int = end[TIME_MS] - start[TIME_MS]
     if duration_ms > MAX_GLITCH_MS:  # The product could exceed int64.
-        return MAX_STEP_WH
-    elapsed_ms: int = max(later[TIME_MS] - earlier[TIME_MS], 1)
-    return _compute_step_wh(meter, earlier, later, register) * duration_ms // elapsed_ms
+        return 0
+    resolution_wh = limit_resolution_wh(meter[RESOLUTIONS_WH + register], get_rating_w(meter, register))
+    reference_wh = _compute_step_wh(meter, reference_start, reference_end, register)
+    # A step of one resolution occurs at any power above 0.
+    reference_wh *= reference_wh > resolution_wh
+    reference_ms: int = max(reference_end[TIME_MS] - reference_start[TIME_MS], 1)
+    step_wh = _compute_step_wh(meter, start, end, register)
+    excess_wh = step_wh - reference_wh * duration_ms // reference_ms
+    if excess_wh <= 0:
+        return 0
+    return min(excess_wh + excess_wh // SPIKE_TOLERANCE_DIVISOR + resolution_wh, step_wh)
 
 
 def _record_steps(meter: Int64Array, sample: Int64Array) -> None:
@@ -292,7 +310,8 @@ def _extend_glitch(meter: Int64Array, sample: Int64Array) -> int:
     fall_count = (meter[GLITCH_FALL_COUNT] * has_glitch + 1) * has_fallen
     if not has_glitch:
         meter[GLITCH_START_MS] = sample[TIME_MS]
-    if fall_count > MAX_GLITCH_FALL_COUNT or sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS:
+    is_falling = fall_count > MAX_GLITCH_FALL_COUNT and not _is_spike_undone(meter, sample)
+    if is_falling or sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS:
         return ROLLED_BACK
     meter[GLITCH_FALL_COUNT] = fall_count
     copy_columns(sample, meter[LAST_REFUSED:], SAMPLE_SIZE)
