@@ -11,9 +11,10 @@ Only the grid's meter differs, and with 20 feeders by less than its noise. Whate
 
 **Fix.** Hold no money that the case does not need.
 
-- An open case freezes the collateral of the feeder's sites. So a suspect whose readings do not match the gap has only the excess over its base collateral held. Collateral and hold together cover the same gap as before: up to twice the base collateral.
+- An open case freezes the collateral of the feeder's sites. So a suspect whose readings do not match the gap has nothing held while its deposit, less its debts, covers the gap.
 - A match is a shortfall that explains half of the gap, or a fall in energy that explains two thirds while the other loads are steady.
-- A thief is large enough for the gap in every interval. A site that is once too small for it stops being a suspect, and no unmatched suspect is added while an earlier one remains. Without this step, 65% of the thieves that bid as they meter got an honest site held within a day; with it, 5% (180 trials).
+
+The first fix went further. It [counted the collateral twice](bug-suspects-collateral-counted-twice.md), and [let a thief leave the suspects](bug-thief-dropped-from-suspects.md).
 
 The figures are in [Performance](../docs/performance.md#meters).
 
@@ -26,9 +27,9 @@ The figures are in [Performance](../docs/performance.md#meters).
 | Only the sites whose shape fits the step, after six intervals | 98.6% | 70% | 45% |
 | Nobody if the district's balance leans to the check meter | 97.7% | 82% | 48% |
 
-**Cost.** A thief that bids as it meters usually has nothing held until the gap exceeds its base collateral. If it then defaults, that collateral must also cover its other debts. A case has one more field.
+**Cost.** A case has one more field.
 
-**Still open.** Once the gap exceeds an unmatched suspect's base collateral, the excess is held although the site may be honest. That takes about half a day or more at ordinary prices. Holding nothing would leave the thief's gain unsecured.
+**Still open.** Once an unmatched suspect's debts and the gap exceed its deposit, the gap is held although the site may be honest. Late in a billing period that is at once. Holding nothing would leave the thief's gain unsecured.
 
-**Tests.** `tests/market/test_honest_members.py`: `test_false_check_meter_holds_no_sites_money` and the three tests after it, of which the first is expected to fail.
+**Tests.** `tests/market/test_honest_members.py`: `test_false_check_meter_holds_no_sites_money` and the tests after it, of which the first is expected to fail.
 `test_liar_whose_own_deviation_hides_its_shortfall_is_held` in `tests/market/test_reconciliation.py` checks the amount.

@@ -15,7 +15,6 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.credit.cases import compute_suspect_hold
 from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
@@ -26,8 +25,6 @@ from tests.market.metered_month import run_metering
 SITE_GAIN, TWO_HOURS = 0.75, 8
 CHECK_METER_GAINS = (0.9, 0.96, 0.98, 1.02, 1.04, 1.1)
 LARGE_SHARE = 0.1
-# By market: the mean prices of the honest run.
-PRICES_MICROS_PER_WH = np.array([175, 70])
 
 
 class Lie(NamedTuple):
@@ -80,11 +77,11 @@ def replay_honestly(topology, intervals):
 def replay_lie(topology, intervals, history, start, lie, interval_count):
     """Return the result after `interval_count` intervals, and whether an honest site's money was held.
 
-    A thief is "secured" if it is a suspect whose frozen deposit still covers the gap.
+    Every suspect counts as held, which it is once its deposit less its debts no longer covers the gap.
     """
     checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
     result, has_honest_suspect = "undetected", False
-    suspects, unmatched_suspects, gap_micros = (), (), 0
+    suspects, unmatched_suspects = (), ()
     for index in range(-lie.suspended_count, interval_count):
         deliveries, scheduled_w, table = intervals[start + index]
         gains = np.ones((len(scheduled_w), 1))
@@ -93,8 +90,6 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
             np.rint(values * gains).astype(np.int64)
             for values in (deliveries.net_wh, deliveries.gross_wh, scheduled_w)
         )
-        errors_wh = (net_wh - deliveries.net_wh)[lie.meter] * (-1 if lie.meter < topology.site_count else 1)
-        gap_micros += int(errors_wh @ PRICES_MICROS_PER_WH)
         deliveries = deliveries._replace(net_wh=net_wh, gross_wh=gross_wh)
         scheduled_w = lowered_w if lie.bids_as_metered else scheduled_w
         checks, findings = check_interval(
@@ -108,16 +103,11 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
                 return "named" if flag.site == lie.meter else "honest site named", has_honest_suspect
             suspects, unmatched_suspects = finding.update_suspects(suspects, unmatched_suspects)
             result = "gap only"
-        deposits = topology.required_deposits_micros
-        held_sites = {
-            site
-            for site in suspects
-            if compute_suspect_hold(abs(gap_micros), deposits[site], site not in unmatched_suspects) > 0
-        }
-        # A gap in the sites' favour holds no money.
-        has_honest_suspect |= bool(held_sites - {lie.meter}) and gap_micros > 0
+        # A check meter that reads low makes a gap in the sites' favour, which holds no money.
+        is_gap_positive = (lie.meter < topology.site_count) == (lie.gain < 1)
+        has_honest_suspect |= bool(set(suspects) - {lie.meter}) and is_gap_positive
         if lie.meter in suspects:
-            result = "held" if lie.meter in held_sites else "secured"
+            result = "held"
     return result, has_honest_suspect
 
 

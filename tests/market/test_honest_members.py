@@ -16,6 +16,7 @@ from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, delay_readings, run_district, sum_lines
 from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
+from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, start_district
 
 
@@ -69,19 +70,32 @@ def test_false_check_meter_holds_no_sites_money_beyond_its_deposit():
     assert list_held_sites(district) == []
 
 
-def test_site_that_was_once_too_small_for_a_gap_is_no_suspect():
-    """Site 1 stops for an hour while the gap goes on, and site 5 then grows beyond it."""
-    district = start_false_check_meter()
-    district.run(8)
-    (case,) = district.accounts.cases.open_cases.values()
-    assert case.unmatched_suspects == (0, 1, 2)
-    for loads_kw in ([3_500, 0, 800, 400, 200, 100], [1_200, 1_500, 800, 400, 200, 900]):
-        power_w = np.zeros((len(LOADS_KW) + 2, 2, HORIZON))
-        power_w[:-1, 0] = 1000 * np.array([*loads_kw, 100_000])[:, None]
-        district.publish(power_w)
-        district.run(5)
-    (case,) = district.accounts.cases.open_cases.values()
-    assert case.suspects == (0, 2)
+def check_bypass_is_secured(metered_kw, bypass_kw):
+    """Site 0 meters and bids `metered_kw`, by interval, and draws `bypass_kw` more from interval 8 on."""
+    district = ExactDistrict(0)
+    power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
+    power_w[0, 0], power_w[1, 0] = 1000 * metered_kw, 450_000
+    district.publish(power_w)
+    district.true_wh[:SITE_COUNT, 1:] = power_w[:-1, 0, :-1] // 4
+    district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
+    district.true_wh[SITE_COUNT:, 8:] += 250 * bypass_kw
+    for index in range(HORIZON - 1):
+        district.run_interval(offsets_ms=())
+        (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][0]
+        free_micros = max(bill.deposit_micros - district.sum_lines(0), 0)
+        assert index < 12 or bill.held_micros + free_micros >= min(gap_micros, bill.deposit_micros) > 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_thiefs_hold_and_free_deposit_cover_the_gap_whatever_its_meter_shows_later(seed):
+    generator, metered_kw = np.random.default_rng(seed), np.full(HORIZON, 340)
+    start = generator.integers(14, 30)
+    metered_kw[start : start + (0, 1, HORIZON)[seed % 3]] = generator.integers(0, 100)
+    check_bypass_is_secured(metered_kw, generator.integers(80, 160))
+
+
+def test_bypass_that_exceeds_the_metered_load_is_secured():
+    check_bypass_is_secured(np.full(HORIZON, 200), 250)
 
 
 def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():

@@ -165,13 +165,16 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
         LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
-    # No site matches the gap, so both are suspects by their size, and their frozen deposits secure it.
+    # No site matches the gap, so both are suspects by their size.
     assert district.accounts.cases.open_cases[1].suspects == (0, 1)
     district.publish()
     for _ in range(HORIZON):
         district.run(1, lost_meters=(len(LOADS_KW),))
         (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][1]
-        assert bill.held_micros == max(gap_micros - bill.deposit_micros, 0)
+        debt_micros = district.sum_lines(1) - bill.held_micros
+        assert bill.held_micros == min(gap_micros, bill.deposit_micros) * (
+            debt_micros + gap_micros > bill.deposit_micros
+        )
     assert 1 in list_held_sites(district)
 
 

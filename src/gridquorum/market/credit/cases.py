@@ -52,12 +52,16 @@ def has_gap_account(flag: Flag) -> bool:
     return flag.rule not in (RULE_QUARANTINE, RULE_OVERDUE_CALL)
 
 
-def compute_suspect_hold(gap_micros: int, deposit_micros: int, is_matched: bool) -> int:
+def compute_suspect_hold(
+    gap_micros: int, collateral_micros: int, free_deposit_micros: int, is_matched: bool
+) -> int:
     """A suspect may be honest, and the false meter decides how large the gap grows, so the hold has a cap.
 
-    Most unmatched suspects are honest. The open case freezes their deposits, which secure that much already.
+    Most unmatched suspects are honest. The open case freezes their `collateral_micros`, which secures the gap
+    only as long as `free_deposit_micros`, the deposit less all debts, covers it.
     """
-    return min(gap_micros - (0 if is_matched else deposit_micros), deposit_micros)
+    amount_micros = min(gap_micros, collateral_micros)
+    return amount_micros if is_matched or amount_micros > free_deposit_micros else 0
 
 
 def get_flagged_sites(cases: Cases) -> set[int]:

@@ -45,24 +45,18 @@ class Finding(NamedTuple):
     suspects: tuple[int, ...] = ()
     # Those of them whose own readings do not match the gap.
     unmatched_suspects: tuple[int, ...] = ()
-    # The sites that are large enough for the part of the gap which honest meters cannot explain.
-    possible_sites: tuple[int, ...] = ()
 
     def update_suspects(
         self, sites: tuple[int, ...], unmatched_sites: tuple[int, ...]
     ) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Return a case's suspects and its unmatched ones, which were the arguments before this finding.
 
-        A thief is large enough in every interval, and an honest site only in some. So no unmatched suspect is
-        added while an earlier one can still have caused the gap.
+        No suspect is removed, because a thief with a bypass can choose what its meter shows.
         """
         if not self.suspects:
             return sites, unmatched_sites
-        remaining = set(sites).intersection(self.possible_sites)
-        if not (unmatched_sites and remaining):
-            return self.suspects, self.unmatched_suspects
-        matched = set(self.suspects).difference(self.unmatched_suspects)
-        return tuple(sorted(remaining | matched)), tuple(sorted(remaining - matched))
+        all_sites, matched = {*sites, *self.suspects}, set(self.suspects).difference(self.unmatched_suspects)
+        return tuple(sorted(all_sites)), tuple(sorted(all_sites - matched))
 
 
 def create_gap_checks(topology: Topology) -> GapChecks:
@@ -106,8 +100,8 @@ def check_gaps(
         parameters.feeder_loss_ppm,
     )
     findings = [
-        *_list_findings(topology, checks.feeder_evidence, result, deliveries.gross_wh, height),
-        *_list_findings(topology, checks.district_evidence, witness, deliveries.gross_wh, height),
+        *_list_findings(topology, checks.feeder_evidence, result, deliveries, height),
+        *_list_findings(topology, checks.district_evidence, witness, deliveries, height),
     ]
     undecided: set[int | None] = {index - 1 for index in np.flatnonzero(result.is_undecided).tolist()}
     return checks, findings, undecided | {None} if witness.is_undecided[0] else undecided
@@ -182,18 +176,19 @@ def _narrow_check_meter_slack(topology: Topology, feeders: Balances, sample: Sam
 
 
 def _list_findings(
-    topology: Topology, evidence: Evidence, result: Result, gross_wh: Int64Array, height: int
+    topology: Topology, evidence: Evidence, result: Result, deliveries: Deliveries, height: int
 ) -> Iterator[Finding]:
+    headroom_wh = topology.connections_w[..., 1] // QWH_PER_WH - deliveries.net_wh[: topology.site_count]
     for balance, market in np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist():
         feeder = balance - 1 if balance else None
         meters = np.array(topology.feeder_sites[balance - 1] if balance else topology.district_meters, int)
         sites = meters[meters < topology.site_count]
-        suspect_sites, site, unmatched_sites, possible_sites = suspects.attribute_gap(
-            evidence, result, balance, market, sites, gross_wh
+        suspect_sites, site, unmatched_sites = suspects.attribute_gap(
+            evidence, result, balance, market, sites, deliveries.gross_wh, headroom_wh
         )
         rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
         residual_wh, band_wh, step_wh = (int(values[balance, market]) for values in result[:3])
-        throughput_wh = int(gross_wh[meters, market].sum()) + gaps.ENERGY_FLOOR_WH
+        throughput_wh = int(deliveries.gross_wh[meters, market].sum()) + gaps.ENERGY_FLOOR_WH
         numbers = (
             ("market", market),
             ("residual_wh", residual_wh),
@@ -203,4 +198,4 @@ def _list_findings(
         )
         heights = (int(evidence.first_heights[balance, market]), height)
         flag = Flag(site, rule, None, feeder, numbers, heights, Clearance.RULING)
-        yield Finding(flag, suspect_sites, unmatched_sites, possible_sites)
+        yield Finding(flag, suspect_sites, unmatched_sites)

@@ -48,7 +48,6 @@ class Attribution(NamedTuple):
     suspects: tuple[int, ...]
     named_site: int | None
     unmatched_suspects: tuple[int, ...] = ()
-    possible_sites: tuple[int, ...] = ()
 
 
 def create_evidence(meter_count: int, balance_count: int) -> Evidence:
@@ -86,8 +85,9 @@ def attribute_gap(
     market: int,
     sites: Int64Array,
     gross_wh: Int64Array,
+    headroom_wh: Int64Array,
 ) -> Attribution:
-    """`sites` are those of the balance. `gross_wh` is by meter, in this interval."""
+    """`sites` are those of the balance. `headroom_wh` is each site's draw limit less its metered energy."""
     gap_wh, check_misfit_wh, witness_bound_wh = evidence.sums_wh[:, balance, market].tolist()
     if CLOSE_MARGIN * check_misfit_wh < gap_wh:
         return Attribution((), None)
@@ -100,9 +100,10 @@ def attribute_gap(
     )
     is_suspect = is_supported = is_close
     if sample_count >= MIN_SAMPLE_COUNT and not is_close.any():
-        is_suspect = is_match | (
-            gross_wh[sites, market] >= MIN_METERED_PER_GAP * abs(result.step_wh[balance, market])
-        )
+        step_wh = abs(result.step_wh[balance, market])
+        is_suspect = is_match | (gross_wh[sites, market] >= MIN_METERED_PER_GAP * step_wh)
+        # A bypass changes no reading, so only the site's connection bounds it.
+        is_suspect |= headroom_wh[sites, market] >= step_wh
         # Among loads that vary by as much as the gap, some fall always matches it.
         changes_wh = np.abs(fall_misfits_wh - gap_wh)
         is_sole_fall = (CLOSE_MARGIN * fall_misfits_wh < gap_wh) & (changes_wh.sum() - changes_wh < gap_wh)
@@ -117,9 +118,7 @@ def attribute_gap(
         and 4 * check_misfit_wh > 3 * gap_wh
     )
     unmatched_suspects = tuple(sites[is_suspect & ~is_supported].tolist())
-    certain_wh = abs(result.step_wh[balance, market]) - result.step_bound_wh[balance, market]
-    possible_sites = tuple(sites[gross_wh[sites, market] >= MIN_METERED_PER_GAP * certain_wh].tolist())
-    return Attribution(suspects, suspects[0] if is_named else None, unmatched_suspects, possible_sites)
+    return Attribution(suspects, suspects[0] if is_named else None, unmatched_suspects)
 
 
 def _decay(sums: Int64Array) -> Int64Array:

@@ -88,7 +88,7 @@ def bill_interval(
     loss_rates = draft.bill_gaps(cases, undecided_feeders)
     draft.apply_rulings(cases)
     balancing_rate, rent_rate = draft.pay_out_accounts()
-    draft.hold_money(cases)
+    draft.hold_money(cases, clearing_rules.compute_uncovered_debts(accounts.clearing))
 
     clearing = record_trades(
         topology, accounts.clearing, interval, position, metered_w, draft, reference_prices

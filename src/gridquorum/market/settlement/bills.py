@@ -388,8 +388,12 @@ class Draft:
                 penalty = min(max(ruling.penalty_micros, limit // MIN_PENALTIES_PER_DEPOSIT), limit)
                 self.add_charges(LineKind.PENALTY, {site: penalty})
 
-    def hold_money(self, cases: Cases) -> None:
-        """A flagged site is paid nothing. It and each suspect cover the unexplained energy of their case."""
+    def hold_money(self, cases: Cases, uncovered_micros: Int64Array) -> None:
+        """A flagged site is paid nothing. It and each suspect cover the unexplained energy of their case.
+
+        `uncovered_micros` is each site's debt before these bills, including its hold, less its deposit.
+        """
+        free_deposits = self._held - uncovered_micros - self.sum_lines()
         flags, disputed = list_flags(cases), np.zeros_like(self._held)
         gap_flags = [flag for flag in flags if has_gap_account(flag)]
         suspect_feeders = {case.flag.feeder for case in cases.open_cases.values() if case.suspects}
@@ -397,8 +401,11 @@ class Draft:
             flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
             unmatched_sites = set(case.unmatched_suspects)
             for site in case.suspects:
-                deposit = self._topology.required_deposits_micros[site]
-                amount = compute_suspect_hold(unexplained, deposit, site not in unmatched_sites)
+                collateral, is_matched = (
+                    self._topology.required_deposits_micros[site],
+                    site not in unmatched_sites,
+                )
+                amount = compute_suspect_hold(unexplained, collateral, int(free_deposits[site]), is_matched)
                 disputed[site] = max(disputed[site], amount)
             if flag.site is not None and has_gap_account(flag):
                 site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})

@@ -236,7 +236,7 @@ def book_bills(
         parameters,
         clearing.calls,
         clearing.payments_micros,
-        _compute_uncovered_debts(clearing),
+        compute_uncovered_debts(clearing),
         (interval + 1) * INTERVAL_MS,
         issue_ms,
         clearing.complete_until_ms,
@@ -286,7 +286,7 @@ def _sum_invoices(clearing: Clearing) -> Int64Array:
     return debts_micros
 
 
-def _compute_uncovered_debts(clearing: Clearing) -> Int64Array:
+def compute_uncovered_debts(clearing: Clearing) -> Int64Array:
     """A gain from a site that has missed a call covers no debt, because its default would unwind that."""
     periods, calls = (*clearing.closed_periods, clearing.open_period), clearing.calls
     debts_micros = sum(period.amounts_micros for period in periods) + clearing.arrears_micros
