@@ -165,8 +165,8 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
         LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
-    # No site matches the gap, so both are suspects by their size.
-    assert district.accounts.cases.open_cases[1].suspects == (0, 1)
+    # No site matches the gap, so each whose load or unused connection is large enough is a suspect.
+    assert district.accounts.cases.open_cases[1].suspects == (0, 1, 2)
     district.publish()
     for _ in range(HORIZON):
         district.run(1, lost_meters=(len(LOADS_KW),))
