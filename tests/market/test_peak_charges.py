@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
+from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import BillingParameters
@@ -20,7 +22,7 @@ from tests.audit.ledgers import seal_run, write_copy
 from tests.known_bugs import mark_known_bug
 from tests.market import plant_district
 from tests.market.metered_district import START_INTERVAL
-from tests.market.test_late_readings import GRID, ExactDistrict
+from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
 
 PRICE_MICROS_PER_KW, BASE_PEAK_W, INTERVAL_COUNT = 12_000_000, 500_000, 12
 # The second month begins with the district's seventh interval.
@@ -44,6 +46,12 @@ def declare_charge(district, charge, is_congested=False):
     limits_w = encode_power_vector(np.full(VECTOR_SHAPE, 800_000))
     tariff = Tariff(GRID, 2 + district.height, 0, encode_vector32(prices), limits_w, None, 0, charge)
     assert district.commit([district.sign(tariff, district.keys.sites[GRID].bidding)]) == []
+
+
+def change_approved_rate(district, micros_per_kw):
+    change = ParameterChange(0, {"billing.peak_charge_micros_per_kw": micros_per_kw})
+    members = Members(district.genesis, [AppliedChange(district.height, district.time_ms, change)])
+    district.topology = Topology(members, district.topology.quorum)
 
 
 def compute_cost_micros(district, months=(slice(6), slice(6, INTERVAL_COUNT))):
@@ -85,6 +93,81 @@ def test_false_months_do_not_bill_a_peak_again():
         district.run_interval()
     cost_micros = compute_cost_micros(district, [slice(INTERVAL_COUNT)])
     assert 0 < -district.sum_lines(GRID, LineKind.PEAK_CHARGE) <= cost_micros
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("late_count", [0, 9])
+def test_import_that_the_other_meters_refute_is_no_peak(seed, late_count):
+    """The grid's register jumps in one of the first intervals. Its readings are late from the second on."""
+    district, generator = start_district(seed, PRICE_MICROS_PER_KW), np.random.default_rng(seed)
+    cost_micros = compute_cost_micros(district)
+    district.true_wh[GRID, generator.integers(6)] += generator.integers(100_000, 200_000)
+    for index in range(INTERVAL_COUNT):
+        district.run_interval({GRID: 0} if 0 < index < late_count else {})
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
+
+
+@mark_known_bug("a meter without readings at an interval's bill refutes no import within its connection")
+def test_import_that_late_readings_refute_is_no_peak():
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    cost_micros = compute_cost_micros(district)
+    district.true_wh[GRID, 0] += 200_000
+    for index in range(INTERVAL_COUNT):
+        district.run_interval({CHECK_METER: 0} if index == 0 else {})
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_late_readings_of_any_meter_refute_no_true_peak(seed):
+    district, generator = start_district(seed, PRICE_MICROS_PER_KW), np.random.default_rng(seed)
+    for _ in range(INTERVAL_COUNT - 1):
+        counts = generator.choice([0, 0, 0, 1, 3, 7], len(district.meters))
+        district.run_interval(dict(enumerate(counts.tolist())))
+    district.run_interval()
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+
+
+def declare_base_peak(district, base_peak_w, own_draw_w):
+    base_peaks_w, starts = (base_peak_w - own_draw_w,) * HORIZON, (START_INTERVAL,) * 2
+    declare_charge(district, PeakCharge(PRICE_MICROS_PER_KW, base_peaks_w, starts, (1 << 50) + base_peak_w))
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("late_count", [0, 9])
+def test_each_rise_above_the_months_peak_and_the_current_base_is_paid(seed, late_count):
+    district, generator = start_district(seed, PRICE_MICROS_PER_KW), np.random.default_rng(seed)
+    peak_w = expected_w = 0
+    for index in range(INTERVAL_COUNT):
+        base_peak_w = int(generator.choice([BASE_PEAK_W, 800_000, max(peak_w, BASE_PEAK_W)]))
+        own_draw_w = int(generator.integers(100_000))
+        declare_base_peak(district, base_peak_w, own_draw_w)
+        district.run_interval({GRID: 0} if index < late_count else {})
+        import_w = QWH_PER_WH * int(district.true_wh[GRID, index]) + own_draw_w
+        expected_w += max(import_w - max(peak_w, base_peak_w), 0)
+        peak_w = max(peak_w, import_w)
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == expected_w * PRICE_MICROS_PER_KW // 1000
+
+
+def test_false_bases_bill_no_more_than_the_highest_import():
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    for index in range(INTERVAL_COUNT):
+        declare_base_peak(district, index * 10_000_000, index * 10_000_000)
+        district.run_interval()
+    peak_w = QWH_PER_WH * int(district.true_wh[GRID, :INTERVAL_COUNT].max())
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == peak_w * PRICE_MICROS_PER_KW // 1000
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_late_peak_is_paid_at_the_approved_rate_of_its_interval(seed):
+    totals_micros = []
+    for late_count in (0, 9):
+        district = start_district(seed, PRICE_MICROS_PER_KW)
+        for index in range(INTERVAL_COUNT):
+            if index == 4:
+                change_approved_rate(district, PRICE_MICROS_PER_KW // 3)
+            district.run_interval({GRID: 0} if index < late_count else {})
+        totals_micros.append(-district.sum_lines(GRID, LineKind.PEAK_CHARGE))
+    assert 0 < totals_micros[0] == totals_micros[1] < compute_cost_micros(district)
 
 
 @pytest.mark.parametrize("own_load_kw", [0, 50])

@@ -47,6 +47,8 @@ class PeakCharge(Record, frozen=True):
     base_peaks_w: Annotated[tuple[Counter, ...], Meta(min_length=HORIZON, max_length=HORIZON)]
     # Of the month of the interval before the tariff's `first_interval`, and of the next month.
     month_start_intervals: tuple[Counter, Counter]
+    # The base peak plus a secret constant. It shows a change of the base, but not the holder's own draw.
+    masked_base_peak_w: Counter = 0
 
 
 class Tariff(Record, frozen=True, tag=31):

@@ -288,7 +288,7 @@ class AgentCore:
 
     def _sign_tariff(self, plan: LocalPlan | None, first_solve: int) -> Entry | None:
         self._tariff_forecast = self.planner.forecast
-        tariff = create_tariff(self.planner, self.site, plan, self.controller.interval)
+        tariff = create_tariff(self.planner, self.site, plan, self.controller.interval, self.key)
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff

@@ -11,7 +11,8 @@ from typing import Final
 import numpy as np
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.encoding import MAX_COUNTER, encode_power_vector, encode_vector32
+from gridquorum.protocol.encoding import MAX_COUNTER, encode_power_vector, encode_vector32, hash_record
+from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payments import PeakCharge, Tariff
 from gridquorum.protocol.units import (
     ELECTRICITY,
@@ -28,7 +29,7 @@ _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
 
 def create_tariff(
-    planner: SitePlanner, site: int, plan: LocalPlan | None, current_interval: int
+    planner: SitePlanner, site: int, plan: LocalPlan | None, current_interval: int, key: SigningKey
 ) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices.
 
@@ -65,12 +66,12 @@ def create_tariff(
         ),
         encode_power_vector(_convert_limits(limits_kw)),
         current_limits_w,
-        peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0]),
+        peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
     )
 
 
 def _create_peak_charge(
-    planner: SitePlanner, grids: list[Grid], first_interval: int, own_draw_kw: FloatArray
+    planner: SitePlanner, grids: list[Grid], first_interval: int, own_draw_kw: FloatArray, key: SigningKey
 ) -> PeakCharge | None:
     """The site's one meter does not show the separate peaks of several `grids`."""
     grid = grids[0]
@@ -80,10 +81,12 @@ def _create_peak_charge(
     month_start = datetime.datetime(time.year, time.month, 1, tzinfo=time.tzinfo)
     next_start = (month_start + datetime.timedelta(days=31)).replace(day=1)
     price_micros = grid.peak_charge_per_kw * MICROS_PER_CURRENCY / planner.account_unit_value
+    mask_w = int.from_bytes(hash_record(b"base peak mask", key.seed)) % (MAX_COUNTER - MAX_POWER_W)
     return PeakCharge(
         round(min(price_micros, MAX_COUNTER)),
         tuple(_convert_limits((grid.base_peak_kw or 0.0) - own_draw_kw).tolist()),
         (int(month_start.timestamp()) // INTERVAL_SECONDS, int(next_start.timestamp()) // INTERVAL_SECONDS),
+        mask_w + int(_convert_limits(np.array(grid.base_peak_kw or 0.0))),
     )
 
 

@@ -107,6 +107,22 @@ def check_gaps(
     return checks, findings, undecided | {None} if witness.is_undecided[0] else undecided
 
 
+def bound_import_wh(
+    topology: Topology, deliveries: Deliveries, meter_table: Int64Array, grid_site: int
+) -> tuple[int, int]:
+    """Return the most that the other meters can have drawn from `grid_site`, and honest meters' error."""
+    slack_wh = _compute_slack_wh(topology, _create_feeder_balances(topology), deliveries)[0]
+    meters, parameters = topology.district_meters + topology.grid_sites, topology.parameters
+    other_meters = [meter for meter in meters if meter != grid_site]
+    drawn_wh, throughput_wh = (
+        int((energy_wh + slack_wh)[other_meters, ELECTRICITY].sum())
+        for energy_wh in (deliveries.net_wh, deliveries.gross_wh)
+    )
+    error_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + gaps.LOSS_UNCERTAINTY_PPM
+    rounding_wh = int(compute_rounding_wh(meter_table)[meters, ELECTRICITY].sum())
+    return drawn_wh, throughput_wh * error_ppm // PPM + rounding_wh
+
+
 def record_ruling(checks: GapChecks, feeder: int | None, includes_district: bool) -> GapChecks:
     if feeder is not None:
         checks = replace(checks, feeders=gaps.reset_balance(checks.feeders, 1 + feeder))

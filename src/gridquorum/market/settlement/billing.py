@@ -16,7 +16,11 @@ from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.exposure import record_trades
-from gridquorum.market.settlement.peak_charges import bill_peak_charges
+from gridquorum.market.settlement.peak_charges import (
+    bill_peak_charges,
+    compute_peak_limits,
+    record_peak_limits,
+)
 from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
@@ -71,13 +75,12 @@ def bill_interval(
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
+    peak_limits = {
+        site: compute_peak_limits(topology, deliveries, accounts.metering.table, site)
+        for site in position.rents
+    }
     peak_charges, peak_micros = bill_peak_charges(
-        accounts.peak_charges,
-        parameters.peak_charge_micros_per_kw,
-        interval,
-        position,
-        deliveries,
-        draft.sum_lines(LineKind.RENT),
+        accounts.peak_charges, peak_limits, interval, position, deliveries, draft.sum_lines(LineKind.RENT)
     )
     draft.add_line(LineKind.PEAK_CHARGE, None, peak_micros)
     draft.collect_feeder_rent()
@@ -151,13 +154,14 @@ def bill_interval(
     price_history = accounts.price_history
     if is_planned:
         price_history = record_prices(parameters, price_history, interval, position.shadow_prices)
+    usage = record_peak_limits(draft.record_estimates(accounts.metering.usage), interval, peak_limits)
     accounts = replace(
         accounts,
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
         peak_charges=peak_charges,
-        metering=replace(accounts.metering, usage=draft.record_estimates(accounts.metering.usage)),
+        metering=replace(accounts.metering, usage=usage),
         credit=credit,
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,

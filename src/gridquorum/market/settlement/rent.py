@@ -34,6 +34,7 @@ class GridTerms(Record, frozen=True):
     peak_price_micros_per_kw: int = 0
     base_peak_w: int = 0
     month_start_interval: int = 0
+    masked_base_peak_w: int = 0
 
 
 class RentTrade(Record, frozen=True):
@@ -84,6 +85,7 @@ def get_terms(tariff: Tariff, interval: int) -> GridTerms:
         peak_price_micros_per_kw=charge.price_micros_per_kw,
         base_peak_w=charge.base_peaks_w[column],
         month_start_interval=starts[interval >= starts[1]],
+        masked_base_peak_w=charge.masked_base_peak_w,
     )
 
 
