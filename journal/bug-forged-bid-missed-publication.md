@@ -7,7 +7,7 @@
 **Cause:** The simulated attack, not the validators. Only a site's last accepted bid is checked. The colluders took turns to forge, and lost every
 16th batch on purpose. In both runs that was the last round's forged batch, so every published bid was validly signed.
 
-**Fix:** Each colluder forges in every round. On overloaded cores, 1 of 21 runs still had no flag, probably because the sites had left those relays
+**Fix:** Each colluder forges in every round. On overloaded cores, 1 of 24 runs still had no flag, probably because the sites had left those relays
 in the cold first solve. So the test repeats the step at its end; its other steps and its assertions remain.
 
 **Test:** The same one. In the two runs that were inspected, both steps raised the flag.

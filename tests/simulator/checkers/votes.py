@@ -62,7 +62,9 @@ class VoteChecker:
         That is excused only if a quorum has greeted it, and no honest greeting has shown such a vote.
         """
         self.suspected_indexes.remove(host.index)
-        own_votes, floor = host.node.simplex.own_votes, host.node.store.voting_floor
+        own_votes = host.node.simplex.own_votes
+        # Earlier votes of a successor's seat are its predecessor's.
+        floor = max(host.node.store.voting_floor, host.initial_committee.first_view)
         if len({peer for peer, _ in host.greetings}) < self._quorum - 1:
             raise CheckError(f"{host.name} trusts its disk before a quorum has greeted it")
         lost_statements = [
