@@ -1,19 +1,22 @@
 """More than f validators lose their votes at once. The cluster's checkers judge every vote and receipt."""
 
 import asyncio
+import time
 from random import Random
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
-from gridquorum.validator.hosting.port_probe import PortProbe
+from gridquorum.validator.hosting.port_probe import GREETING_TIMEOUT_S, PortProbe
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
+from tests.simulator.district import get_key
 from tests.simulator.faults import delay_messages
 from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
 
@@ -103,6 +106,32 @@ def test_quorum_of_lost_disks_resumes_only_with_consent(create_cluster):
     check_progress(cluster)
 
 
+@pytest.mark.parametrize(("validator_count", "lost_count"), [(4, 3), (4, 4), (7, 5)])
+def test_recovery_waits_for_an_owner_who_has_not_accepted_the_loss(
+    create_cluster, validator_count, lost_count
+):
+    cluster = create_cluster(validator_count=validator_count)
+    wiped, laggards = cluster.hosts[:lost_count], cluster.hosts[lost_count:]
+    holder, *consenting = wiped
+    run_to_height(cluster, 5)
+    drop_messages(cluster, lambda sender, receiver, _: sender in laggards or receiver in laggards)
+    run_to_height(cluster, 20)
+    header, intact_disk = holder.node.chain.tip.header, holder.disk.device.copy()
+    lose_disks(cluster, wiped)
+    heal_network(cluster)
+    cluster.scheduler.run_for(2000)
+    for host in consenting:
+        host.node.joint_recovery.is_loss_accepted = True
+    check_halt(cluster)
+    for host in consenting:
+        assert list_causes(host)["loss_possible"].endswith(f": {cluster.committee.cards[holder.index].name}")
+    lose_disks(cluster, [holder], {holder: intact_disk})
+    # `intact_disk` has every vote of `holder`.
+    del cluster.votes._forgotten_terms[holder.index]
+    check_progress(cluster)
+    assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
 def test_validator_votes_again_after_each_of_many_lost_disks(create_cluster):
     cluster = create_cluster()
     check_progress(cluster)
@@ -152,6 +181,59 @@ def test_validators_without_votes_are_no_quorum_that_knows_the_handovers(create_
     lose_disks(cluster, wiped)
     check_halt(cluster)
     assert exchange.authorize(exchange._shared_key.public_key) is not None
+
+
+def test_starting_validator_accepts_handovers_although_a_quorum_is_connected(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node, key = cluster.hosts[0].node, cluster.hosts[0].key
+    exchange = HandoverExchange(node, node.chain.epochs, key, lambda _: None)
+    PortProbe(node, key, HealthTracker(node))
+    assert exchange.authorize(exchange._shared_key.public_key) is not None
+
+
+def test_handovers_are_resent_within_the_greeting_timeout_while_a_connection_hangs(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    exchange = HandoverExchange(node, node.chain.epochs, get_key("tls", 0), lambda _: None)
+    # The committee must differ from the founders.
+    node.genesis = replace(node.genesis, validators=node.genesis.validators[::-1])
+    node.disconnect_peer(3)
+
+    async def check_resend():
+        attempts = asyncio.Queue()
+
+        async def block_exchange(card, key, frames):
+            attempts.put_nowait((card, frames))
+            await asyncio.Event().wait()
+
+        with mock.patch.multiple(exchange, _exchange=block_exchange, _frames=[b"proof"]):
+            task = asyncio.create_task(exchange.run())
+            assert await asyncio.wait_for(attempts.get(), 10) == (node.committee.cards[3], [b"proof"])
+            await asyncio.sleep(GREETING_TIMEOUT_S * 0.75)
+            assert not attempts.empty()
+            task.cancel()
+
+    asyncio.run(check_resend())
+
+
+def test_proved_handover_restarts_the_greeting_timeout(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    probe = PortProbe(node, cluster.hosts[0].key, HealthTracker(node))
+    node.peers.by_index[3].status = None
+
+    async def check_timeout():
+        task = asyncio.create_task(probe._wait_for_greetings())
+        await asyncio.sleep(GREETING_TIMEOUT_S / 4)
+        start_s = time.monotonic()
+        probe.restart_greeting_timeout()
+        await task
+        assert time.monotonic() - start_s >= GREETING_TIMEOUT_S
+
+    asyncio.run(check_timeout())
 
 
 def test_first_vote_waits_for_a_peer_that_runs_but_has_not_dialled_yet(create_cluster):

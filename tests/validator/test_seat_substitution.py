@@ -29,7 +29,7 @@ def process(tmp_path):
     node.recovery.set_key_exclusive(True)
     node.joint_recovery.is_loss_accepted = True
     for peer in (1, 2):
-        connect_peer(process, peer)
+        connect_peer(process, peer, is_loss_accepted=True)
     handover = SeatReplacement(SEAT, card.signing_key, replace(card, signing_key=SUCCESSOR_KEY))
     process._substitution._epochs = node.chain.epochs.hand_over(10, handover)
     with closing(process._disk):

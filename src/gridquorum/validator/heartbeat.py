@@ -14,6 +14,7 @@ from gridquorum.validator.effects import Outbox
 from gridquorum.validator.messages import Greeting, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.joint_recovery import JointRecovery
 
 # During a solve a peer gets one periodic status in this many; all of them would be a tenth of the messages.
 ROUND_STATUS_SPACING: Final = 4
@@ -28,6 +29,7 @@ class Heartbeat:
         chain: Chain,
         store: Store,
         peers: Peers,
+        joint_recovery: JointRecovery,
         pacemaker: Pacemaker,
         clock: DistrictClock,
         outbox: Outbox,
@@ -38,6 +40,7 @@ class Heartbeat:
         self._chain = chain
         self._store = store
         self._peers = peers
+        self._joint_recovery = joint_recovery
         self._pacemaker = pacemaker
         self._clock = clock
         self._outbox = outbox
@@ -126,5 +129,6 @@ class Heartbeat:
             max(len(self._complaint_terms) - 1, 0),
             self._late_view,
             self._chain.is_replay_deferred,
+            self._joint_recovery.is_loss_accepted,
         )
         self._outbox.send(peer, status)

@@ -67,6 +67,8 @@ class Status(Record, frozen=True, tag=11):
     late_view: Counter = 0
     # Whether the sender holds blocks above `height` that it has yet to execute.
     is_replay_deferred: bool = False
+    # Whether the sender's owner accepts a loss of blocks; see voting/joint_recovery.py.
+    is_loss_accepted: bool = False
 
     @property
     def complaint_terms(self) -> range:

@@ -116,7 +116,9 @@ class Node:
             chain, self.relay, dissemination, self.clients, self.offloader, self.stage_times, clock
         )
         self.vote_log = VoteLog(simplex, store, peers, self.stage_times, tags, outbox)
-        self._heartbeat = Heartbeat(index, nonce, simplex, chain, store, peers, pacemaker, self.clock, outbox)
+        self._heartbeat = Heartbeat(
+            index, nonce, simplex, chain, store, peers, self.joint_recovery, pacemaker, self.clock, outbox
+        )
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)

@@ -4,7 +4,8 @@ Peers connect only to the keys of the latest committee that each of them knows. 
 disk may know none of the successors, and one that missed its own replacement is refused by all. So:
 
 - A validator sends its handovers to each seat that is not connected. The receiver may not know the sender,
-  which therefore uses a key that anyone can derive. Only a receiver without a quorum accepts that key.
+  which therefore uses a key that anyone can derive. A receiver accepts that key only while it starts, or
+  has no quorum.
 - A validator without a quorum asks its peers for theirs. It uses its TLS key, which displaces no peer link.
 - A successor's `init` asks the founders in the same way, since they answer also while they admit no clients.
 
@@ -18,6 +19,7 @@ from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
+from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.encoding import Digest, PublicKey, decode, encode, hash_record
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
 from gridquorum.protocol.errors import VerificationError
@@ -62,7 +64,9 @@ class HandoverExchange:
 
     def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         if key == self._shared_key.public_key:
-            return None if self._has_quorum() else (EXCHANGE_LIMITS, ExchangeHandler([], self._receive_frame))
+            # Until this validator may vote, the connected quorum may consist of outdated backups.
+            is_current = self._has_quorum() and self._node.recovery.may_rejoin
+            return None if is_current else (EXCHANGE_LIMITS, ExchangeHandler([], self._receive_frame))
         for committee in reversed(self._node.chain.epochs.committees):
             if any(card.tls_key == key for card in committee.cards):
                 # A replaced validator learns nothing after its own handover.
@@ -72,20 +76,31 @@ class HandoverExchange:
 
     async def run(self) -> None:
         """Run until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._request_handovers())
+            while True:
+                # As often as a dialer, and concurrently, to arrive within a starting peer's greeting timeout.
+                await asyncio.sleep(MAX_BACKOFF_S)
+                node, absent = self._node, self._list_absent_cards()
+                has_successor = node.committee.cards != node.genesis.validators
+                if absent and has_successor and (frames := self._read_frames()):
+                    for card in absent:
+                        tasks.create_task(self._exchange(card, self._shared_key, frames))
+
+    async def _request_handovers(self) -> None:
         node = self._node
         while True:
             await asyncio.sleep(EXCHANGE_INTERVAL_S)
-            cards, peers = self.epochs.committee.cards, node.peers.by_index.items()
-            absent = [cards[index] for index, peer in peers if not (peer.is_connected or self.is_replaced)]
-            attempts = []
+            cards, absent = self.epochs.committee.cards, self._list_absent_cards()
             if absent and not self._has_quorum():
                 # A successor may need the proofs that a snapshot has skipped here.
                 is_complete = len(self._read_frames()) == node.chain.epochs.committee.epoch
-                asked = absent if is_complete else [cards[index] for index, _ in peers]
-                attempts += [self._exchange(card, self._tls_key, []) for card in asked]
-            if absent and node.committee.cards != node.genesis.validators and (frames := self._read_frames()):
-                attempts += [self._exchange(card, self._shared_key, frames) for card in absent]
-            await asyncio.gather(*attempts)
+                asked = absent if is_complete else [cards[index] for index in node.peers.by_index]
+                await asyncio.gather(*(self._exchange(card, self._tls_key, []) for card in asked))
+
+    def _list_absent_cards(self) -> list[ValidatorCard]:
+        cards, peers = self.epochs.committee.cards, self._node.peers.by_index.items()
+        return [cards[index] for index, peer in peers if not (peer.is_connected or self.is_replaced)]
 
     def _has_quorum(self) -> bool:
         """Validators that have lost votes may have lost handovers too."""

@@ -211,6 +211,10 @@ class HealthTracker:
             names = ", ".join(node.committee.cards[index].name for index in absent)
             cause = f"too many validators have lost votes, so all must take part; these are missing: {names}"
             return [Problem(ProblemCode.ALL_VALIDATORS_NEEDED, cause)]
+        if joint.is_needed and (awaited := joint.list_peers_without_consent()):
+            names = ", ".join(node.committee.cards[index].name for index in awaited)
+            cause = f"a quorum has lost votes, and the owners of these have not accepted the loss: {names}"
+            return [Problem(ProblemCode.LOSS_POSSIBLE, cause)]
         if node.recovery.has_lost_votes:
             return [Problem.from_code(ProblemCode.REJOINING)]
         if not node.simplex.is_voting and len(self._get_reports()) + 1 >= node.committee.quorum:

@@ -5,7 +5,7 @@ Of two processes with one key, only the one at the card's address may vote.
 """
 
 import asyncio
-from contextlib import suppress
+import time
 from typing import Final
 
 from gridquorum import network
@@ -38,6 +38,10 @@ class PortProbe:
         node.recovery.set_key_exclusive(False)
         # By validator: its instance at the latest successful probe, and the time of the next probe.
         self._successes: dict[int, tuple[int | None, float]] = {}
+        self._greeting_deadline_s = 0.0
+
+    def restart_greeting_timeout(self) -> None:
+        self._greeting_deadline_s = time.monotonic() + GREETING_TIMEOUT_S
 
     def authorize(self, validator: int) -> tuple[network.ConnectionLimits, network.Handler]:
         self._has_accepted_own_probe |= validator == self._node.index
@@ -78,10 +82,10 @@ class PortProbe:
 
     async def _wait_for_greetings(self) -> None:
         """A quorum that starts from backups learns of its lost votes only from the other validators."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(GREETING_TIMEOUT_S):
-                while not all(peer.status for peer in self._node.peers.by_index.values()):
-                    await asyncio.sleep(SEAT_POLL_S)
+        self.restart_greeting_timeout()
+        peers = self._node.peers.by_index.values()
+        while time.monotonic() < self._greeting_deadline_s and not all(peer.status for peer in peers):
+            await asyncio.sleep(SEAT_POLL_S)
 
     async def _probe_peer(self, index: int) -> None:
         peer = self._node.peers.by_index[index]

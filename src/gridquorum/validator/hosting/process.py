@@ -24,6 +24,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.signature_library import check_signature_library
+from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.scrubber import Scrubber
 from gridquorum.storage.store import Store, compute_store_limits
@@ -104,7 +105,7 @@ class ValidatorProcess:
         self.health = HealthTracker(node)
         self.is_listening = asyncio.Event()
         self.port_probe = PortProbe(node, signing_key, self.health)
-        self._handovers = HandoverExchange(node, epochs, tls_key, self.peer_links.connect_committee)
+        self._handovers = HandoverExchange(node, epochs, tls_key, self._adopt_committee)
         self._substitution = SeatSubstitution(node, self.peer_links, self._handovers, handovers)
 
     async def run(self) -> None:
@@ -194,6 +195,11 @@ class ValidatorProcess:
             ledger=self.health.get_ledger_status(),
             problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
+
+    def _adopt_committee(self, committee: Committee) -> None:
+        self.peer_links.connect_committee(committee)
+        # The successors can connect only from now on.
+        self.port_probe.restart_greeting_timeout()
 
     def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)

@@ -11,7 +11,7 @@ Safety. Let the non-voting and the Byzantine validators together be fewer than a
 certificate has an honest signer with all of its votes. That signer casts no finalize vote after its nullify
 vote, so step 2 covers no finalized view. It was also in the current term at the latest, so no certificate had
 led a lost vote beyond the next term. With a quorum of non-voting validators, a block may have been finalized
-that no disk holds any more, so their owners must accept that loss.
+that no disk holds any more, so no step is taken until all of their owners have accepted that loss.
 """
 
 import logging
@@ -47,9 +47,7 @@ class JointRecovery:
 
     @property
     def needs_consent(self) -> bool:
-        committee = self._simplex.committee
-        non_voting_count = committee.size - len(self._list_voting_peers())
-        return non_voting_count >= committee.quorum and not self.is_loss_accepted
+        return self._is_loss_possible() and not self.is_loss_accepted
 
     @property
     def is_block_lost(self) -> bool:
@@ -64,9 +62,22 @@ class JointRecovery:
         peers = self._peers.by_index
         return [index for index, peer in peers.items() if not peer.is_connected or peer.status is None]
 
+    def list_peers_without_consent(self) -> list[int]:
+        """Return the non-voting peers whose owners may still restore a disk with later blocks."""
+        if not self._is_loss_possible():
+            return []
+        exempt_seats = self.substituted_seats.union(self._list_voting_peers())
+        return [
+            index
+            for index, peer in self._peers.by_index.items()
+            if index not in exempt_seats and peer.status and not peer.status.is_loss_accepted
+        ]
+
     def step(self) -> bool:
         """Return whether to complain about the current term."""
         if not self.is_needed or self.needs_consent or self.list_absent_peers() or self._is_behind():
+            return False
+        if self.list_peers_without_consent():
             return False
         simplex = self._simplex
         if all(map(self._has_nullified_term, self._list_voting_peers())):
@@ -76,6 +87,10 @@ class JointRecovery:
                 self._recovery.set_voting_floor(floor)
             simplex.nullify_below_floor()
         return True
+
+    def _is_loss_possible(self) -> bool:
+        committee = self._simplex.committee
+        return committee.size - len(self._list_voting_peers()) >= committee.quorum
 
     def _list_voting_peers(self) -> list[int]:
         """A peer that has not been heard counts as voting, and so does one that is ahead and votes there."""
