@@ -14,6 +14,7 @@ seat's holder, until they vote again (`hosting/seat_substitution.py`). So the re
 - Sending the marker's proofs through the handover exchange. Its receivers would drop a replaced validator that still runs and holds the only copy, and would keep a committee that the loss has undone.
 
 **Limits.** If more than `f` seats have changed since the latest copy, and their keys are destroyed, no quorum can sign the next block, and clients can verify no other continuation.
+That stays open, and `test_voting_resumes_from_a_backup_that_predates_replacements` in `tests/simulator/test_joint_recovery.py` is expected to fail for it.
 A replaced validator that still has its data, but is unreachable throughout, looks like a destroyed one; the guide says to start it. A marker of 0.2.0 has no proofs until `init --owner-key` is repeated.
 
 **Cost.** The marker grows by one proof per handover. While its owner accepts a loss, a validator admits a second key that anyone can derive, within the limits of the handover exchange.

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 from random import Random
 from unittest import mock
 
@@ -14,10 +15,13 @@ from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import GREETING_TIMEOUT_S, PortProbe
+from tests.known_bugs import mark_known_bug
+from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.district import get_key
 from tests.simulator.faults import delay_messages
+from tests.simulator.handover import Replacement
 from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
 
 
@@ -130,6 +134,35 @@ def test_recovery_waits_for_an_owner_who_has_not_accepted_the_loss(
     del cluster.votes._forgotten_terms[holder.index]
     check_progress(cluster)
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
+@pytest.mark.parametrize(
+    "replaced_count", [1, pytest.param(2, marks=mark_known_bug("no quorum of the backup's keys exists"))]
+)
+def test_voting_resumes_from_a_backup_that_predates_replacements(create_cluster, replaced_count):
+    cluster = create_cluster()
+    check_progress(cluster)
+    founders = cluster.hosts[replaced_count:]
+    backups = {founders[0]: founders[0].disk.device.copy()}
+    for replaced in cluster.hosts[:replaced_count]:
+        replacement = Replacement(cluster, replaced.index)
+        wait_until(cluster, "the handover", 30_000, lambda replacement=replacement: replacement.is_final)
+        replaced.crash(restart_delay_ms=FOREVER_MS)
+        replacement.start_successor()
+        check_progress(cluster)
+    # As in a seat substitution, the founders connect to the successors.
+    for host in founders:
+        host.initial_committee = cluster.epochs.committee
+    lose_disks(cluster, cluster.hosts, backups)
+    # After the accepted loss, votes may contradict the lost ones.
+    with mock.patch.object(cluster.votes, "_find_violation", return_value=None):
+        cluster.scheduler.run_for(2000)
+        for host in founders:
+            host.node.joint_recovery.is_loss_accepted = True
+            host.node.joint_recovery.substituted_seats = frozenset(range(replaced_count))
+        with suppress(CheckError):
+            wait_until(cluster, "the rejoin", 30_000, lambda: founders[-1].node.simplex.is_voting)
+    assert founders[-1].node.simplex.is_voting
 
 
 def test_validator_votes_again_after_each_of_many_lost_disks(create_cluster):

@@ -174,7 +174,7 @@ class Simplex:
         return self.is_voting and not self._has_voted(kind)
 
     def nullify_below_floor(self) -> None:
-        """The caller has shown that no view from this one on can be finalized in this term."""
+        """The caller has all of its votes, or has shown that the rest of this term cannot be finalized."""
         if not self._has_voted(VoteKind.NULLIFY):
             self._sign_vote(VoteKind.NULLIFY, ZERO_DIGEST)
 

@@ -159,7 +159,9 @@ _DESCRIPTIONS: Final = {
         "its next blocks need an earlier release",
         "run that release until the upgrade is approved. Once it is, and for 0.1.0, run "
         "`gridquorum validator upgrade validator.toml --from OLD_VENV` "
-        "and restart, or wait for a snapshot from validators that have upgraded",
+        "and restart, or wait for a snapshot from validators that have upgraded. After many lost disks, run "
+        "that command and restart on every validator, and run the earlier release only once a quorum "
+        "reports neither `loss_possible` nor `rejoining`",
     ),
     ProblemCode.PEERS_NOT_UPGRADED: (
         "too many validators run an earlier release",

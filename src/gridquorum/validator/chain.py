@@ -53,6 +53,8 @@ class Chain:
         }
         self._logged_digests = set(self._blocks)
         self._executed: dict[Digest, ExecutedBlock] = {}
+        # Of the next stored block, if no earlier release is prepared to execute it.
+        self.blocked_rules_version: int | None = None
         # After a lost log the replay could not reach the ledger's end, and a peer's snapshot is faster.
         self.is_replay_deferred = store.has_lost_last_blocks
         if not self.is_replay_deferred:
@@ -75,11 +77,21 @@ class Chain:
         """Whether the next block is one of this release's rules."""
         header = self.tip.header
         is_current = header.rules_version == RULES_VERSION or self.height >= self._store.height
-        return is_current and header.next_rules_version == RULES_VERSION
+        return is_current and header.next_rules_version == RULES_VERSION and not self.blocked_rules_version
+
+    @property
+    def is_before_upgrade(self) -> bool:
+        """Whether all stored blocks are executed, and only an earlier release can build the next one."""
+        return self.tip.header.next_rules_version < RULES_VERSION and not self.has_unexecuted_blocks
 
     @property
     def has_unexecuted_blocks(self) -> bool:
         return self._store.height > self.height
+
+    @property
+    def is_replay_pending(self) -> bool:
+        """Whether stored blocks are unexecuted for another reason than damage."""
+        return self.is_replay_deferred or self.blocked_rules_version is not None
 
     @property
     def block_count(self) -> int:
@@ -208,12 +220,13 @@ class Chain:
 
     def replay_store(self) -> None:
         """Execute the stored blocks above the tip, as far as they are readable."""
-        self.is_replay_deferred = False
+        self.is_replay_deferred, self.blocked_rules_version = False, None
         self._replay_earlier_blocks()
         self._prune()
         saved_height = self.height
         while self.height < self._store.height and (stored := self._store.read_block(self.height + 1)):
             if (executed := self._reexecute(self.tip, stored.block)) is None:
+                self.blocked_rules_version = stored.block.header.rules_version
                 return
             self.tip = executed
             self._prune()

@@ -128,7 +128,7 @@ class Heartbeat:
             len(self._chain.tip.state.roster.sites),
             max(len(self._complaint_terms) - 1, 0),
             self._late_view,
-            self._chain.is_replay_deferred,
+            self._chain.is_replay_pending,
             self._joint_recovery.is_loss_accepted,
         )
         self._outbox.send(peer, status)

@@ -71,8 +71,9 @@ class UpgradeWatcher:
         if self._is_left_behind():
             rules = describe_rules(max(self._peer_rules_versions.values()))
             return [Problem(ProblemCode.UPGRADE_NEEDED, f"the other validators have upgraded to {rules}")]
-        if header.rules_version < RULES_VERSION and not chain.is_extendable:
-            cause = f"the blocks after height {chain.height} need {describe_rules(header.rules_version)}"
+        rules_version = chain.blocked_rules_version or header.rules_version
+        if rules_version < RULES_VERSION and not chain.is_extendable:
+            cause = f"the blocks after height {chain.height} need {describe_rules(rules_version)}"
             return [Problem(ProblemCode.EARLIER_RELEASE_NEEDED, cause)]
         earlier_count = sum(version < RULES_VERSION for version in self._peer_rules_versions.values())
         if earlier_count > self._node.committee.max_faulty:

@@ -7,6 +7,9 @@ validators are connected, no disk holds a block that this one lacks, and the oth
 2. Once all of those have, at or below its own view, it votes nullify too.
 3. If it has lost votes, it votes otherwise from the second next term on. Steps 1 and 2 end the term between.
 
+These steps need no block. So they also repair a ledger that ends before the upgrade to this release, which
+the earlier release then continues.
+
 Safety. Let the non-voting and the Byzantine validators together be fewer than a quorum. Then every
 certificate has an honest signer with all of its votes. That signer casts no finalize vote after its nullify
 vote, so step 2 covers no finalized view. It was also in the current term at the latest, so no certificate had
@@ -53,7 +56,7 @@ class JointRecovery:
     def is_block_lost(self) -> bool:
         """Whether the next stored block is damaged, and no validator can supply it."""
         chain, statuses = self._chain, [peer.status for peer in self._peers.by_index.values()]
-        is_damaged = chain.has_unexecuted_blocks and not chain.is_replay_deferred
+        is_damaged = chain.has_unexecuted_blocks and not chain.is_replay_pending
         return is_damaged and all(
             item and item.height <= chain.height and not item.is_replay_deferred for item in statuses
         )
@@ -75,6 +78,8 @@ class JointRecovery:
 
     def step(self) -> bool:
         """Return whether to complain about the current term."""
+        if self._chain.is_before_upgrade and self._recovery.has_current_votes:
+            self._nullify_before_upgrade()
         if not self.is_needed or self.needs_consent or self.list_absent_peers() or self._is_behind():
             return False
         if self.list_peers_without_consent():
@@ -87,6 +92,13 @@ class JointRecovery:
                 self._recovery.set_voting_floor(floor)
             simplex.nullify_below_floor()
         return True
+
+    def _nullify_before_upgrade(self) -> None:
+        """Take step 1 for Simplex, which casts no vote on a chain that this release cannot extend."""
+        simplex, statuses = self._simplex, (peer.status for peer in self._peers.by_index.values())
+        has_complaint = any(item and simplex.term in item.complaint_terms for item in statuses)
+        if has_complaint and 1 + len(self._list_voting_peers()) < simplex.committee.quorum:
+            simplex.nullify_below_floor()
 
     def _is_loss_possible(self) -> bool:
         committee = self._simplex.committee
@@ -108,7 +120,8 @@ class JointRecovery:
             item.height > self._chain.height or item.view > self._simplex.view or item.is_replay_deferred
             for item in statuses
         )
-        return is_ahead or self._chain.is_replay_deferred or not self._chain.is_extendable
+        chain = self._chain
+        return is_ahead or chain.is_replay_deferred or not (chain.is_extendable or chain.is_before_upgrade)
 
     def _has_nullified_term(self, peer: int) -> bool:
         simplex = self._simplex

@@ -76,6 +76,11 @@ class Recovery:
         is_greeted = len(self._greeted_peers) >= self._simplex.committee.quorum - 1
         return is_greeted and not self.has_lost_votes and self.may_rejoin
 
+    @property
+    def has_current_votes(self) -> bool:
+        """Whether this validator would vote in the current view, if this release could extend the chain."""
+        return self.is_ready and (self.voting_floor or 0) <= self._simplex.view
+
     def set_voting_floor(self, view: int | None) -> None:
         self._store.set_voting_floor(view)
         self.check_votes()
