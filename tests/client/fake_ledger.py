@@ -117,7 +117,9 @@ class FakeLedger:
         )
         outcome = Outcome(prices, self._create_open_solve(), None, self.schedule_reference, rejections, ())
         batches = (Batch(0, self.height, tuple(entry.data for entry in entries)),) if entries else ()
-        context = Context(0, self.height, self.height, self.height - 1, ZERO_DIGEST, 0, self.round > 1)
+        parent = self.proofs.get(self.height - 1)
+        parent_digest = parent.header.digest if parent else ZERO_DIGEST
+        context = Context(0, self.height, self.height, self.height - 1, parent_digest, 0, self.round > 1)
         entries_root = build_entry_tree(batches).root
         header = Header(context, hash_batches(batches), entries_root, ZERO_DIGEST, False, (), encode(outcome))
         documents = (self.schedule.leaves,) if publishes else ()
@@ -125,9 +127,9 @@ class FakeLedger:
         self.proofs[self.height] = self.create_proof(header)
         return header
 
-    def create_proof(self, header):
-        statement = Statement(VoteKind.FINALIZE, 0, header.context.view, header.digest)
-        signers = tuple(range(self.committee.quorum))
+    def create_proof(self, header, first_signer=0):
+        statement = Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+        signers = tuple(range(first_signer, first_signer + self.committee.quorum))
         votes = [
             self.committee.sign_vote(statement, index, create_key("validator", index)) for index in signers
         ]

@@ -17,8 +17,15 @@ async def follow_ledger():
     await asyncio.sleep(60)
 
 
+async def read_in_task_groups():
+    async with asyncio.TaskGroup(), asyncio.TaskGroup():
+        see_fork()
+
+
 @pytest.mark.parametrize(
-    "create_service", [follow_ledger, lambda: run_tasks([follow_ledger()])], ids=["gateway", "site"]
+    "create_service",
+    [follow_ledger, lambda: run_tasks([follow_ledger()]), read_in_task_groups],
+    ids=["gateway", "site", "gateway_read"],
 )
 def test_fork_in_a_callback_ends_the_service_with_its_own_exit_code(create_service, monkeypatch, caplog):
     monkeypatch.setattr(services, "configure_logging", lambda log_format: None)

@@ -52,6 +52,15 @@ def configure_logging(log_format: LogFormat) -> None:
     logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
+def _find_safety_error(error: Exception) -> Exception | None:
+    """Task groups wrap their tasks' errors."""
+    from gridquorum.protocol.errors import SafetyError
+
+    if isinstance(error, ExceptionGroup):
+        return next(filter(None, map(_find_safety_error, error.exceptions)), None)
+    return error if isinstance(error, SafetyError) else None
+
+
 def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> None:
     """Run `service` until SIGTERM or SIGINT cancels it. Its errors go to the log, in the log's format."""
     import asyncio
@@ -88,7 +97,8 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
     logger = logging.getLogger("gridquorum")
     try:
         uvloop.run(run_until_signal())
-    except Exception as error:
+    except Exception as raised:
+        error = _find_safety_error(raised) or raised
         is_expected = isinstance(error, InputError | ServiceError)
         logger.error("%s", error, exc_info=not is_expected)
         exit_code = INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else FAILURE_EXIT_CODE

@@ -77,6 +77,8 @@ class Client:
             if message.handovers:
                 self.verifier.follow_handovers(message.handovers)
                 self._schedule_maintenance()
+            # Subscribers skip updates below their height, which is where another branch begins.
+            self.verifier.check_branch(message.proof)
             self.handle_update(validator, message)
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.

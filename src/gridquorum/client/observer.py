@@ -7,11 +7,12 @@ from typing import Final
 
 from gridquorum.client.client import Client
 from gridquorum.client.reader import Reader
-from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifier import Verifier, are_conflicting
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Subscribe, Update
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.keys import SigningKey
 
 MAX_BUFFERED_HEADER_COUNT: Final = 1024
@@ -41,6 +42,7 @@ class Observer(Client):
         self._on_header, self._max_gap_size = on_header, max_gap_size
         self._next_height = first_height or 0
         self._known_height = 0
+        self._last_header: Header | None = None
         self._buffered: dict[int, Header] = {}
         self._reader = Reader(verifier, key)
         self._gap_task: asyncio.Task[None] | None = None
@@ -76,6 +78,11 @@ class Observer(Client):
         if 0 <= height - self._next_height < MAX_BUFFERED_HEADER_COUNT:
             self._buffered[height] = header
         while self._next_height in self._buffered and not self._is_closed:
+            header = self._buffered[self._next_height]
+            # The verifier sees only the first header of each page.
+            if self._last_header and are_conflicting(self._last_header, header):
+                raise SafetyError(f"the header of height {self._next_height} is on another side of a fork")
+            self._last_header = header
             self._next_height += 1
             try:
                 self._on_header(self._buffered.pop(self._next_height - 1))

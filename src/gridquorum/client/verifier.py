@@ -6,12 +6,22 @@ from typing import Final
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.epochs import Epochs, Handovers
-from gridquorum.protocol.errors import SafetyError
+from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
 
 MAX_CACHED_HEADER_COUNT: Final = 256
+
+
+def are_conflicting(first: Header, second: Header) -> bool:
+    """Time increases along a chain, so a branch that begins after a loss shows at its first block."""
+    lower, upper = (first, second) if first.context.height <= second.context.height else (second, first)
+    if upper.context.height == lower.context.height:
+        return upper != lower
+    if upper.context.height == lower.context.height + 1:
+        return upper.context.parent_digest != lower.digest
+    return upper.context.time_ms < lower.context.time_ms
 
 
 class Verifier:
@@ -24,6 +34,9 @@ class Verifier:
         self._epochs = Epochs.from_genesis(genesis)
         # Keyed by height, since comparing two headers is cheaper than hashing one.
         self._headers: BoundedMap[int, Header] = BoundedMap(MAX_CACHED_HEADER_COUNT)
+        self._highest_header: Header | None = None
+        # Indexed by the epoch that each has ended.
+        self._handover_headers: list[Header] = []
 
     @property
     def committee(self) -> Committee:
@@ -31,7 +44,25 @@ class Verifier:
         return self._epochs.committee
 
     def follow_handovers(self, handovers: Handovers) -> None:
-        self._epochs = self._epochs.follow_handovers(handovers)
+        for proof in handovers:
+            self.check_branch(proof)
+            self._epochs = self._epochs.follow_handovers([proof])
+            if len(self._handover_headers) < self.committee.epoch:
+                self._handover_headers.append(self._cache_header(proof.header))
+
+    def check_branch(self, proof: Proof) -> None:
+        """Raises SafetyError if `proof` shows a fork. It is verified only if its header has a conflict."""
+        if (known := self._find_conflict(proof.header)) is None:
+            return
+        current = self.committee
+        committee = self._epochs.committees[min(proof.headers[-1].context.epoch, current.epoch)]
+        heights = proof.verify(committee).context.height, known.context.height
+        message = f"the headers of height {heights[0]} and height {heights[1]} are on two sides of a fork"
+        # Replaced keys may have leaked, so one signer must be an honest member of today's committee.
+        signers = proof.certificate.signers
+        if sum(committee.cards[seat] == current.cards[seat] for seat in signers) <= current.max_faulty:
+            raise VerificationError(f"{message}, of which replaced validators have signed the first")
+        raise SafetyError(message)
 
     def verify_header(self, proof: Proof, find_attesters: Callable[[], Container[int]] = tuple) -> Header:
         """Return the finalized header. If it is cached, the rest of `proof` is not checked.
@@ -41,6 +72,7 @@ class Verifier:
         cached = self._headers.get(proof.header.context.height)
         if cached is not None and cached == proof.header:
             return cached
+        self.check_branch(proof)
         return self._cache_header(self._epochs.verify_proof(proof, find_attesters()))
 
     def get_cached_header(self, height: int) -> Header | None:
@@ -48,12 +80,25 @@ class Verifier:
 
     def verify_proof(self, proof: Proof) -> Header:
         """Check all of `proof`, so that it can be passed on."""
+        self.check_branch(proof)
         return self._cache_header(self._epochs.verify_proof(proof))
+
+    def _find_conflict(self, header: Header) -> Header | None:
+        """Return a verified header that cannot be in one chain with `header`."""
+        epoch, height = header.context.epoch, header.context.height
+        if (cached := self._headers.get(height)) is not None:
+            return None if cached == header else cached
+        for last in self._handover_headers[epoch : epoch + 1]:
+            if header != last and (height >= last.context.height or header.outcome.handover is not None):
+                return last
+        candidates = self._headers.get(height - 1), self._headers.get(height + 1), self._highest_header
+        return next((known for known in candidates if known and are_conflicting(known, header)), None)
 
     def _cache_header(self, header: Header) -> Header:
         height = header.context.height
-        if (cached := self._headers.get(height, header)) != header:
-            raise SafetyError(f"two different headers are finalized at height {height}")
+        cached = self._headers.get(height, header)
+        if self._highest_header is None or height > self._highest_header.context.height:
+            self._highest_header = cached
         self._headers.put(height, cached)
         self.site_count = max(self.site_count, cached.outcome.site_count)
         return cached
