@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 import os
+import shutil
 import threading
 from contextlib import closing
 from types import SimpleNamespace
@@ -323,6 +324,15 @@ def test_init_with_a_new_bidding_key_keeps_the_inputs(setup):
     for other in (new_setup, dataclasses.replace(setup, index=1 - setup.index, key=SigningKey(b"1" * 32))):
         with pytest.raises(InputError, match="already initialized"):
             initialize_site(other)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_state_that_root_initializes_belongs_to_the_service(setup):
+    directory = setup.state_directory
+    shutil.rmtree(directory)
+    os.chown(directory.parent, 1234, 1235)
+    initialize_site(setup)
+    assert {path.stat().st_uid for path in (directory, *directory.iterdir())} == {1234}
 
 
 def test_site_that_stays_held_is_not_healthy(setup, monkeypatch):

@@ -216,3 +216,14 @@ def test_root_that_may_not_change_owners_still_stores_a_file(tmp_path, monkeypat
     monkeypatch.setattr(os, "chown", mock.Mock(side_effect=OSError(errno.EINVAL, "Invalid argument")))
     replace_file(tmp_path / "marker", b"seat", PRIVATE_MODE)
     assert (tmp_path / "marker").read_bytes() == b"seat"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_keys_and_data_that_root_creates_belong_to_the_service_except_the_owner_key(config):
+    directory = config.parent
+    os.chown(directory, 1234, 1235)
+    old_paths = set(directory.rglob("*"))
+    run_command("card", "validator", directory / "next", "--name", "x", "--host", "127.0.0.1")
+    run_command("validator", "init", config)
+    new_paths = set(directory.rglob("*")) - old_paths
+    assert [path.name for path in new_paths if path.stat().st_uid != 1234] == ["owner.key"]

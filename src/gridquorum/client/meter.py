@@ -10,7 +10,7 @@ import msgspec
 
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
-from gridquorum.config.durable_files import PRIVATE_MODE, lock_directory, replace_file
+from gridquorum.config.durable_files import PRIVATE_MODE, create_directory, lock_directory, replace_file
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.network import Clock, SystemClock
@@ -95,7 +95,7 @@ class ReadingChain:
 @contextmanager
 def open_chain(credentials: Credentials, base_path: Path) -> Iterator[ReadingChain]:
     """Lock the directory of the chain whose file is named after `base_path`."""
-    base_path.parent.mkdir(0o700, parents=True, exist_ok=True)
+    create_directory(base_path.parent, 0o700)
     with lock_directory(base_path.parent):
         yield ReadingChain(credentials, base_path)
 

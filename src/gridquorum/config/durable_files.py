@@ -14,13 +14,13 @@ PRIVATE_MODE: Final = 0o600
 PUBLIC_MODE: Final = 0o644
 
 
-def create_file(path: Path, data: bytes, mode: int) -> None:
+def create_file(path: Path, data: bytes, mode: int, *, inherits_owner: bool = True) -> None:
     """Raises FileExistsError rather than overwrite `path`."""
-    _write_file(path, data, mode, os.link)
+    _write_file(path, data, mode, os.link, inherits_owner)
 
 
 def replace_file(path: Path, data: bytes, mode: int) -> None:
-    _write_file(path, data, mode, _replace_keeping_owner)
+    _write_file(path, data, mode, os.replace)
 
 
 def check_directory_owner(directory: Path) -> None:
@@ -29,17 +29,26 @@ def check_directory_owner(directory: Path) -> None:
         raise InputError(f"{directory}: run this as the user that owns the directory")
 
 
-def _replace_keeping_owner(temporary_name: str, path: Path) -> None:
-    """Root may repeat an `init`, whose files a service's user must still read."""
+def create_directory(directory: Path, mode: int = 0o777) -> None:
+    """Also creates missing parents. Each new directory takes its parent's owner."""
+    missing = [path for path in (directory, *directory.parents) if not path.exists()]
+    directory.mkdir(mode, parents=True, exist_ok=True)
+    for path in reversed(missing):
+        copy_owner(path.parent, path)
+
+
+def copy_owner(source: Path, destination: Path) -> None:
+    """Root runs commands such as `init`, whose files a service's user must open. A no-op for other users."""
     if os.geteuid() == 0:
-        status = (path if path.exists() else path.parent).stat()
+        status = source.stat()
         # In a container, root may lack the right.
         with suppress(OSError):
-            os.chown(temporary_name, status.st_uid, status.st_gid, follow_symlinks=False)
-    os.replace(temporary_name, path)
+            os.chown(destination, status.st_uid, status.st_gid, follow_symlinks=False)
 
 
-def _write_file(path: Path, data: bytes, mode: int, publish: Callable[[str, Path], None]) -> None:
+def _write_file(
+    path: Path, data: bytes, mode: int, publish: Callable[[str, Path], None], inherits_owner: bool = True
+) -> None:
     try:
         descriptor, temporary_name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
     except OSError as error:
@@ -48,6 +57,8 @@ def _write_file(path: Path, data: bytes, mode: int, publish: Callable[[str, Path
     try:
         with open(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
+            if inherits_owner:
+                copy_owner(path if path.exists() else path.parent, Path(temporary_name))
             file.write(data)
             file.flush()
             os.fsync(descriptor)

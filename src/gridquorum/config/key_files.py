@@ -7,7 +7,7 @@ from typing import Annotated, Final
 
 import msgspec
 
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file
+from gridquorum.config.durable_files import PRIVATE_MODE, create_directory, create_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
@@ -42,8 +42,9 @@ def encode_key_file(key: SigningKey, role: KeyRole) -> bytes:
 
 def write_key_file(path: Path, key: SigningKey, role: KeyRole) -> None:
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        create_file(path, encode_key_file(key, role), PRIVATE_MODE)
+        create_directory(path.parent)
+        # No service may read an owner key.
+        create_file(path, encode_key_file(key, role), PRIVATE_MODE, inherits_owner=role != KeyRole.OWNER)
     except FileExistsError as error:
         raise InputError(
             f"{error.filename2 or error.filename}: exists; a key is never overwritten"

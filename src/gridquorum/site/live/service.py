@@ -4,7 +4,7 @@ from contextlib import closing
 
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.common.runtime import tune_runtime
-from gridquorum.config.durable_files import lock_directory, sync_directory
+from gridquorum.config.durable_files import create_directory, lock_directory, sync_directory
 from gridquorum.config.roster_file import write_roster_file
 from gridquorum.config.secret_files import ensure_token
 from gridquorum.health.clock import CLOCK_FILE_NAME
@@ -27,7 +27,7 @@ from gridquorum.site.live.site import LiveSite
 
 def initialize_site(setup: SiteSetup) -> None:
     directory = setup.state_directory
-    directory.mkdir(0o700, parents=True, exist_ok=True)
+    create_directory(directory, 0o700)
     sync_directory(directory.parent)
     solve_name = _get_solve_file_name(setup, setup.key.public_key)
     own_names = {_get_solve_file_name(setup, key) for key in setup.members.site_signers[setup.index]}

@@ -12,7 +12,7 @@ from typing import Final
 
 from gridquorum.config.assembly import check_genesis
 from gridquorum.config.client_config import resolve_path
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file, replace_file
+from gridquorum.config.durable_files import PRIVATE_MODE, copy_owner, create_file, replace_file
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.roster_file import encode_roster
 from gridquorum.health.clock import CLOCK_FILE_NAME, BootClock, GuardedClock
@@ -85,9 +85,13 @@ def initialize_validator(
             f"{marker_path}: this validator was initialized before, and may have voted; "
             "use `gridquorum validator run`, which rejoins safely even with an empty data directory"
         )
+    directories = (setup.data_directory, *setup.data_directory.parents)
     with explain_storage_errors(setup.data_directory):
+        missing_count = sum(not os.path.exists(path) for path in directories)
         if not _is_initialized(setup):
             initialize_data_directory(setup.genesis, setup.data_directory)
+    for path in (*setup.data_directory.rglob("*"), *directories[:missing_count]):
+        copy_owner(directories[missing_count], path)
     create_file(marker_path, roster, PRIVATE_MODE)
     return True
 
