@@ -478,7 +478,7 @@ def test_more_than_f_equivocators_fork_a_real_district(tmp_path, monkeypatch):
     # Just before the second solve, so that both colluders are ready for its first proposal.
     fault = ValidatorFault(mode="equivocate", count=2, at_minute=0.025)
     monkeypatch.setitem(campaigns.CAMPAIGNS, "fork", lambda plan: plan.events.append(fault))
-    with pytest.raises((SimulationError, SafetyError), match=r"is on a fork|two different headers"):
+    with pytest.raises((SimulationError, SafetyError), match=r"is on a fork|on two sides of a fork"):
         campaigns.run_campaigns(
             ["fork"], tmp_path, SITE_COUNT, VALIDATOR_COUNT, solve_count=4, awaits_recovery=False
         )
