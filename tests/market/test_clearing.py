@@ -125,6 +125,21 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
     district.check_bank_account()
 
 
+@pytest.mark.parametrize("late_day_count", [0, 1])
+def test_default_and_its_refund_change_no_required_collateral(late_day_count):
+    district = ClearedDistrict(replace(DAILY, payment_grace_day_count=1))
+    district.run_days(2)
+    district.pay({0: 2 * INVOICES_MICROS[0]}, is_complete=True)
+    district.run(1)
+    assert district.bills[-1][1].account.arrears_micros
+    for day in range(late_day_count + 1):
+        if day == late_day_count:
+            district.pay({1: district.bills[-1][1].due_micros})
+        district.run_days(1)
+        required_micros = district.accounts.clearing.required_micros[:2]
+        assert required_micros == pytest.approx(INVOICES_MICROS[:2], rel=1e-3)
+
+
 def test_default_fund_is_not_paid_out_until_it_covers_a_default(district):
     unpaid_micros, accounts = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.accounts
     funds = replace(accounts.funds, balancing_micros=2 * unpaid_micros, default_fund_micros=2 * unpaid_micros)

@@ -145,9 +145,16 @@ def test_collateral_covers_the_payment_term_whatever_part_of_a_period_was_billed
     debts_micros = district.state.accounts.clearing.term_debts_micros
     for site, first_interval in ((1, district.genesis.first_interval), (3, join_interval)):
         (invoice,) = district.bills[-1][site].account.invoices
+        bills = [item[site] for item in district.bills if site < len(item)]
+        penalty_micros = sum(
+            sum_lines(bill, LineKind.PENALTY) for bill in bills if bill.interval < invoice.end_interval
+        )
         assert (
             debts_micros[site]
-            == invoice.amount_micros * 45 * HORIZON // (invoice.end_interval - first_interval)
+            == (invoice.amount_micros - penalty_micros)
+            * 45
+            * HORIZON
+            // (invoice.end_interval - first_interval)
             > 0
         )
 

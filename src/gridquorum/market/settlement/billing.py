@@ -102,8 +102,16 @@ def bill_interval(
     )
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
     is_released = draft.find_released_sites(cases, clearing.required_micros)
+    nonrecurring_micros = draft.sum_lines(*clearing_rules.NONRECURRING_KINDS)
     clearing = clearing_rules.book_bills(
-        topology, clearing, interval, draft.sum_lines(), draft.weights_qwh, is_released, time_ms
+        topology,
+        clearing,
+        interval,
+        draft.sum_lines(),
+        nonrecurring_micros,
+        draft.weights_qwh,
+        is_released,
+        time_ms,
     )
 
     old, funds = accounts.funds, draft.compute_funds()

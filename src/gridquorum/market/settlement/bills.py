@@ -212,9 +212,10 @@ class Draft:
         amounts[list(amount_by_site)] = list(amount_by_site.values())
         self.add_line(kind, None, amounts)
 
-    def sum_lines(self, kind: LineKind | None = None) -> Int64Array:
-        totals: Int64Array = np.sum([item for key, item in self._lines.items() if kind in (None, key[0])], 0)
-        return totals
+    def sum_lines(self, *kinds: LineKind) -> Int64Array:
+        """Without `kinds`, sum all lines."""
+        lines = (item for (kind, _), item in self._lines.items() if kind in kinds or not kinds)
+        return sum(lines, np.zeros(self._topology.site_count, np.int64))
 
     def collect_rent(self) -> None:
         position, price = self._position, self._position.prices_micros_per_kwh[ELECTRICITY]

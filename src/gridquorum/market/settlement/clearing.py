@@ -27,7 +27,7 @@ from gridquorum.market.settlement.waterfall import (
     record_allocation,
     reverse_allocations,
 )
-from gridquorum.protocol.bills import Account, Invoice
+from gridquorum.protocol.bills import Account, Invoice, LineKind
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
@@ -40,6 +40,15 @@ MAX_CLOSED_PERIOD_COUNT: Final = 8
 MAX_DEPOSIT_MICROS: Final = 1 << 60
 # Of all sites together. A default beyond that is borne as any other, but can no longer be recovered.
 MAX_ARREARS_MICROS: Final = 1 << 61
+# They do not change the collateral that a site needs for its further draw.
+NONRECURRING_KINDS: Final = (
+    LineKind.HELD,
+    LineKind.RESTITUTION,
+    LineKind.PENALTY,
+    LineKind.DEFAULT,
+    LineKind.FAILED_SOLVE,
+    LineKind.WITHDRAWN_SUPPLY,
+)
 
 
 class Period(Record, frozen=True):
@@ -66,6 +75,8 @@ class Clearing(Record, frozen=True):
     # On undelivered trades: for the open period's settled intervals, and for the unsettled ones.
     settled_losses_micros: Annotated[Int64Array, BY_SITE]
     open_losses_micros: Annotated[Int64Array, BY_SITE]
+    # The open period's bills, less those lines that say nothing about the next period's.
+    recurring_micros: Annotated[Int64Array, BY_SITE]
     open_period: Period
     calls: Calls
     # Of the next batch of payments, by signer.
@@ -93,6 +104,7 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
     return Clearing(
         collateral_micros,
         collateral_micros,
+        zeros,
         zeros,
         zeros,
         zeros,
@@ -217,6 +229,7 @@ def book_bills(
     clearing: Clearing,
     interval: int,
     totals_micros: Int64Array,
+    nonrecurring_micros: Int64Array,
     energy_qwh: Int64Array,
     is_released: Mask,
     time_ms: int,
@@ -228,7 +241,8 @@ def book_bills(
     issue_ms = time_ms - time_ms % INTERVAL_MS
     parameters, clearing = topology.members.parameters.billing, _add_amounts(clearing, totals_micros)
     period = replace(clearing.open_period, energy_qwh=clearing.open_period.energy_qwh + energy_qwh)
-    clearing = replace(clearing, open_period=period)
+    recurring_micros = clearing.recurring_micros + totals_micros - nonrecurring_micros
+    clearing = replace(clearing, open_period=period, recurring_micros=recurring_micros)
     if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
         clearing = _close_period(topology, clearing, interval + 1, issue_ms)
     required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
@@ -309,7 +323,7 @@ def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Per
     return bool((period.amounts_micros <= surplus_micros).all())
 
 
-def _compute_term_debts(topology: Topology, period: Period) -> Int64Array:
+def _compute_term_debts(topology: Topology, period: Period, recurring_micros: Int64Array) -> Int64Array:
     """A site goes on drawing until its default is known, so its collateral has to cover that time."""
     members, parameters = topology.members, topology.members.parameters.billing
     first_intervals = np.full(topology.site_count, period.first_interval)
@@ -320,9 +334,7 @@ def _compute_term_debts(topology: Topology, period: Period) -> Int64Array:
     term_count = (parameters.payment_term_day_count + parameters.payment_grace_day_count) * HORIZON
     debts_micros = [
         min(amount_micros * term_count // billed_count, MAX_DEPOSIT_MICROS)
-        for amount_micros, billed_count in zip(
-            period.amounts_micros.clip(0).tolist(), billed_counts, strict=True
-        )
+        for amount_micros, billed_count in zip(recurring_micros.clip(0).tolist(), billed_counts, strict=True)
     ]
     return np.array(debts_micros, np.int64)
 
@@ -336,7 +348,7 @@ def _close_period(topology: Topology, clearing: Clearing, end_interval: int, iss
         due_ms=due_ms,
         grace_day_count=parameters.payment_grace_day_count,
     )
-    term_debts_micros = _compute_term_debts(topology, period)
+    term_debts_micros = _compute_term_debts(topology, period, clearing.recurring_micros)
     periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:
         periods, last = periods[:-1], periods[-1]
@@ -351,6 +363,7 @@ def _close_period(topology: Topology, clearing: Clearing, end_interval: int, iss
         clearing,
         term_debts_micros=term_debts_micros,
         settled_losses_micros=zeros,
+        recurring_micros=zeros,
         open_period=_create_period(end_interval, zeros),
         closed_periods=(*periods, period),
     )

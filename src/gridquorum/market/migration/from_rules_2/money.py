@@ -28,6 +28,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         "clearing": copy_record(
             clearing,
             Clearing,
+            recurring_micros=clearing.open_period.amounts_micros,
             allocations=_estimate_allocations(
                 clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
             ),
