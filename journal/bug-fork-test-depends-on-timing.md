@@ -1,4 +1,4 @@
-# The test of more than `f` equivocators sometimes sees no fork (open)
+# The test of more than `f` equivocators sometimes sees no fork
 
 **Found by:** a run of the district tests under load.
 
@@ -6,6 +6,9 @@
 1 or 3 ms per message in the deceived validator, it failed 3 of 6.
 
 **Probable cause:** The simulated attack; no promise is broken. A validator that lags gets the real block's certificate before it has finalized the other block.
+
+**Fix:** The test makes the attack up to three times, but repeats it only after a run whose replicas are identical. A fork that
+the system does not report still fails it.
 
 **Failed attempts,** none of which was kept:
 

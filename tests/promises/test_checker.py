@@ -479,6 +479,10 @@ def test_more_than_f_equivocators_fork_a_real_district(tmp_path, monkeypatch):
     fault = ValidatorFault(mode="equivocate", count=2, at_minute=0.025)
     monkeypatch.setitem(campaigns.CAMPAIGNS, "fork", lambda plan: plan.events.append(fault))
     with pytest.raises((SimulationError, SafetyError), match=r"is on a fork|on two sides of a fork"):
-        campaigns.run_campaigns(
-            ["fork"], tmp_path, SITE_COUNT, VALIDATOR_COUNT, solve_count=4, awaits_recovery=False
-        )
+        # The attack is a race with the honest validators. It is repeated only if it has caused no fork.
+        for attempt in range(3):
+            directory = tmp_path / str(attempt)
+            report, _ = campaigns.run_campaigns(
+                ["fork"], directory, SITE_COUNT, VALIDATOR_COUNT, solve_count=4, awaits_recovery=False
+            )
+            assert report.replicas_identical
