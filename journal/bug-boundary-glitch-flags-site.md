@@ -17,3 +17,5 @@
 **Limits.** A meter that signs only at boundaries has no earlier span to compare with. A high value that begins before an interval's last span and lasts beyond the boundary still moves its energy into that interval.
 
 **Tests.** `tests/market/test_late_readings.py`: `test_high_reading_at_a_boundary_has_no_lasting_effect`, `test_high_reading_of_a_gateway_at_a_boundary_changes_no_total` and `test_jump_in_a_meters_last_reading_is_billed`.
+
+What remains is shown by `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy`, which is expected to fail.

@@ -16,3 +16,5 @@ advances, and a step back restores them.
 those intervals twice, unless the step ahead exceeded a day.
 
 **Test:** `tests/site/test_control_faults.py`, `test_wrong_clock_changes_no_set_point_once_it_is_corrected`.
+
+What remains is shown by `test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice[3]`, which is expected to fail.

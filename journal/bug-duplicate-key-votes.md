@@ -12,3 +12,5 @@ It rejoins with a new nonce once the address leads to it, or the reports end. A 
 **Cost.** The first vote after a start waits for one handshake, or for 3 s where a router drops a machine's packets to its own address.
 
 **Test.** `test_unreachable_port_and_duplicate_key_are_reported` checks that the copy does not vote.
+
+What remains is shown by `test_copy_that_cannot_reach_the_cards_address_does_not_vote`, which is expected to fail.

@@ -14,3 +14,5 @@ Running the old release again as a child would let it open a data directory that
 **Cost.** The switch waits for one more status, about 0.2 s, or for a probe of at most 3 s.
 
 **Tests.** `tests/simulator/test_upgrade_switch.py`, and for the manual's step `test_district_boots_and_publishes_the_next_schedule[0.2.0]`, in which three of four validators lack the finalization.
+
+What remains is shown by `test_validator_of_release_0_2_0_that_alone_has_the_upgrade_stays`, which is expected to fail.

@@ -19,3 +19,5 @@
 **Cost.** Two leader changes. A status message's `voting_floor` may now be empty.
 
 **Tests.** `tests/simulator/test_joint_recovery.py`; 150 seeds of its first test passed. The vote checker used to reject every vote in a term whose votes were lost. It now admits a nullify vote there, once the honest nullify votes that it has seen leave no quorum to finalize that view, or with the owner's consent.
+
+What remains is shown by `test_joint_recovery_flags_no_honest_validator`, which is expected to fail.

@@ -19,3 +19,5 @@ had ended. In that phase only a round with a smaller error now moves the prices.
 **Cost:** Up to three more solves, which [give way](bug-slow-site-delays-drift.md) to any other. The warm start has a new field.
 
 **Test:** `tests/oracle/test_differential.py`, `test_overdue_solve_is_repeated_until_its_prices_are_accurate`. Also `test_overdue_solve_keeps_the_prices_of_its_search`.
+
+What remains is shown by `test_overdue_solve_is_repeated_until_its_prices_are_accurate[31-1200]`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Still open:** Sites that have bid can still delay or withhold later bids until the solve is overdue, as a slow site does. [Drift shortens such a solve](bug-slow-site-delays-drift.md).
 
 **Test:** `tests/attacks/test_attacks.py`, `test_sites_that_join_in_turn_do_not_make_a_solve_overdue`.
+
+What remains is shown by `test_site_that_delays_its_bids_does_not_make_a_solve_overdue`, which is expected to fail.

@@ -12,3 +12,5 @@ relaxed plan lets the next solve relax too.
 **Cost.** One more retry where a generator cannot use its share. In that retry, several sites can together still exceed the rest.
 
 **Test.** `tests/market/test_imposed_limits.py`, the last two tests and `test_planning_resumes_after_a_load_change_beyond_the_only_supplier_s_ramp`.
+
+What remains is shown by `test_generators_together_pass_their_ramps_only_by_the_share_that_another_cannot_supply`, which is expected to fail.

@@ -21,3 +21,5 @@ credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pa
 set a price below the scarcity price, and any range can once the solve has used a quarter of its time.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_range_does_not_shed_load`.
+
+What remains is shown by `test_range_does_not_set_the_price_after_missed_rows`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** Up to 3 kB of state. Such a reading is lost, so the agent and the meter's service send none before the record. After a flood of unknown keys, a new meter's queue gets new numbers, and a forgotten reading whose number is above the ledger's time could still be accepted.
 
 **Test.** `test_reading_from_before_the_installation_stays_rejected` in `tests/market/test_metering.py`.
+
+What remains is shown by `test_rejected_reading_with_a_number_above_the_ledgers_time_stays_rejected_after_a_flood`, which is expected to fail.

@@ -9,6 +9,7 @@ from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.outcome import ScheduleSummary
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.in_process import InProcessDistrict
+from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
 from tests.market.plant_district import create_load
@@ -23,12 +24,10 @@ from tests.market.test_credit import (
     sign_with_notices,
 )
 
-MAX_RETRY_COUNT = 4
 
-
-def run_with_retries(run_solve):
+def run_with_retries(run_solve, max_retry_count=1):
     """Return the end of the solve's last attempt."""
-    for _ in range(MAX_RETRY_COUNT + 1):
+    for _ in range(max_retry_count + 1):
         if not (end := run_solve()).is_retried:
             break
     return end
@@ -55,7 +54,7 @@ def test_higher_draw_inside_the_range_is_held_only_beside_a_violator(has_violato
     end = district.run_solve(create_bids)
     assert SITE in end.failure.sites and end.is_retried == has_violator
     if has_violator:
-        assert run_with_retries(lambda: district.run_solve(create_bids)).failure is None
+        assert district.run_solve(create_bids).failure is None
         assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
         assert SITE not in district.state.accounts.penalties.due_micros
 
@@ -64,7 +63,7 @@ def test_site_that_leaves_after_a_harmful_bid_is_held():
     district = create_radial_district()
     district.open_solve()
     district.commit([*district.create_bids([2]), district.create_bid(2, 0)])
-    assert run_with_retries(lambda: district.run_solve(lambda: district.create_bids([2]))).failure is None
+    assert district.run_solve(lambda: district.create_bids([2])).failure is None
     assert district.get_rows()[2].is_held
 
 
@@ -114,7 +113,7 @@ def test_retry_for_a_surplus_does_not_keep_standby_plant_from_ending_a_shortage(
     district.open_solve()
     assert district.run_solve(lambda: sign_with_notices(district)).failure.imbalance_w < 0
     district.lower_w[2, 0], district.lower_w[3, 0] = 0, -400_000
-    assert run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district))).failure is None
+    assert district.run_solve(lambda: sign_with_notices(district)).failure is None
     assert district.get_schedule_w()[3:5, 0, 0] == pytest.approx([-290_000, -10_000], abs=10_000)
 
 
@@ -153,7 +152,7 @@ def test_only_what_is_beyond_the_history_is_refused(seed):
     need_w[:, 50:52] = history_w * random.choice([0.7, 1, 2, 3], (2, 1))
     district.lower_w[[SITE, 3], 0] = district.upper_w[[SITE, 3], 0] = need_w
     district.lower_w[2, 0] = -supply_w
-    end = run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district)))
+    end = run_with_retries(lambda: district.run_solve(lambda: sign_with_notices(district)), 2)
     least_w = np.minimum(need_w, history_w)
     assert (end.failure is None) == (least_w.sum(0).max() <= supply_w + 10_000)
     if end.failure is None:
@@ -178,7 +177,7 @@ def test_returning_site_cancels_a_claim_only_if_it_closes_the_gap(is_needed):
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
     district.request_solve(SITE)
-    assert run_with_retries(lambda: district.run_solve(lambda: district.create_bids([3]))).failure
+    assert district.run_solve(lambda: district.create_bids([3])).failure
     assert (district.outcome.missed_solve.sites, len(district.state.accounts.claims)) == ((3,), 1)
     if is_needed:
         district.lower_w[3, 0] = -100_000
@@ -249,3 +248,16 @@ def test_liars_that_take_turns_fail_no_solve_and_cut_no_trade(sign):
             break
     assert end.failure is None
     assert district.get_schedule_w()[1:3, 0, 0] == pytest.approx([300_000, -300_000], abs=10_000)
+
+
+@mark_known_bug("a false need within the metered range has the entries of a real one")
+def test_lie_within_the_metered_range_fails_no_solve():
+    """SITE needs half of its metered peak, which is also all the supply, and bids the peak."""
+    district = create_radial_district()
+    give_history(district)
+    district.lower_w[2, 0] = -METERED_W // 2
+    failures = []
+    for bid_w in (METERED_W // 2, METERED_W):
+        district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = bid_w
+        failures.append(run_with_retries(lambda: run_with_notices(district), 2).failure)
+    assert failures == [None, None]

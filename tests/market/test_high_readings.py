@@ -6,6 +6,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.known_bugs import mark_known_bug
 from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
+from tests.market.test_metering import CLEAN_WH, Bench
 
 HIGH_READING_MS, MIDDLE_MS = 6 * INTERVAL_MS, 7 * MINUTE_MS
 
@@ -45,3 +46,15 @@ def test_high_reading_at_a_boundary_opens_no_case(lost_ms, meter_index, register
 @mark_known_bug("an interval's only span has no earlier power to be compared with")
 def test_high_value_in_an_intervals_only_reading_opens_no_case():
     assert run_with_high_reading(GRID, 1, 30_000, HIGH_READING_MS - INTERVAL_MS + MIDDLE_MS).flags == []
+
+
+@mark_known_bug("only a jump in an interval's last span is held")
+def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
+    """The register is 10 kWh high from minute 20 to minute 35."""
+    bench = Bench()
+    for minute in range(0, 65, 5):
+        time_ms = bench.start_ms + minute * MINUTE_MS
+        register_wh = CLEAN_WH[0] + 4000 * minute + 10_000 * (20 <= minute <= 35)
+        bench.commit([bench.meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
+    billed_wh = [bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in bench.bills]
+    assert billed_wh[:3] == [60_000] * 3

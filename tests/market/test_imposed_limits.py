@@ -13,6 +13,7 @@ from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -375,3 +376,28 @@ def test_generator_passes_its_ramp_by_the_share_that_another_cannot_supply(is_on
     district.run_until(0)
     assert list_final_failures(district) == []
     assert -district.state.schedule.plan.power_w[2:4, HEAT, 0].sum() <= 140_000 + 1.5 * TOLERANCE_W
+
+
+@mark_known_bug("the second retry allows each site the whole rest of the shortage")
+def test_generators_together_pass_their_ramps_only_by_the_share_that_another_cannot_supply():
+    standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
+    first, *others = (
+        create_site(f"boiler-{index}", *create_boiler_site(max_kw, ramp_kw=20).devices, heat=(0, 1000))
+        for index, max_kw in enumerate((1000, 1000, 40))
+    )
+    district = start_district((*create_heat_sites(first, 640), *others, standby))
+    for agent in district.agents[2:5]:
+        agent.planner.record_state(0, agent.controller.interval, 0.0)
+    district.run_until(0)
+    assert -district.state.schedule.plan.power_w[2:5, HEAT, 0].sum() <= 240_000 + 2 * TOLERANCE_W
+
+
+@mark_known_bug("after missed rows, a range is widened only at a scarcity price")
+def test_range_does_not_set_the_price_after_missed_rows():
+    process = CurtailableLoad(market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=0.3)
+    works = create_site("works", create_load(600), process, electricity=(700, 0), heat=(1000, 0))
+    shortfall = LoadStep(("boiler",), "heat", 800, at_minute=0, duration_minutes=45)
+    sites = create_grid_site(1000, 0), works, create_boiler_site(1000)
+    district = start_district(sites, [shortfall], reading_period_ms=300_000)
+    district.run_until(46)
+    assert get_prices(district)[HEAT].max() == pytest.approx(0.07, abs=0.005)

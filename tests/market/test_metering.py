@@ -108,6 +108,16 @@ def test_exchange_needs_both_owners(signer_count):
     assert bench.list_site_flags() == []
 
 
+@mark_known_bug("a forgotten key's numbers are used up only as far as the ledger's time")
+def test_rejected_reading_with_a_number_above_the_ledgers_time_stays_rejected_after_a_flood():
+    bench = Bench()
+    reading = Reading(bench.start_ms + DAY_MS, bench.start_ms, (1200, 0, 0, 0), ZERO_DIGEST)
+    reasons = bench.commit([entry := bench.sign(reading, NEW_KEY)], bench.start_ms)
+    bench.commit([bench.sign(reading, SigningKey(bytes([1 + index]) * 32)) for index in range(200)])
+    reasons += bench.service(0, NEW_KEY, bench.owners) + bench.commit([entry])
+    assert reasons == [Reason.WRONG_KEY, Reason.REPLAY]
+
+
 @pytest.mark.parametrize("other_key_count", [0, 200])
 def test_reading_from_before_the_installation_stays_rejected(other_key_count):
     bench = Bench()
@@ -289,6 +299,13 @@ def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
     assert bench.get_billed_wh() == 480_000
 
 
+def bill_first_queue(bench, entries):
+    for index in range(1, 9):
+        assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    return bench.get_billed_wh()
+
+
 def check_first_queue(steps_wh, signed_minutes):
     """`steps_wh` is by minute, for 8 intervals. All readings arrive at the end of the last one."""
     bench = Bench()
@@ -298,10 +315,7 @@ def check_first_queue(steps_wh, signed_minutes):
         )
         for minute in signed_minutes
     ]
-    for index in range(1, 9):
-        assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
-    assert bench.get_billed_wh() == pytest.approx(steps_wh.sum(), abs=2)
+    assert bill_first_queue(bench, entries) == pytest.approx(steps_wh.sum(), abs=2)
 
 
 @pytest.mark.parametrize("seed", range(24))
@@ -508,3 +522,20 @@ def test_suspension_is_no_silence_after_the_service_record():
     district.run(3)
     assert [flag.rule for flag in district.flags] == ["meter_equivocation"]
     assert not district.bills[-1][0].is_estimated
+
+
+@mark_known_bug("a clock that is corrected within a first queue has the readings and arrivals of an idle gap")
+def test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate():
+    """The meter starts at minute 30, and its first 15 readings are 30 minutes behind."""
+    billed_wh = []
+    for offset_ms in (0, -2 * INTERVAL_MS):
+        bench = Bench()
+        entries = [
+            bench.meter.sign_reading(
+                bench.start_ms + MINUTE_MS * minute + offset_ms * (minute < 45),
+                (CLEAN_WH[0] + 4000 * minute, 0, 0, 0),
+            )
+            for minute in range(30, 8 * 15 + 1)
+        ]
+        billed_wh.append(bill_first_queue(bench, entries))
+    assert billed_wh[1] == pytest.approx(billed_wh[0], abs=2)

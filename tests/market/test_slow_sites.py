@@ -320,3 +320,12 @@ def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_elect
     assert len(plans) > 1 and all(plan.rounds.all() for plan in plans)
     assert all(plan.shift_w[ELECTRICITY].any() for plan in plans[first_index:])
     assert_tariff_prices(plans)
+
+
+@mark_known_bug("rounds wait for a site that delays its bids, until the solve is overdue")
+def test_site_that_delays_its_bids_does_not_make_a_solve_overdue():
+    overdue_marks = []
+    slow = SiteSlow(sites=("offices",), at_solve=1, at_round=1, delay_ms=1900)
+    district = start_chp_district([slow], lambda _, result: overdue_marks.append(result.state.is_repeat_due))
+    district.run_until(0)
+    assert not any(overdue_marks)

@@ -42,9 +42,17 @@ def test_search_does_not_end_at_inaccurate_prices(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
 
 
-@pytest.mark.parametrize("seed", [39, 54, 31])
-def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypatch):
-    monkeypatch.setattr(driver_module, "ROUND_MS", 1000)
+@pytest.mark.parametrize(
+    ("seed", "round_ms"),
+    [
+        (39, 1000),
+        (54, 1000),
+        (31, 1000),
+        pytest.param(31, 1200, marks=mark_known_bug("every repeat is overdue")),
+    ],
+)
+def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, round_ms, monkeypatch):
+    monkeypatch.setattr(driver_module, "ROUND_MS", round_ms)
     district = StressedDistrict(seed, max_site_count=12)
     driver = district.driver
     driver.run_solve(district.change_inputs())

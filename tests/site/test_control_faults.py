@@ -17,6 +17,7 @@ from gridquorum.site.control.records import Commitment, SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import Remainder
+from tests.known_bugs import mark_known_bug
 from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.random_sites import UTC
@@ -496,3 +497,17 @@ def test_measurement_belongs_to_the_session_that_had_arrived(minute, arrival_min
     site.set_minute(minute + 0.9)
     site.measure("ev_charger", sessions=(create_session(arrival_minute, 180, 60),))
     assert plan_charge_kwh(site) == pytest.approx(expected_kwh, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "advance_count", [2, pytest.param(3, marks=mark_known_bug("the record keeps only its last two advances"))]
+)
+def test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice(advance_count):
+    site = Site(BATTERY)
+    site.set_minute(5)
+    expected_kwh = site.controller.planner.project_states(START + 2)
+    for index in range(advance_count):
+        site.set_minute(20 + 15 * index)
+    site.restart()
+    site.set_minute(5)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx(expected_kwh, abs=0.01)

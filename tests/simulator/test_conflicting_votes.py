@@ -1,0 +1,46 @@
+"""An honest owner's key signs no two votes that conflict."""
+
+import asyncio
+from unittest import mock
+
+from msgspec.structs import replace
+
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.hosting.health import HealthTracker
+from gridquorum.validator.hosting.port_probe import PortProbe
+from tests.known_bugs import mark_known_bug
+from tests.simulator.checkers.progress import check_progress
+from tests.simulator.scripting import drop_messages, get_kind, heal_network, run_to_height
+from tests.simulator.test_joint_recovery import lose_disks
+
+
+@mark_known_bug("a joint recovery's nullify vote can follow a finalize vote that only peers remember")
+def test_joint_recovery_flags_no_honest_validator(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    wiped = cluster.hosts[2:]
+
+    def is_dropped(sender, receiver, message):
+        return sender in wiped and receiver not in wiped and get_kind(message) != VoteKind.FINALIZE
+
+    drop_messages(cluster, is_dropped)
+    cluster.scheduler.run_for(300)
+    lose_disks(cluster, wiped)
+    heal_network(cluster)
+    # The vote checker would stop the run before the ledger has judged the two votes.
+    with mock.patch.object(cluster.votes, "_find_violation", return_value=None):
+        check_progress(cluster)
+    headers = [header for height, header in cluster.ledger.headers.items() if height]
+    assert [flag.rule for header in headers for flag in header.outcome.flags] == []
+
+
+@mark_known_bug("a failed probe and f reports also occur without a copy, behind a router and beside liars")
+def test_copy_that_cannot_reach_the_cards_address_does_not_vote(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    host = cluster.hosts[3]
+    peer, probe = host.node.peers.by_index[0], PortProbe(host.node, host.key, HealthTracker(host.node))
+    peer.status = replace(peer.status, is_receiver_duplicated=True)
+    with mock.patch.object(probe, "_try_connect", return_value=False):
+        asyncio.run(probe._probe_own_address())
+    assert not host.node.simplex.is_voting
