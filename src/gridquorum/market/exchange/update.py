@@ -90,6 +90,8 @@ MAX_RESPONSE_PER_WIDTH: Final = 4
 LATE_STEP_SHIFT: Final = 4
 # A congested feeder's pool has few sites, whatever the district's size.
 FEEDER_PROBE_SHIFT: Final = 2
+# A pool in which no site can move may keep an imbalance of this fraction of the tolerance.
+POOL_RESIDUAL_DIVISOR: Final = 16
 
 
 class Pace(Enum):
@@ -137,6 +139,7 @@ class Exchange(Struct, frozen=True):
     # The step scale of the first round.
     full_step_scale: int
     max_price: int
+    max_residual_w: int
     probe_shift: int
     # By zone, market and interval.
     total_step_w: Int64Array
@@ -222,6 +225,7 @@ def start_exchange(
         step_scale,
         step_scale,
         parameters.infeasible_price,
+        parameters.balance_tolerance_w // POOL_RESIDUAL_DIVISOR,
         probe_shift,
         total_step_w,
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
@@ -252,7 +256,9 @@ def observe_round(
     if zones.feeders and not exchange.is_anchored:
         is_moving = is_accepted & ~is_held
         response_w = sum_responses(exchange, answers, prices, exchange.step_bits, is_moving).response_w
-    congestion = find_congestion(zones, flow_w - response_w, zone_step_w, prices, target_w)
+    congestion = find_congestion(
+        zones, flow_w - response_w, zone_step_w, prices, target_w, exchange.max_residual_w
+    )
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(accepted_flow_w, target_w)
     is_exhausted = _find_exhausted(exchange, congestion, accepted_imbalance_w, free_step_w)
@@ -333,7 +339,7 @@ def update_exchange(
     zone_step_w = responses.step_w + zones.sum_steps(step_bits, ~(is_moving | observation.is_held))
     total_step_w = zone_step_w + zones.sum_steps(step_bits, observation.is_held)
     expected_w = observation.flow_w - zone_response_w * (not is_anchored)
-    congestion = find_congestion(zones, expected_w, zone_step_w, prices, target_w)
+    congestion = find_congestion(zones, expected_w, zone_step_w, prices, target_w, exchange.max_residual_w)
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, target_w)
     is_exhausted = _find_exhausted(exchange, congestion, accepted_imbalance_w, free_step_w)

@@ -173,17 +173,26 @@ class Congestion(Struct, frozen=True):
 
 
 def find_congestion(
-    zones: Zones, flow_w: Int64Array, step_w: Int64Array, zone_prices: Int64Array, target_w: Int64Array
+    zones: Zones,
+    flow_w: Int64Array,
+    step_w: Int64Array,
+    zone_prices: Int64Array,
+    target_w: Int64Array,
+    max_residual_w: int = 0,
 ) -> Congestion:
     """Clear zones that draw `flow_w` at `zone_prices`, and `step_w` less for each unit that these rise.
 
     Each iteration clears the pool, and fixes the side whose limits are passed by more in total. Fixing those
     moves the pool's price so that they stay passed, which makes the result exact (Bitran and Hax, 1981).
+    A pool without a step counts as cleared within `max_residual_w`. No cost determines its price, so a few
+    watts in a held row would otherwise replace that price by a congested feeder's.
     """
-    congestion = Congestion(zones, np.zeros(zones.shape, np.int64))
     if not zones.feeders:
-        return congestion
+        return Congestion(zones, np.zeros(zones.shape, np.int64))
     flow_w = flow_w - multiply_by_total_steps(zone_prices[0] - zone_prices, step_w)
+    congestion = Congestion(zones, np.sign(flow_w - flow_w.clip(zones.lower_w, zones.upper_w)))
+    is_cleared = np.abs(congestion.compute_imbalances(flow_w, target_w)[0]) <= max_residual_w
+    congestion = Congestion(zones, congestion.sides * (is_cleared & (congestion.sum_pool(step_w)[0] == 0)))
     for _ in range(MAX_CLEARING_ITERATION_COUNT):
         imbalance_w = congestion.compute_imbalances(flow_w, target_w)[0].clip(
             -MAX_IMBALANCE_W, MAX_IMBALANCE_W

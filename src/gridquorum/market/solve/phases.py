@@ -530,8 +530,14 @@ def _is_step(solve: Solve, observation: Observation) -> bool:
 
 
 def _find_failing_signs(solve: Solve, observation: Observation, tolerance_w: int) -> Int64Array:
-    """A feeder that cannot meet its limit counts only once it is congested, and has its own price."""
+    """A feeder that cannot meet its limit counts only once it is congested, and has its own price.
+
+    The district's imbalance counts without the part that congested feeders' prices can still remove.
+    """
     signs: Int64Array = np.sign(solve.find_excesses(tolerance_w)) * observation.is_exhausted
+    if signs[0].any() and not _is_closing_finished(solve):
+        removable_w = observation.congestion.count_pool_once(observation.accepted_imbalance_w).sum(0)
+        signs[0] *= signs[0] * (solve.imbalance_w - removable_w) > tolerance_w
     return observation.congestion.count_pool_once(signs)
 
 
