@@ -10,7 +10,8 @@ Together with `AgentCore`, it keeps these rules:
 - It adopts the plan behind its published bid, or the nearest feasible plan if it was held. It adopts only the
   intervals that the schedule binds. Until the next block has said which those are, it goes by its own clock.
 - It submits a fallback at the start. It recomputes the fallback hourly and after `request_solve()`, and
-  replaces it if the mean change in a market exceeds 2% of the connection's width.
+  replaces it if the mean change in a market exceeds 2% of the connection's width. A grid connection's
+  fallback follows every schedule.
 - Inputs are frozen for a solve. After changing the planner's inputs, call `request_solve()`. If a device
   has failed, that request withdraws the site's bids.
 - Its sequence numbers start from the clock. If the ledger has a higher one, it continues from there, and

@@ -34,6 +34,8 @@ from gridquorum.site.tariff import create_tariff
 # connection's width.
 FALLBACK_REVIEW_INTERVAL_COUNT: Final = 4
 FALLBACK_CHANGE_PER_WIDTH: Final = 0.02
+# A grid connection's has to balance all other sites, so it follows each row that changes any value by this.
+GRID_FALLBACK_CHANGE_W: Final = 500
 # A site that the schedule holds asks for a solve, but rarely, since it may be excluded for a cause.
 MAX_HELD_REQUEST_COUNT_PER_INTERVAL: Final = 3
 HELD_REQUEST_SPACING_MS: Final = 5000
@@ -89,6 +91,8 @@ class AgentCore:
         self._min_round_id = (0 if stored_solve is None else stored_solve + 1, 0)
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
+        # The shift of the solve in `_history`.
+        self._shift_w = np.zeros(VECTOR_SHAPE, np.int64)
         self._unsigned_plan: tuple[RoundId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
         self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
@@ -163,6 +167,7 @@ class AgentCore:
             self.record_site_count(header.outcome.site_count)
             problem = self._create_problem(solve, request, header)
             self._history = history = SolveHistory(solve.solve, problem, solve.round)
+            self._shift_w = decode_power_vector(solve.shift_w)
             self.controller.freeze_inputs()
             if problem.remainder is not None and not problem.has_grid:
                 uncontrolled_w = tuple(round(W_PER_KW * item) for item in problem.uncontrolled_kw.tolist())
@@ -214,8 +219,9 @@ class AgentCore:
         if may_have_left and self.members is not None and self.members.is_outdated(outcome.roster):
             return False
         self.advance_time()
-        if self.row is None:
-            self._fallback_review_interval = 0  # The first prices improve the fallback most.
+        # The first prices that the site has answered improve the fallback most.
+        if self.row is None or (self.row.is_held and not row.is_held) or self.planner.has_grid:
+            self._fallback_review_interval = 0
         self._schedule_solve, self.row = schedule.solve, row
         plan = None
         if self._history is not None and self._history.solve == schedule.solve:
@@ -224,9 +230,13 @@ class AgentCore:
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
             commitment = create_commitment(schedule, row, plan, self.controller.record.correction_bid)
             self.controller.adopt_commitment(commitment, plan)
+        power_w, prices = decode_power_vector(row.power_w), None if plan is None else plan.prices
         if outcome.open_solve is None:
             prices = decode_vector64(row.add_premiums(outcome.prices))
-            self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)
+            self.planner.record_prices(row.first_interval, power_w, prices)
+        # A correction's row contains metered deviations.
+        if plan is not None and plan.problem.remainder is None and prices is not None:
+            self.planner.record_own_row(row.first_interval, power_w, prices, self._shift_w)
         return True
 
     def advance_time(self) -> None:
@@ -258,9 +268,10 @@ class AgentCore:
         if self._fallback is not None:
             offset = first_interval - self._fallback.first_interval
             standing_w = rotate_profile(decode_power_vector(self._fallback.power_w), offset)
-            change_w = np.abs(power_w.astype(np.int64) - standing_w).mean(axis=1)
+            change_w = np.abs(power_w.astype(np.int64) - standing_w)
             widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
-            if (change_w <= FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).all():
+            has_changed = (change_w.mean(axis=1) > FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).any()
+            if not (has_changed or (self.planner.has_grid and change_w.max() > GRID_FALLBACK_CHANGE_W)):
                 return None
         self._fallback = Fallback(
             self.site, self.take_sequence(), first_interval, encode_power_vector(power_w)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, FloatArray, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_SCALE, FloatArray, Int64Array
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
@@ -80,7 +80,7 @@ class SitePlanner:
     def reset(self, start_interval: int, origin_interval: int) -> None:
         """Forget all plans and states. Only `origin_interval`, the first run's start, cuts a window."""
         self.origin_interval = origin_interval
-        self._has_grid = any(isinstance(device, Grid) for device in self.specification.devices)
+        self.has_grid = any(isinstance(device, Grid) for device in self.specification.devices)
         self.timelines = [
             DeviceTimeline(create_model(device, origin_interval), start_interval)
             for device in self.specification.devices
@@ -88,6 +88,7 @@ class SitePlanner:
         self.first_interval = self.end_interval = start_interval  # The range that has set-points.
         self._last_plan: LocalPlan | None = None
         self._last_priced_row: _PricedRow | None = None
+        self._unshifted_row: _PricedRow | None = None
         # By first interval.
         self._problems: dict[int, tuple[_ProblemInputs, LocalProblem]] = {}
 
@@ -108,7 +109,7 @@ class SitePlanner:
         """
         self._trading_limits_w = trading_limits_w
         rescheduling = None
-        if self._has_grid and shift_signs is not None and scheduled_w is not None:
+        if self.has_grid and shift_signs is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shift_signs, scheduled_w)
         has_ramp = any(
             isinstance(device, Generator | Chp) and device.ramp_kw is not None
@@ -172,6 +173,24 @@ class SitePlanner:
         """Base later fallbacks on a published row and its prices."""
         self._last_priced_row = _PricedRow(first_interval, power_w, prices.copy())
 
+    def record_own_row(
+        self, first_interval: int, power_w: Int64Array, prices: Int64Array, shift_w: Int64Array
+    ) -> None:
+        """Base the declared fallback on a published bid without `shift_w`, which tomorrow does not repeat.
+
+        In a shifted interval the earlier prices stay, and the row's change is undone up to the shift. A grid
+        connection takes the other sites' net draw.
+        """
+        unshifted_w = power_w.astype(np.int64)
+        if (earlier := self._unshifted_row) is not None:
+            offset = first_interval - earlier.first_interval
+            change_w = unshifted_w - rotate_profile(earlier.power_w, offset)
+            unshifted_w -= change_w.clip(shift_w.clip(max=0), shift_w.clip(0))
+            prices = np.where(shift_w.any(0), rotate_profile(earlier.prices, offset), prices)
+        if self.has_grid:
+            unshifted_w[ELECTRICITY] = power_w[ELECTRICITY] - shift_w[ELECTRICITY]
+        self._unshifted_row = _PricedRow(first_interval, unshifted_w, prices.copy())
+
     def discard_plan(self, first_interval: int) -> None:
         """Follow a fresh fallback plan, which is made when set-points are next needed."""
         self.end_interval = min(self.end_interval, first_interval)
@@ -184,7 +203,12 @@ class SitePlanner:
 
     def compute_fallback(self, first_interval: int) -> Int64Array:
         """Return the standing vector at which the site is held while it is silent."""
-        return self._plan_fallback(first_interval).power_w
+        row = self._unshifted_row or self._last_priced_row
+        if row is None or self.has_left or not self.has_grid:
+            return self._plan_fallback(first_interval, row).power_w
+        # An answer to a price above the tariff would import more than the other sites can draw.
+        power_w = rotate_profile(row.power_w, first_interval - row.first_interval)
+        return self._build_problem(first_interval).find_nearest_plan(power_w).power_w
 
     def list_controls(self, intervals: range) -> list[FloatArray]:
         """Return each device's set-points in force, by control and interval."""
@@ -278,10 +302,9 @@ class SitePlanner:
         """A ledger that is ahead of the site's clock can ask for a plan any number of days later."""
         return min(interval, self.present_interval + HORIZON)
 
-    def _plan_fallback(self, first_interval: int) -> LocalPlan:
-        """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
+    def _plan_fallback(self, first_interval: int, row: _PricedRow | None) -> LocalPlan:
+        """Answer the prices of `row` by time of day, near its power; without a row, self-schedule."""
         problem = self._build_problem(first_interval)
-        row = self._last_priced_row
         if row is None or self.has_left:
             return problem.find_self_schedule()
         columns = (np.arange(HORIZON) + first_interval - row.first_interval) % HORIZON
@@ -292,7 +315,7 @@ class SitePlanner:
         """Ensure that every interval before `end_interval` has set-points."""
         self._check_interval(end_interval)
         while self.end_interval < end_interval:
-            self._set_controls(self._plan_fallback(self.end_interval))
+            self._set_controls(self._plan_fallback(self.end_interval, self._last_priced_row))
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

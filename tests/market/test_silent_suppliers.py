@@ -1,0 +1,67 @@
+"""While the marginal supplier's agent is silent and no load changes, every roll is published."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.simulation.events import DeviceOutage, SiteSilent
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.market.metered_district import create_scenario
+from tests.market.plant_district import (
+    create_boiler_site,
+    create_grid_site,
+    create_load,
+    create_site,
+    get_prices,
+    list_final_failures,
+    start_district,
+)
+
+
+def create_consumer(site_id, scale_kw, cost_per_kwh, *devices, market="electricity"):
+    load = CurtailableLoad(market, 1.0, scale_kw, 0.3, cost_per_kwh=cost_per_kwh)
+    return create_site(site_id, load, *devices, **{market: (1.5 * scale_kw, 0)})
+
+
+@pytest.mark.parametrize("at_minute", [10, 70])
+def test_silent_grid_connection_beside_a_full_feeder_fails_no_solve_and_keeps_its_price(at_minute):
+    consumers = create_consumer("factory", 800, 0.5), create_consumer("office", 300, 0.9)
+    scenario = replace(
+        create_scenario([1]),
+        sites=(create_grid_site(2000, 1000), *(replace(site, feeder="north") for site in consumers)),
+        feeders=(FeederSpecification("north", FlowLimits(1000, 1000)),),
+        events=(SiteSilent(sites=("grid",), at_minute=at_minute),),
+    )
+    district = InProcessDistrict(scenario)
+    district.run_until(at_minute + 10)
+    assert [end.failure for end in district.solve_ends if end.failure] == []
+    assert (district.state.schedule.plan.rounds > 0).tolist() == [False, True, True]
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, rel=0.05)
+
+
+@pytest.mark.parametrize(("market", "supplier"), [("electricity", "grid"), ("heat", "boiler")])
+def test_fallback_after_an_outage_and_its_shift_balances_the_next_day(market, supplier):
+    generator = Generator(market=market, max_kw=200, cost_per_kwh=0.01)
+    sites = (
+        create_grid_site(2000, 1000),
+        create_boiler_site(2000),
+        create_consumer("factory", 1100, 0.5, generator, market=market),
+    )
+    events = (
+        DeviceOutage(("factory",), "generator", at_minute=32),
+        SiteSilent(sites=(supplier,), at_minute=50),
+    )
+    district = start_district(sites, events)
+    district.run_until(95)
+    assert list_final_failures(district) == []
+
+
+def test_grid_connections_fallback_follows_a_small_load_change():
+    office = create_site("office", create_load(30), electricity=(60, 0))
+    sites = create_grid_site(2000, 1000), create_consumer("factory", 800, 0.5), office
+    events = DeviceOutage(("office",), "fixed_load", at_minute=2), SiteSilent(sites=("grid",), at_minute=20)
+    district = start_district(sites, events)
+    district.run_until(50)
+    assert list_final_failures(district) == []
