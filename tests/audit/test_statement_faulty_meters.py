@@ -42,6 +42,10 @@ def delay_until(first_minute, last_minute):
 READINGS_BY_FAULT = {
     "one slow reading": list_readings(60, offset=lambda minute: 45 * (minute == 60)),
     "constant delay": list_readings(60, offset=lambda minute: 45 * (minute < 75)),
+    "constant delay, late start": list_readings(45, delay_until(45, 47), lambda minute: 40 * (minute < 75))[
+        :2
+    ]
+    + list_readings(58, offset=lambda minute: 40 * (minute < 75)),
     "slow clock": list_readings(45, delay_until(45, 46), lambda minute: 40 * (minute < 75)),
     "first queue in parts": list_readings(
         0, lambda minute: delay_until(0, 43 if minute < 15 else 61)(minute)

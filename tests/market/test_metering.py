@@ -363,9 +363,9 @@ def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(sett
         expected = [] if index == settled_count > 0 else [Reason.STALE_READING]
         assert bench.read(index, value, clock_offset_ms=offset_ms) == expected
     assert not any(bench.read_all(CLEAN_WH[3:7], settled_count + 3))
-    # The registers are billed from the accepted reading's arrival on, two minutes into its interval.
-    expected_wh = 50_000 * (5 + 2 / 15) + 6 * 60_000 if settled_count else 3 * 50_000 + 3 * 60_000
-    assert bench.get_billed_wh() == round(expected_wh)
+    # The accepted reading arrives two minutes into its interval, which are not estimated as well.
+    expected_wh = 5 * 50_000 + 6 * 60_000 if settled_count else 3 * 50_000 + 3 * 60_000
+    assert bench.get_billed_wh() == expected_wh
 
 
 def test_backdated_readings_leave_nothing_in_the_state():

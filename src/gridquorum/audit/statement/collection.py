@@ -20,11 +20,11 @@ from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 _CASE_KINDS: Final = (LineKind.HELD, LineKind.PENALTY, LineKind.RESTITUTION)
-_JUDGED_REASONS: Final = (None, Reason.IMPLAUSIBLE_REGISTER, Reason.METER_SUSPENDED)
+_JUDGED_REASONS: Final = (None, Reason.IMPLAUSIBLE_REGISTER, Reason.METER_SUSPENDED, Reason.STALE_READING)
 
 
 class JudgedReading(NamedTuple):
-    """A reading that the ledger has added to its meter's chain, believed or not."""
+    """A reading whose time or registers the ledger has judged, believed or not."""
 
     key: PublicKey
     # Of the service records for `key` before it. Only between two of them are registers comparable.

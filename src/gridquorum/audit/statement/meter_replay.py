@@ -4,6 +4,7 @@ import numpy as np
 
 from gridquorum.audit.statement.collection import JudgedReading
 from gridquorum.market.metering.advances import ADVANCE_COLUMN_COUNT, advance_meter, advance_suspended_meter
+from gridquorum.market.metering.clock_checks import record_stale_delay
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.meter_table import (
     BASE,
@@ -57,8 +58,11 @@ class MeterReplay:
         if not is_same_series:
             self._service_counts[key] = judged.service_count
             rebase_meter(row, 0)
-        row[IS_CLOCK_CONFIRMED] |= is_clock_confirmed
         advances = np.zeros((1, ADVANCE_COLUMN_COUNT), np.int64)
+        if judged.rejection == Reason.STALE_READING:
+            record_stale_delay(row, judged.arrival_ms - reading.time_ms)
+            return NO_SPANS
+        row[IS_CLOCK_CONFIRMED] |= is_clock_confirmed
         if judged.rejection == Reason.METER_SUSPENDED:
             advance_suspended_meter(row, reading.time_ms, judged.arrival_ms, advances[0])
         else:

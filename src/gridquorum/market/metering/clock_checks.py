@@ -54,25 +54,33 @@ def detect_slow_clock(meter: Int64Array, time_ms: int, block_ms: int, founding_m
         return False
     if abs(delay_ms - meter[DELAY_MS]) > DELAY_TOLERANCE_MS:
         meter[DELAY_START_MS], meter[DELAY_MS] = time_ms, delay_ms
-    return bool(is_early or time_ms - meter[DELAY_START_MS] >= CONSTANT_DELAY_MS)
+    is_slow = bool(is_early or time_ms - meter[DELAY_START_MS] >= CONSTANT_DELAY_MS)
+    if is_slow:
+        record_stale_delay(meter, delay_ms)
+    return is_slow
+
+
+def record_stale_delay(meter: Int64Array, delay_ms: int) -> None:
+    """A clock is behind by at most its readings' least delay. The rest of the base's delay was in transit."""
+    meter[LAST_DELAY_MS] = min(meter[LAST_DELAY_MS], delay_ms)
 
 
 def estimate_clock_step_ms(meter: Int64Array, sample: Int64Array, block_ms: int) -> int:
     """Return by how much the clock was set forward between the base and `sample`, or 0."""
-    if not _detect_clock_step(meter, sample, block_ms):
+    fall_ms = meter[LAST_DELAY_MS] - (block_ms - sample[TIME_MS])
+    meter[LAST_DELAY_MS] -= fall_ms
+    if fall_ms <= MAX_EVEN_SPAN_MS or not _detect_clock_step(meter, sample, block_ms):
         return 0
     # Readings of a queue arrive together, so the last span's length stands in for their spacing.
     last_length_ms = min(meter[LAST_SPAN + END_MS] - meter[LAST_SPAN + START_MS], INTERVAL_MS)
     spacing_ms = max(block_ms - meter[BASE_ARRIVAL_MS], last_length_ms, 1)
-    step_ms: int = max(sample[TIME_MS] - meter[BASE + TIME_MS] - spacing_ms, 0)
+    step_ms: int = max(min(sample[TIME_MS] - meter[BASE + TIME_MS] - spacing_ms, fall_ms), 0)
     return step_ms
 
 
 def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> bool:
-    """Whether the delay has fallen at once, without the energy of an outage in between."""
-    delay_ms = block_ms - sample[TIME_MS]
-    fall_ms, meter[LAST_DELAY_MS] = meter[LAST_DELAY_MS] - delay_ms, delay_ms
-    if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE) or fall_ms <= MAX_EVEN_SPAN_MS:
+    """Whether a sudden fall of the delay has come without the energy of an outage."""
+    if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE):
         return False
     # If `sample` was already late when the base arrived, both were queued, which explains the base's delay.
     queued_ms = meter[BASE_ARRIVAL_MS] - sample[TIME_MS]

@@ -47,7 +47,7 @@ SKIPPED_NUMBERS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
 RUN_START: Final = SKIPPED_NUMBERS + 1
 # The time of a service record that keeps the key, until a reading has reached it; otherwise 0.
 REBASE_MS: Final = RUN_START + SAMPLE_SIZE
-# For `clock_checks.py`. LAST_DELAY_MS is of the last reading whose registers were judged.
+# For `clock_checks.py`. LAST_DELAY_MS is the least since the last reading with judged registers.
 IS_CLOCK_CONFIRMED, BASE_ARRIVAL_MS, LAST_DELAY_MS = range(REBASE_MS + 1, REBASE_MS + 4)
 # The time and the delay of the first reading that had about the latest one's delay.
 DELAY_START_MS, DELAY_MS = LAST_DELAY_MS + 1, LAST_DELAY_MS + 2
