@@ -11,7 +11,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from gridquorum.site.specification import ConnectionLimits
+from gridquorum.site.specification import ConnectionLimits, Generator, Storage
 from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, delay_readings, run_district, sum_lines
 from tests.known_bugs import mark_known_bug
@@ -41,6 +41,25 @@ def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch, r
 def test_real_outage_pays_for_no_failed_solve():
     outage = DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=30)
     assert sum_lines(run_district(create_scenario(1500), 4, outage), PLANT, LineKind.FAILED_SOLVE) == 0
+
+
+def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_failed_solve():
+    """It has sold its energy for intervals 20 to 23. Without the plant, 12 to 19 lack power too."""
+    loads_kw = dict(enumerate([-300] * 12 + [100] * 8 + [300] * 4 + [-300] * 72)) | {2: 300}
+    scenario = create_scenario(2200, extra_load_kw=loads_kw)
+    hospital, store, plant, grid = scenario.sites
+    storage = Storage("electricity", 220, 250, 0, loss_per_hour=0.01, cost_per_kwh=0.01)
+    sites = (
+        hospital,
+        replace(store, devices=(plant_district.create_load(200),)),
+        replace(plant, devices=(Generator("electricity", 100, 0.1),)),
+        grid,
+        replace(store, id="battery", devices=(storage,), electricity=ConnectionLimits(250, 250)),
+    )
+    outage = DeviceOutage(("plant",), "generator", at_minute=65)
+    district = run_district(replace(scenario, sites=sites), 25, outage)
+    assert sum_lines(district, PLANT, LineKind.FAILED_SOLVE) > 0
+    assert sum_lines(district, len(sites) - 1, LineKind.FAILED_SOLVE) == 0
 
 
 def start_false_check_meter():

@@ -360,7 +360,8 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
         return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
-    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w)
+    prices = solve.exchange.requests.zone_prices[solve.exchange.zones.site_zones]
+    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, prices)
     return structs.replace(state, accounts=accounts)
 
 

@@ -20,6 +20,8 @@ from gridquorum.protocol.units import Int64Array
 
 # A meter this close to a bid confirms it.
 FORECAST_ERROR_PERCENT: Final = 10
+# What a store may lose by supplying later.
+STORAGE_LOSS_PERCENT: Final = 3
 
 
 class Claim(Record, frozen=True):
@@ -29,6 +31,7 @@ class Claim(Record, frozen=True):
     interval: int
     market: int
     imbalance_w: int
+    # As if no site had moved power to another scarce interval.
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
     held_w: Annotated[Int64Array, BY_SITE]
@@ -41,6 +44,20 @@ class Liability(NamedTuple):
     power_w: int
     # Whether it used under half of the power that it added. An outage that ends early is not false.
     is_false: bool
+
+
+def compute_moved_power(
+    bids_w: Int64Array, traded_w: Int64Array, prices: Int64Array, offset: int
+) -> Int64Array:
+    """Return by site the rise of its bid at `offset` that it offsets where power is about as scarce.
+
+    A store does that only because the prices ask for it. The arrays are by site and interval.
+    """
+    is_scarce = 2 * prices >= prices[:, offset, None]
+    change_w = (bids_w - traded_w) * is_scarce
+    rise_w, fall_w = change_w.clip(0).sum(1), (-change_w).clip(0).sum(1)
+    percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
+    return np.asarray(change_w[:, offset].clip(0) * percents // 100)
 
 
 def record_claim(claims: Sequence[Claim], claim: Claim) -> tuple[Claim, ...]:

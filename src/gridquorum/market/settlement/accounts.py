@@ -17,7 +17,7 @@ from gridquorum.market.credit.cases import (
     get_quarantined_sites,
     quarantine_equivocators,
 )
-from gridquorum.market.credit.claims import Claim, record_claim
+from gridquorum.market.credit.claims import Claim, compute_moved_power, record_claim
 from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
@@ -206,21 +206,26 @@ def record_failure(
     first_interval: int,
     power_w: Int64Array,
     held_w: Int64Array,
+    prices: Int64Array,
 ) -> Accounts:
-    """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
+    """`power_w` and `prices` have each site's last vectors in a solve that was infeasible for good."""
     market, interval = failure.market, failure.interval
     bids_w, held_w = (
         item[:, market, interval - first_interval].astype(np.int64) for item in (power_w, held_w)
     )
-    position = accounts.positions.get(interval)
-    positions_w = position.power_w[:, market] if position else np.zeros_like(bids_w)
+    positions = map(accounts.positions.get, range(first_interval, first_interval + HORIZON))
+    traded_w = np.stack([item.power_w[:, market] if item else np.zeros_like(bids_w) for item in positions], 1)
+    sign, offset = 1 if failure.imbalance_w > 0 else -1, interval - first_interval
+    moved_w = compute_moved_power(
+        sign * power_w[:, market], sign * traded_w, sign * prices[:, market], offset
+    )
     claim = Claim(
         first_interval,
         interval,
         market,
         failure.imbalance_w,
-        bids_w,
-        positions_w,
+        bids_w - sign * moved_w,
+        traded_w[:, offset],
         held_w,
         failure.feeder,
     )
