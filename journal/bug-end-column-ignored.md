@@ -12,3 +12,6 @@ count.
 **Test:** `tests/deployment/test_forecast_updates.py`, `test_row_that_would_end_before_its_stated_end_is_refused`.
 
 **Cost:** A file with an unrelated column of end times is refused.
+
+**Second fix:** The plans tester, a model, found that `endtime`, `stop`, `till` and `expires` were not known, and that
+`start_local,end_utc` was refused. A column whose name has another zone is now not compared.

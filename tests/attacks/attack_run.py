@@ -48,8 +48,8 @@ class SolveRecord:
 
 
 class ObservedDistrict(InProcessDistrict):
-    def __init__(self, scenario):
-        super().__init__(scenario, reading_period_ms=INTERVAL_MS, on_block=self._observe_block)
+    def __init__(self, scenario, reading_period_ms=INTERVAL_MS):
+        super().__init__(scenario, reading_period_ms=reading_period_ms, on_block=self._observe_block)
         self.scenario, self.attackers = scenario, []
         self.solves, self.timed_flags, self.true_power_w = [], [], {}
         # The rounds with rejected entries, and those of them whose prices depend on the rejected values.

@@ -153,7 +153,10 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "timestamp,base\n27.03.2027 - 28.03.2027,400",
         "start,end,base\n27.03.2027 10:00,27.03.2027 12:00,400",
         "date,from,to,base\n27.03.2027,10:00,10:45,400",
-        "timestamp,valid_until,base\n27.03.2027 10:00,27.03.2027 12:00,400",
+        *(
+            f"timestamp,{name},base\n27.03.2027 10:00,27.03.2027 12:00,400"
+            for name in ("valid_until", "endtime", "stop", "valid_till", "expires")
+        ),
         "start,end_utc,base\n2027-03-27T10:00Z,2027-03-27T12:00Z,400",
         "date,start_time,interval_end,base\n27.03.2027,10:00,12:00,400",
         "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
@@ -210,6 +213,7 @@ def test_patch_keeps_each_column_to_its_own_end(root):
         ("start_local,start_utc,end_local,end_utc", "{0:%F %R},{2:%FT%RZ},{1:%F %R},{3:%FT%RZ}"),
         ("start,end", "{2:%Y%m%dT%H%MZ},{3:%Y%m%dT%H%MZ}"),
         ("start,end", "{0:%FT%R%z},{1:%FT%R%z}"),
+        ("start_local,end_utc", "{0:%FT%R%z},{3:%FT%RZ}"),
         ("timestamp,Hour ending", "{2:%FT%RZ},{1:%R}"),
     ],
 )

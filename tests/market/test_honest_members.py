@@ -43,7 +43,8 @@ def test_real_outage_pays_for_no_failed_solve():
     assert sum_lines(run_district(create_scenario(1500), 4, outage), PLANT, LineKind.FAILED_SOLVE) == 0
 
 
-def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_failed_solve():
+@pytest.mark.parametrize("reading_period_ms", [15 * MINUTE_MS, 3 * MINUTE_MS], ids=["bids", "corrections"])
+def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_failed_solve(reading_period_ms):
     """It has sold its energy for intervals 20 to 23. Without the plant, 12 to 19 lack power too."""
     loads_kw = dict(enumerate([-300] * 12 + [100] * 8 + [300] * 4 + [-300] * 72)) | {2: 300}
     scenario = create_scenario(2200, extra_load_kw=loads_kw)
@@ -57,7 +58,8 @@ def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_faile
         replace(store, id="battery", devices=(storage,), electricity=ConnectionLimits(250, 250)),
     )
     outage = DeviceOutage(("plant",), "generator", at_minute=65)
-    district = run_district(replace(scenario, sites=sites), 25, outage)
+    district = ObservedDistrict(replace(scenario, sites=sites, events=(outage,)), reading_period_ms)
+    district.run_until(15 * 25 + 1)
     assert sum_lines(district, PLANT, LineKind.FAILED_SOLVE) > 0
     assert sum_lines(district, len(sites) - 1, LineKind.FAILED_SOLVE) == 0
 

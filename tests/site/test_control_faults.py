@@ -511,3 +511,21 @@ def test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice(advance_co
     site.restart()
     site.set_minute(5)
     assert site.controller.planner.project_states(START + 2) == pytest.approx(expected_kwh, abs=0.01)
+
+
+@pytest.mark.parametrize(("departure_minute", "minute"), [(180, 41), (55, 46)])
+def test_session_inherits_no_energy_from_the_previous_vehicle(departure_minute, minute):
+    site = Site(spec.EvCharger(200, (create_session(0, 35, 50), create_session(40, departure_minute, 60))))
+    site.set_minute(33)
+    site.measure("ev_charger", delivered_kwh=50)
+    site.set_minute(minute)
+    site.measure("ev_charger", sessions=(create_session(40, 180, 60),))
+    assert plan_charge_kwh(site) == pytest.approx(60, abs=0.01)
+
+
+def test_extended_session_counts_a_measurement_that_arrived_after_its_window():
+    site = Site(spec.EvCharger(100, (create_session(0, 40, 50),)))
+    site.set_minute(31)
+    site.measure("ev_charger", 4, delivered_kwh=10)
+    site.measure("ev_charger", sessions=(create_session(0, 180, 50),))
+    assert plan_charge_kwh(site) == pytest.approx(35, abs=0.01)

@@ -23,6 +23,9 @@ FORECAST_ERROR_PERCENT: Final = 10
 # What a store may lose by supplying later.
 STORAGE_LOSS_PERCENT: Final = 3
 
+# By site and market.
+Changes = dict[int, tuple[int, ...]]
+
 
 class Claim(Record, frozen=True):
     """The last bids of a failed solve, for the market and interval of its largest imbalance."""
@@ -46,16 +49,25 @@ class Liability(NamedTuple):
     is_false: bool
 
 
+def spread_changes(sums_w: Changes, market: int, site_count: int) -> Int64Array:
+    return np.array([sums_w[site][market] if site in sums_w else 0 for site in range(site_count)], np.int64)
+
+
+def add_changes(sums_w: Changes, changes_w: Int64Array) -> Changes:
+    sites = np.flatnonzero(changes_w.any(1)).tolist()
+    return sums_w | {site: tuple((changes_w[site] + sums_w.get(site, 0)).tolist()) for site in sites}
+
+
 def compute_moved_power(
-    bids_w: Int64Array, traded_w: Int64Array, prices: Int64Array, offset: int
+    changes_w: Int64Array, corrected_w: Int64Array, prices: Int64Array, offset: int
 ) -> Int64Array:
     """Return by site the rise of its bid at `offset` that it offsets where power is about as scarce.
 
-    A store does that only because the prices ask for it. The arrays are by site and interval.
+    A store does that only because the prices ask for it, or because corrections have used its energy.
+    `changes_w` has the bids less the positions. It and `prices` are by site and interval.
     """
-    is_scarce = 2 * prices >= prices[:, offset, None]
-    change_w = (bids_w - traded_w) * is_scarce
-    rise_w, fall_w = change_w.clip(0).sum(1), (-change_w).clip(0).sum(1)
+    change_w = changes_w * (2 * prices >= prices[:, offset, None])
+    rise_w, fall_w = change_w.clip(0).sum(1), (-change_w).clip(0).sum(1) + (-corrected_w).clip(0)
     percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
     return np.asarray(change_w[:, offset].clip(0) * percents // 100)
 
@@ -78,12 +90,17 @@ def withdraw_claim(
     return tuple(claims[:-1] if sites and relief_w >= abs(claim.imbalance_w) - tolerance_w else claims)
 
 
-def list_liabilities(topology: Topology, claim: Claim, metered_w: Int64Array) -> list[Liability]:
+def list_liabilities(
+    topology: Topology, claim: Claim, metered_w: Int64Array, traded_w: Int64Array, corrected_w: Changes
+) -> list[Liability]:
     """Return the fewest sites whose liable power covers the imbalance, each with its part; or none."""
     sign = 1 if claim.imbalance_w > 0 else -1
     bids_w, imbalance_w = sign * claim.bids_w, abs(claim.imbalance_w)
     withdrawn_w = (np.minimum(bids_w, 0) - sign * claim.positions_w).clip(0)
-    overstated_w = bids_w - sign * metered_w[:, claim.market]
+    # A correction plans one interval, so it can buy stored energy that the bid had kept for a later one.
+    sold_w = np.minimum(sign * claim.positions_w, 0) - sign * traded_w[:, claim.market]
+    sold_w = np.minimum(sold_w, -sign * spread_changes(corrected_w, claim.market, len(bids_w))).clip(0)
+    overstated_w = bids_w - sign * metered_w[:, claim.market] - sold_w
     connections_w = topology.connections_w[:, claim.market].max(1)
     margin_w = (np.abs(bids_w) * FORECAST_ERROR_PERCENT + connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
     is_contradicted = overstated_w > margin_w

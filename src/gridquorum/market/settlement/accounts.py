@@ -17,7 +17,14 @@ from gridquorum.market.credit.cases import (
     get_quarantined_sites,
     quarantine_equivocators,
 )
-from gridquorum.market.credit.claims import Claim, compute_moved_power, record_claim
+from gridquorum.market.credit.claims import (
+    Changes,
+    Claim,
+    add_changes,
+    compute_moved_power,
+    record_claim,
+    spread_changes,
+)
 from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
@@ -72,6 +79,8 @@ class Accounts(Record, frozen=True):
     price_history: PriceHistory = PriceHistory()
     # Of the failed solves whose intervals are not settled.
     claims: tuple[Claim, ...] = ()
+    # The sum of the corrections' changes since the last plan of a whole day.
+    corrected_w: Changes = field(default_factory=dict)
     bills: BillsReference | None = None
     # The keys that a meter exchange has named, and that have signed no reading since.
     unproven_keys: tuple[PublicKey, ...] = ()
@@ -159,7 +168,10 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
         get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
+    corrected_w = {}
     if (interval := plan.amended_interval) is not None:
+        changes_w = positions[interval].power_w - old_positions[interval].power_w
+        corrected_w = add_changes(accounts.corrected_w, changes_w)
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
     positions = record_withdrawals(topology, accounts.credit, plan, old_positions, positions)
@@ -178,6 +190,7 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
             topology, accounts.penalties, quarantined_sites, old_positions, plan, prices, is_traded
         ),
         price_history=price_history,
+        corrected_w=corrected_w,
     )
 
 
@@ -216,9 +229,9 @@ def record_failure(
     positions = map(accounts.positions.get, range(first_interval, first_interval + HORIZON))
     traded_w = np.stack([item.power_w[:, market] if item else np.zeros_like(bids_w) for item in positions], 1)
     sign, offset = 1 if failure.imbalance_w > 0 else -1, interval - first_interval
-    moved_w = compute_moved_power(
-        sign * power_w[:, market], sign * traded_w, sign * prices[:, market], offset
-    )
+    corrected_w = spread_changes(accounts.corrected_w, market, len(bids_w))
+    changes_w = sign * (power_w[:, market] - traded_w)
+    moved_w = compute_moved_power(changes_w, sign * corrected_w, sign * prices[:, market], offset)
     claim = Claim(
         first_interval,
         interval,

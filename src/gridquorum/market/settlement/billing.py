@@ -66,7 +66,7 @@ def bill_interval(
     liabilities = [
         item
         for claim in claims
-        for item in list_liabilities(topology, claim, metered_w)
+        for item in list_liabilities(topology, claim, metered_w, position.power_w, accounts.corrected_w)
         if not _was_stopped(topology, item.site, claim)
     ]
     credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)

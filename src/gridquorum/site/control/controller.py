@@ -203,8 +203,10 @@ class Controller:
             self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
         if state is not None:
             record.measured_state, model = (state, measured_ms), self.planner.timelines[index].model
-            if isinstance(model, EvChargerModel) and not model.is_occupied(measured_ms):
-                state = 0.0  # The charger still shows the energy of the previous session.
+            if isinstance(model, EvChargerModel):
+                record.session_kwh = state + record.sum_issued_kwh(measured_ms)
+                # A vacant charger still shows the energy of the previous session.
+                state *= model.is_occupied(measured_ms)
             self._record_state(
                 index, *self._exceptions.advance_measurement(index, state, min(measured_ms, time_ms))
             )
@@ -412,15 +414,14 @@ class Controller:
         timeline.model = model = EvChargerModel(charger, previous.start_interval)
         old, new = previous.find_stay(self._time_ms), model.find_stay(self._time_ms)
         measured_kwh, measured_ms = record.measured_state or (0.0, 0)
-        if old is None or new is None or old.intervals.start != new.intervals.start:
-            # It may be the same vehicle, with a corrected or late report of its arrival.
+        is_continued = old and new and old.intervals and old.intervals.start == new.intervals.start
+        if old is None or not is_continued or self.interval < old.intervals.start:
+            # Only a measurement since its arrival shows that this vehicle has received the energy.
             is_measured = new is not None and new.arrival_ms <= measured_ms
-            advanced_kwh, _ = self._exceptions.advance_measurement(index, measured_kwh, measured_ms)
-            delivered_kwh = max(measured_kwh, advanced_kwh) if is_measured else 0.0
+            delivered_kwh = is_measured * (measured_kwh + record.sum_issued_kwh(measured_ms))
         elif self.interval >= old.intervals.stop:
             # The model's state was reset after the last whole interval of the stay, which now goes on.
-            is_measured = measured_ms >= old.intervals.stop * INTERVAL_MS
-            delivered_kwh = measured_kwh if is_measured else record.session_kwh
+            delivered_kwh = record.session_kwh
         record.session_kwh = delivered_kwh
         delivered_kwh *= model.is_occupied(self._time_ms)
         timeline.record_state(self.interval, delivered_kwh, timeline.get_elapsed_fraction(self.interval))

@@ -16,7 +16,7 @@ from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_ve
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
 
@@ -102,8 +102,15 @@ class DeviceRecord(msgspec.Struct):
     issued: list[IssuedControls] = []
     # Out of service: the set-points that were in force between the trip and its report.
     missed: list[IssuedControls] = []
-    # What a charger's latest session had received when its window ended or changed.
+    # What a charger's latest session had received at its latest measurement, change or window's end.
     session_kwh: float = 0.0
+
+    def sum_issued_kwh(self, start_ms: int) -> float:
+        """Return the energy of the first control's set-points since `start_ms`."""
+        energies = (
+            item.controls_kw[0] * max(item.end_ms - max(item.start_ms, start_ms), 0) for item in self.issued
+        )
+        return sum(energies) * INTERVAL_HOURS / INTERVAL_MS
 
     @property
     def report_times_ms(self) -> tuple[int, int, int]:

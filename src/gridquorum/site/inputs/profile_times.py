@@ -31,6 +31,7 @@ _TIGHT_RANGE = re.compile(r"(.* \d\d?:\d\d) ?[-\N{EN DASH}] ?(\d\d?:\d\d)")
 _CLOCK_TIME = re.compile(r"(\d\d?(?=:)|(?<=T)\d\d):?(\d\d)(?::[\d.]+)? ?([AP]M)?")
 _DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
+_END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", "finish", "expires", "expiry"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
@@ -96,6 +97,7 @@ def choose_time_column(
             and "hour" not in words[index] - name_words
             and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
             and index not in indexes
+            and len((words[index] | name_words) & {"local", *_ZONE_BY_WORD}) < 2
         ),
         key=lambda index: len(words[index] - _END_WORDS - name_words - {"date", "time"}),
         default=None,
