@@ -16,4 +16,4 @@ Supply that a correction buys does not contradict an earlier bid.
 `test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_failed_solve`.
 
 **Cost:** If several intervals are scarce, a liar can offset a withdrawal from one by a false offer in another, with 3%
-to spare.
+to spare. A plant whose outage no longer covers the whole imbalance pays nothing.
