@@ -6,7 +6,7 @@
 
 **Cause.** A full connection must leave room for the shift. If it had sold its row at the tariff, no rent covered that trade, and negative rent is not refunded.
 
-**Fix.** An interval whose last price includes rent gets no further shift in the congested direction. The drift is carried to other intervals.
+**Fix.** An interval in which the connection [is at its limit](bug-rescheduling-cost-counts-as-congestion.md) and earns rent gets no further shift in the congested direction. The drift is carried to other intervals.
 
 **Rejected.** Refunding negative rent would let a false tariff draw on the members.
 

@@ -7,14 +7,15 @@ import pytest
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.market import limited_district
 from tests.market.plant_district import create_grid_site, create_load, create_site, get_prices, start_district
 
 LINE = CurtailableLoad(market="electricity", profile=1.0, scale_kw=300, min_fraction=0, cost_per_kwh=0.02)
 
 
-def create_step(delta_kw):
+def create_step(delta_kw, at_minute=5):
     return LoadStep(
-        sites=("works",), market="electricity", delta_kw=delta_kw, at_minute=5, duration_minutes=5
+        sites=("works",), market="electricity", delta_kw=delta_kw, at_minute=at_minute, duration_minutes=5
     )
 
 
@@ -64,3 +65,22 @@ def test_grid_connection_buys_back_no_shift_at_a_congested_price(load_kw, change
     assert district.state.schedule.plan.power_w[0, ELECTRICITY] == pytest.approx(old_w, abs=1000)
     account = district.state.accounts.metering.drift.accounts[ELECTRICITY]
     assert account.carried_qwh == pytest.approx(-1000 * change_kw / 3, rel=0.05)
+
+
+@pytest.mark.parametrize("limit_kw", [3000, 1060])
+def test_rescheduling_cost_does_not_count_as_congestion(limit_kw):
+    sites = create_grid_site(limit_kw, 0), create_site("works", create_load(1000), electricity=(2000, 0))
+    district = start_district(sites, [create_step(-200), create_step(-200, at_minute=20)])
+    district.run_until(19)
+    assert get_prices(district)[ELECTRICITY, 0] > 0.21
+    old_w = district.state.schedule.plan.shift_w[ELECTRICITY, :8]
+    district.run_until(29)
+    assert district.state.schedule.plan.shift_w[ELECTRICITY, :8] - old_w == pytest.approx(8333, rel=0.1)
+
+
+def test_grid_connection_is_congested_at_its_margin():
+    district = limited_district.start_district("grid", feeder_loss_fraction=0.05)
+    district.run_until(1)
+    position = district.state.accounts.positions[district.state.schedule.plan.first_interval]
+    tolerance_w = district.state.roster.parameters.balance_tolerance_w
+    assert position.congested_grid_w == pytest.approx(-950 * limited_district.LIMIT_KW, abs=tolerance_w)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
 from gridquorum.market.columns import PackedBySite
+from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
@@ -88,6 +89,8 @@ class Position(Record, frozen=True):
     withdrawals: tuple[SupplyWithdrawal, ...] = ()
     # See `market/unseen_rows.py`.
     is_fee_waived: bool = False
+    # In the last plan. The price alone does not show this, since it includes the rescheduling cost.
+    is_grid_at_limit: bool = False
 
     @property
     def power_w(self) -> Int64Array:
@@ -99,7 +102,9 @@ class Position(Record, frozen=True):
 
     @property
     def congested_grid_w(self) -> int:
-        """The grid connection's electricity if the last plan's price includes rent, and otherwise 0."""
+        """The grid connection's electricity if it is at its limit and earns rent, and otherwise 0."""
+        if not self.is_grid_at_limit:
+            return 0
         price, power_w = self.shadow_prices[ELECTRICITY], self.power_w[:, ELECTRICITY]
         rows = ((rent.terms, int(power_w[site])) for site, rent in self.rents.items())
         return sum(row_w for terms, row_w in rows if compute_rent_micros(terms, price, row_w))
@@ -225,8 +230,26 @@ def trade_plan(
             _list_cut_sites(plan, column),
             old.withdrawals,
             old.is_fee_waived,
+            _is_grid_at_limit(topology, plan, column, rents),
         )
     return traded
+
+
+def _is_grid_at_limit(topology: Topology, plan: Plan, column: int, rents: dict[int, Rent]) -> bool:
+    """A plan keeps its margin free, and also a shift in the direction of the grid connection's row."""
+    if (rent := rents.get(site := max(topology.grid_sites, default=-1))) is None:
+        return False
+    row_w, shift_w = int(plan.power_w[site, ELECTRICITY, column]), int(plan.shift_w[ELECTRICITY, column])
+    margins = [item for item in plan.margins if item.feeder is None and item.market == ELECTRICITY]
+    max_supply_w, max_draw_w = topology.connections_w[site, ELECTRICITY].tolist()
+    if row_w < 0:
+        limit_w = min(rent.terms.max_import_w, max_supply_w)
+        reserved_w = max(shift_w, 0) + sum(item.draw_w for item in margins)
+    else:
+        limit_w = min(rent.terms.max_export_w, max_draw_w)
+        reserved_w = max(-shift_w, 0) + sum(item.supply_w for item in margins)
+    tolerance_w = topology.members.parameters.balance_tolerance_w + limit_w // LIMIT_SLACK_DIVISOR
+    return bool(abs(row_w) + reserved_w >= limit_w - tolerance_w)
 
 
 def _list_cut_sites(plan: Plan, column: int) -> tuple[tuple[int, ...], ...]:
