@@ -13,7 +13,7 @@ was overdue after one round and rejected the slow site's first bid. A retry afte
 - Drift does not end a search whose error is over 32 times the target, and a retry has no drift deadlines. Drift no longer suppresses the retry for a harmful shift or margin.
 - A solve awaits each slow site's first bid, and moves no price before it. Two rounds without the grid's bid had raised a price to 3.3, and 0.88 was published against a tariff of 0.30.
 - A solve does not fail as `unconverged` while it is paced. If it would fail while a slow site is held, it is paced for 80% of the attempt's time, as is a large site's late retry.
-- A solve that a large site paces drops a shift once it has pushed a price beyond the cap. Proving it infeasible took 42 s.
+- A solve that a large site paces drops a shift once it has pushed a price beyond the scarcity price or the cap. Proving it infeasible took 42 s. Waiting for the cap alone took 26 s, and the retry then lost the other market's feasible shift.
 - An overdue solve's prices do not move while a slow site is held.
 
 **Failed attempts:** Pacing every round of a shortened solve was right, but planned drift after up to 92 s in the district of the existing tests (now 58 s).
@@ -23,8 +23,7 @@ Pacing a failing solve until its timeout left no time for the retry, so an infea
 In 210 random districts with a slow site, load steps and outages, none had a failed solve, or a price outside 0.07 to 0.36 for tariffs of 0.10 to 0.30. Before, 20 had failed solves.
 
 **Still open:** If only a slow site can balance, a second load step took up to 67 s to be planned, and 76 s with a battery and an agent of 4.5 s. That site needs several answers for each of two solves.
-If the other market's shift is infeasible, the retry can lose the feasible shift too, which the next solve then plans. That test is expected to fail.
 
-**Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the cap can drop a feasible shift.
+**Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the scarcity price can drop a feasible shift.
 
 **Test:** `tests/market/test_slow_sites.py`, from `test_drift_fails_no_solve_that_only_a_slow_site_can_balance` on.

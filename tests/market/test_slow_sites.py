@@ -256,6 +256,20 @@ def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
     assert_tariff_prices(plans)
 
 
+@pytest.mark.parametrize("delay_ms", [2100, 2500])
+def test_search_restarts_for_a_large_slow_site_while_a_small_one_paces(delay_ms):
+    """At 2,100 ms, the grid's first bid is too few rounds late to count as slow."""
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms),
+        SiteSlow(sites=("kiosk",), at_minute=1, delay_ms=1900),
+    )
+    kiosk = create_site("kiosk", create_load(10), electricity=(30, 0))
+    district, plans = run_drift_beside_slow_grid(events, kiosk)
+    assert not any(end.failure for end in district.solve_ends)
+    assert all(plan.rounds.all() for plan in plans)
+    assert_tariff_prices(plans)
+
+
 @pytest.mark.parametrize(("outage_minute", "delay_ms"), [(2.1, 2500), (2.25, 2500), (2.1, 4100), (2.1, 4500)])
 def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, delay_ms):
     battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
@@ -306,10 +320,7 @@ def test_pacing_leaves_time_to_retry_without_an_infeasible_shift(delay_ms):
     assert district.state.schedule.plan.rounds.all()
 
 
-@pytest.mark.parametrize(
-    "first_index", [1, pytest.param(0, marks=mark_known_bug("the first retry has too few answers"))]
-)
-def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_electricity(first_index):
+def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_electricity():
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=4500),
         LoadStep(sites=("laundry",), market="heat", delta_kw=300, at_minute=2),
@@ -318,7 +329,31 @@ def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_elect
     district, plans = run_drift_beside_slow_grid(events, laundry, create_boiler_site(1000))
     assert list_final_failures(district) == []
     assert len(plans) > 1 and all(plan.rounds.all() for plan in plans)
-    assert all(plan.shift_w[ELECTRICITY].any() for plan in plans[first_index:])
+    assert all(plan.shift_w[ELECTRICITY].any() for plan in plans)
+    assert_tariff_prices(plans)
+
+
+@mark_known_bug("a late retry has too few answers for accurate prices")
+def test_late_retry_beside_four_slow_sites_has_accurate_prices():
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=3200),
+        SiteSlow(sites=("offices",), at_minute=1, delay_ms=3700),
+        SiteSlow(sites=("kiosk",), at_minute=1, delay_ms=2400),
+        LoadStep(sites=("factory",), market="electricity", delta_kw=150, at_minute=2),
+        LoadStep(sites=("offices",), market="electricity", delta_kw=-150, at_minute=2),
+        SiteSlow(sites=("boiler",), at_minute=1, delay_ms=4500),
+        LoadStep(sites=("laundry",), market="heat", delta_kw=300, at_minute=2),
+        DeviceOutage(sites=("plant",), device_type="generator", at_minute=2 + 31 / 60),
+    )
+    _, plans = run_drift_beside_slow_grid(
+        events,
+        create_site("kiosk", create_load(10), electricity=(30, 0)),
+        create_site("laundry", create_load(1000, "heat"), heat=(1500, 0)),
+        create_site(
+            "plant", Generator(market="electricity", max_kw=200, cost_per_kwh=0.15), electricity=(0, 200)
+        ),
+        create_boiler_site(1000),
+    )
     assert_tariff_prices(plans)
 
 

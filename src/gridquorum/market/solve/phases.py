@@ -38,10 +38,10 @@ Each block that closes a round admits its bids, measures the error of the standi
    a cold start, is overdue and awaits a step, has used LONG_STEP_COUNT steps but not half of its time, has an
    imbalance at the maximum price, or must last a minimum number of rounds.
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
-   search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
-   or becomes long. So no solve ends before they have answered its last prices. A solve that would fail while
-   one of them is held awaits it while that leaves time for a retry. Until their first bids, each round
-   repeats its requests.
+   search so far has lacked them, it begins again, even if others already set the pace. Smaller ones set it
+   from when the search would end or fail, or becomes long. So no solve ends before they have answered its
+   last prices. A solve that would fail while one of them is held awaits it while that leaves time for a
+   retry. Until their first bids, each round repeats its requests.
 10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
     and awaits that site once more.
 11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
@@ -186,9 +186,9 @@ def close_round(
         pacing = solve.pacing.await_sites(absent_sites, solve.task.pacing_deadline_ms)
         full = replace(include_all_sites(solve), task=replace(solve.task, lost_sites=absent_sites))
         return _restart_search(full, _create_first_exchange(full, parameters), pacing)
-    is_newly_slow = solve.is_slow & ~parent.is_slow
+    is_newly_slow = _find_newly_slow_sites(parent, solve)
     if is_newly_slow.any() and _may_begin_pacing(solve, parameters):
-        solve = _await_large_sites(solve, is_newly_slow & (parent.bids.accepted_rounds == 0), parameters)
+        solve = _await_large_sites(parent, solve, is_newly_slow, parameters)
         if solve.round > parent.round:
             return solve
     if solve.round == 1 and not solve.is_cold:
@@ -244,19 +244,34 @@ def close_round(
     return reset_prices(solve, *reset) if reset else solve
 
 
+def _find_newly_slow_sites(parent: Solve, solve: Solve) -> Mask:
+    """A first bid in a paced round may be only a few rounds late, though its site has missed many."""
+    is_first_bid = (parent.bids.accepted_rounds == 0) & (solve.bids.accepted_rounds > 0)
+    has_missed_rounds = parent.is_paced and parent.is_slow.any() and solve.round > MAX_STALE_ROUND_COUNT
+    is_newly_slow: Mask = (solve.is_slow | (is_first_bid & has_missed_rounds)) & ~parent.is_slow
+    return is_newly_slow
+
+
 def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
     is_overdue = solve.progress.phase == Phase.OVERDUE or solve.is_past_closing_deadline
-    return solve.pacing.end_ms is None and not is_overdue and solve.round >= parameters.min_round_count
+    return not is_overdue and solve.round >= parameters.min_round_count
 
 
-def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParameters) -> Solve:
+def _await_large_sites(
+    parent: Solve, solve: Solve, is_newly_slow: Mask, parameters: MarketParameters
+) -> Solve:
     """Apply the first part of rule 9. If the search begins again, the result has the next round open."""
-    full, task = include_all_sites(solve), solve.task
+    is_first_bid = is_newly_slow & (parent.bids.accepted_rounds == 0)
+    is_counted, end_ms = solve.is_slow | is_first_bid, solve.task.pacing_deadline_ms
+    if solve.pacing.end_ms is not None and solve.pacing.end_ms >= end_ms:
+        # Only further large sites restart the search again, and each of them once.
+        is_counted, end_ms = is_first_bid & (parent.participation.heard_rounds == 0), solve.pacing.end_ms
+    full = include_all_sites(solve)
     first = _create_first_exchange(full, parameters)
-    slow_step_w = first.zones.sum_steps(first.step_bits, solve.is_slow)
+    slow_step_w = first.zones.sum_steps(first.step_bits, is_counted)
     if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
         return solve
-    pacing = replace(solve.pacing, end_ms=task.pacing_deadline_ms)
+    pacing = replace(solve.pacing, end_ms=end_ms)
     return _restart_search(full, first, pacing) if is_first_bid.any() else replace(solve, pacing=pacing)
 
 
@@ -283,7 +298,7 @@ def _is_pacing_due(
     solve: Solve, progress: Progress, observation: Observation, parameters: MarketParameters
 ) -> bool:
     """Apply the second part of rule 9."""
-    if not (solve.is_slow.any() and _may_begin_pacing(solve, parameters)):
+    if not (solve.is_slow.any() and solve.pacing.end_ms is None and _may_begin_pacing(solve, parameters)):
         return False
     is_failing = bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
     return progress.phase == Phase.CLOSING or progress.step_count >= TYPICAL_STEP_COUNT or is_failing

@@ -32,8 +32,7 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
     if solve.progress.phase != Phase.PUBLISHED or solve.correction or not shift_w.any():
         return is_harmful
     if solve.has_time_for_retry:
-        for threshold in compute_price_thresholds(topology):
-            is_harmful |= _find_passed_threshold(solve, threshold)
+        is_harmful |= _find_passed_thresholds(topology, solve)
     import_w = shift_w[ELECTRICITY] - solve.bids.answers.power_w[topology.grid_sites, ELECTRICITY].sum(0)
     excess_w = import_w * DIRECTION_SIGNS[:, None] - solve.margins.limits_w[GRID_LIMIT, ELECTRICITY]
     is_shifted = shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None] > 0
@@ -42,7 +41,7 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
 
 
 def find_unfollowed_shifts(topology: Topology, solve: Solve) -> Mask:
-    """Return where a shift has pushed a price beyond the cap, in an open solve that a large site paces.
+    """Return where a shift has made power scarce, in an open solve that a large site paces.
 
     Raising the price to its maximum would prove the shift infeasible, but leave too few rounds for the retry.
     """
@@ -52,15 +51,17 @@ def find_unfollowed_shifts(topology: Topology, solve: Solve) -> Mask:
         and solve.is_slow.any()
     )
     if is_paced and not (solve.lacks_slow_site or solve.has_stale_slow_site(MAX_STALE_ROUND_COUNT)):
-        return _find_passed_threshold(solve, compute_price_thresholds(topology)[1])
+        return _find_passed_thresholds(topology, solve)
     return np.zeros(VECTOR_SHAPE, np.bool_)
 
 
-def _find_passed_threshold(solve: Solve, threshold: int) -> Mask:
-    """Return where this solve has moved a price beyond `threshold`, in the direction of the shift."""
+def _find_passed_thresholds(topology: Topology, solve: Solve) -> Mask:
+    """Return where a price has passed the scarcity price or the cap, in the direction of the shift."""
     signs = -np.sign(solve.task.shift_w)
     prices = solve.first_prices if solve.progress.prices is None else solve.progress.prices[0]
-    is_passed: Mask = (prices * signs > threshold) & (solve.first_prices * signs <= threshold)
+    is_passed = np.zeros(VECTOR_SHAPE, np.bool_)
+    for threshold in compute_price_thresholds(topology):
+        is_passed |= (prices * signs > threshold) & (solve.first_prices * signs <= threshold)
     return is_passed
 
 
