@@ -11,7 +11,7 @@ connects and shows the lost votes. The three then report `loss_possible`.
 
 **Options that were dropped.** Accepting proofs at any time, or never voting below a proved epoch. After an accepted loss, anyone could then disturb the ledger with the proof of an undone handover.
 
-**Limits.** The wait still ends once every seat has greeted, so a replaced validator that is started from a backup too hides its successor. The guide says when to start one.
+**Limits.** A replaced validator could still [hide its successor](bug-replaced-validator-hides-successor.md), which has its own fix.
 
 **Cost.** After a replacement, a seat that is down gets a further connection attempt every 0.8 s instead of every 2 s.
 

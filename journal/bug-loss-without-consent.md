@@ -8,7 +8,7 @@
 
 **Fix.** The status message carries the consent. While a quorum has lost votes, no step is taken until each of those validators has it, and `loss_possible` names the ones without.
 
-**Limits.** A [successor that answers for a lost seat](bug-accepted-loss-needs-destroyed-key.md) never reports `loss_possible`, and is not asked.
+**Limits.** A [substituting successor](bug-substitute-without-consent.md) and a [restored backup](bug-backup-cancels-consent.md) needed their own fixes.
 
 **Cost.** One field in the status message. One owner can delay the recovery, as it already could by not starting.
 

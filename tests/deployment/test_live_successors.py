@@ -164,6 +164,8 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
             wait_until(lambda validator=validator: "all_validators_needed" in get_problems(validator))
             (validator.config.parent / "data" / "accept-loss").touch()
         successor.start()
+        wait_until(lambda: "loss_possible" in get_problems(successor))
+        (successor.config.parent / "data" / "accept-loss").touch()
         for validator in remaining:
             wait_until(lambda validator=validator: get_health(validator).is_voting)
             assert get_height(validator) >= height

@@ -136,6 +136,31 @@ def test_recovery_waits_for_an_owner_who_has_not_accepted_the_loss(
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
 
+@pytest.mark.parametrize("restart_count", [0, 1])
+def test_restored_backup_does_not_end_the_need_for_consent(create_cluster, restart_count):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    backups = {host: host.disk.device.copy() for host in cluster.hosts[:2]}
+    first, second, *wiped = cluster.hosts
+    run_to_height(cluster, 20)
+    header, intact_disk = wiped[1].node.chain.tip.header, wiped[1].disk.device.copy()
+    lose_disks(cluster, cluster.hosts, {first: backups[first]})
+    # No peer has seen the later votes of `first` and `second`, which may therefore contradict them.
+    with mock.patch.object(cluster.votes, "_find_violation", return_value=None):
+        check_halt(cluster)
+        lose_disks(cluster, [second], backups)
+        check_halt(cluster)
+        lose_disks(cluster, wiped[:restart_count])
+        check_halt(cluster)
+        assert all("loss_possible" in list_causes(host) for host in wiped)
+        lose_disks(cluster, wiped[1:], {wiped[1]: intact_disk})
+        cluster.scheduler.run_for(5000)
+        for host in cluster.hosts:
+            host.node.joint_recovery.is_loss_accepted = "loss_possible" in list_causes(host)
+        check_progress(cluster)
+    assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
 @pytest.mark.parametrize(
     "replaced_count", [1, pytest.param(2, marks=mark_known_bug("no quorum of the backup's keys exists"))]
 )
@@ -157,8 +182,9 @@ def test_voting_resumes_from_a_backup_that_predates_replacements(create_cluster,
     # After the accepted loss, votes may contradict the lost ones.
     with mock.patch.object(cluster.votes, "_find_violation", return_value=None):
         cluster.scheduler.run_for(2000)
-        for host in founders:
+        for host in cluster.hosts:
             host.node.joint_recovery.is_loss_accepted = True
+        for host in founders:
             host.node.joint_recovery.substituted_seats = frozenset(range(replaced_count))
         with suppress(CheckError):
             wait_until(cluster, "the rejoin", 30_000, lambda: founders[-1].node.simplex.is_voting)
@@ -265,6 +291,33 @@ def test_proved_handover_restarts_the_greeting_timeout(create_cluster):
         probe.restart_greeting_timeout()
         await task
         assert time.monotonic() - start_s >= GREETING_TIMEOUT_S
+
+    asyncio.run(check_timeout())
+
+
+@pytest.mark.parametrize("voting_count", [0, 2])
+def test_starting_quorum_waits_for_successors_although_every_seat_has_greeted(create_cluster, voting_count):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    starting = cluster.hosts[voting_count:]
+    probes = [PortProbe(host.node, host.key, HealthTracker(host.node)) for host in starting]
+    cluster.scheduler.run_for(1000)
+    with pytest.raises(TimeoutError):
+        asyncio.run(asyncio.wait_for(probes[0]._wait_for_greetings(), GREETING_TIMEOUT_S / 2))
+
+
+def test_blocked_event_loop_does_not_count_towards_the_greeting_timeout(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    probe = PortProbe(node, cluster.hosts[0].key, HealthTracker(node))
+    node.peers.by_index[3].status = None
+
+    async def check_timeout():
+        task = asyncio.create_task(probe._wait_for_greetings())
+        asyncio.get_running_loop().call_soon(time.sleep, GREETING_TIMEOUT_S)
+        await asyncio.sleep(GREETING_TIMEOUT_S + MAX_BACKOFF_S)
+        assert not task.done()
 
     asyncio.run(check_timeout())
 

@@ -51,12 +51,22 @@ def test_recovery_waits_for_the_successor_and_its_blocks(process, voting_floor):
     joint = process.node.joint_recovery
     assert find_successor_seat(process) == SEAT
     assert not joint.step()
-    connect_peer(process, SEAT, height=5, voting_floor=voting_floor)
+    connect_peer(process, SEAT, height=5, voting_floor=voting_floor, is_loss_accepted=True)
     assert not joint.step()
-    connect_peer(process, SEAT, voting_floor=voting_floor)
+    connect_peer(process, SEAT, voting_floor=voting_floor, is_loss_accepted=True)
     assert find_successor_seat(process) == SEAT
     assert joint.step()
     assert not process.node.recovery.has_lost_votes
+
+
+@pytest.mark.parametrize("voting_floor", [None, 0])
+def test_recovery_waits_for_the_consent_of_the_successor(process, voting_floor):
+    for peer in (1, 2):
+        connect_peer(process, peer, voting_floor=voting_floor, is_loss_accepted=voting_floor is None)
+    assert find_successor_seat(process) == SEAT
+    connect_peer(process, SEAT)
+    assert not process.node.joint_recovery.step()
+    assert process.node.joint_recovery.list_peers_without_consent() == [SEAT]
 
 
 def test_substitution_ends_with_the_consent(process):

@@ -130,5 +130,7 @@ class Heartbeat:
             self._late_view,
             self._chain.is_replay_pending,
             self._joint_recovery.is_loss_accepted,
+            self._joint_recovery.is_loss_suspected,
+            self._simplex.is_voting,
         )
         self._outbox.send(peer, status)

@@ -69,6 +69,9 @@ class Status(Record, frozen=True, tag=11):
     is_replay_deferred: bool = False
     # Whether the sender's owner accepts a loss of blocks; see voting/joint_recovery.py.
     is_loss_accepted: bool = False
+    # Whether the sender's joint recovery needs the owners' consent.
+    is_loss_suspected: bool = False
+    is_voting: bool = False
 
     @property
     def complaint_terms(self) -> range:

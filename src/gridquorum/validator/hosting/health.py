@@ -198,11 +198,14 @@ class HealthTracker:
         return sum(map(len, self._node.store.gaps.list_runs()))
 
     def _diagnose_voting(self) -> list[Problem]:
-        node = self._node
+        node, joint = self._node, self._node.joint_recovery
         if not node.recovery.has_seat:
             cause = f"the seat is another key's in epoch {node.committee.epoch}"
-            return [Problem(ProblemCode.NO_SEAT, cause)]
-        if (joint := node.joint_recovery).is_needed and joint.is_block_lost:
+            problems = [Problem(ProblemCode.NO_SEAT, cause)]
+            if joint.is_loss_reported and not joint.is_loss_accepted:
+                problems.append(Problem.from_code(ProblemCode.LOSS_POSSIBLE))
+            return problems
+        if joint.is_needed and joint.is_block_lost:
             cause = f"the block at height {node.chain.height + 1:,} is damaged, and no validator has it"
             return [Problem(ProblemCode.BLOCK_LOST, cause)]
         if joint.is_needed and joint.needs_consent:

@@ -5,7 +5,6 @@ Of two processes with one key, only the one at the card's address may vote.
 """
 
 import asyncio
-import time
 from typing import Final
 
 from gridquorum import network
@@ -38,10 +37,10 @@ class PortProbe:
         node.recovery.set_key_exclusive(False)
         # By validator: its instance at the latest successful probe, and the time of the next probe.
         self._successes: dict[int, tuple[int | None, float]] = {}
-        self._greeting_deadline_s = 0.0
+        self._remaining_greeting_s = 0.0
 
     def restart_greeting_timeout(self) -> None:
-        self._greeting_deadline_s = time.monotonic() + GREETING_TIMEOUT_S
+        self._remaining_greeting_s = GREETING_TIMEOUT_S
 
     def authorize(self, validator: int) -> tuple[network.ConnectionLimits, network.Handler]:
         self._has_accepted_own_probe |= validator == self._node.index
@@ -83,9 +82,16 @@ class PortProbe:
     async def _wait_for_greetings(self) -> None:
         """A quorum that starts from backups learns of its lost votes only from the other validators."""
         self.restart_greeting_timeout()
-        peers = self._node.peers.by_index.values()
-        while time.monotonic() < self._greeting_deadline_s and not all(peer.status for peer in peers):
+        while self._remaining_greeting_s > 0 and not self._is_greeting_complete():
+            # Polls are counted, since no peer can connect while a slow sync blocks the event loop.
+            self._remaining_greeting_s -= SEAT_POLL_S
             await asyncio.sleep(SEAT_POLL_S)
+
+    def _is_greeting_complete(self) -> bool:
+        """Any peer may have a successor that has yet to connect, so a quorum must be voting already."""
+        peers = self._node.peers.by_index.values()
+        voting_count = sum(peer.status.is_voting for peer in peers if peer.status)
+        return all(peer.status for peer in peers) and voting_count >= self._node.committee.quorum
 
     async def _probe_peer(self, index: int) -> None:
         peer = self._node.peers.by_index[index]

@@ -14,7 +14,8 @@ Safety. Let the non-voting and the Byzantine validators together be fewer than a
 certificate has an honest signer with all of its votes. That signer casts no finalize vote after its nullify
 vote, so step 2 covers no finalized view. It was also in the current term at the latest, so no certificate had
 led a lost vote beyond the next term. With a quorum of non-voting validators, a block may have been finalized
-that no disk holds any more, so no step is taken until all of their owners have accepted that loss.
+that no disk holds any more, so no step is taken until all of their owners have accepted that loss. That
+still holds after one of them returns with votes, which may come from an outdated backup.
 """
 
 import logging
@@ -36,6 +37,8 @@ class JointRecovery:
     def __init__(self, simplex: Simplex, chain: Chain, peers: Peers, recovery: Recovery) -> None:
         # Set by this validator's owner.
         self.is_loss_accepted = False
+        # Set from the first sign of a possible loss until this validator needs no joint recovery.
+        self.is_loss_suspected = False
         # The seats whose connection leads to a successor; see hosting/seat_substitution.py.
         self.substituted_seats: frozenset[int] = frozenset()
         self._simplex, self._chain, self._peers, self._recovery = simplex, chain, peers, recovery
@@ -51,6 +54,12 @@ class JointRecovery:
     @property
     def needs_consent(self) -> bool:
         return self._is_loss_possible() and not self.is_loss_accepted
+
+    @property
+    def is_loss_reported(self) -> bool:
+        """Whether a connected peer suspects a loss. A restarted validator or a substitute learns it so."""
+        peers = self._peers.by_index.values()
+        return any(peer.is_connected and peer.status and peer.status.is_loss_suspected for peer in peers)
 
     @property
     def is_block_lost(self) -> bool:
@@ -69,17 +78,18 @@ class JointRecovery:
         """Return the non-voting peers whose owners may still restore a disk with later blocks."""
         if not self._is_loss_possible():
             return []
-        exempt_seats = self.substituted_seats.union(self._list_voting_peers())
+        voting_peers = self._list_voting_peers()
         return [
             index
             for index, peer in self._peers.by_index.items()
-            if index not in exempt_seats and peer.status and not peer.status.is_loss_accepted
+            if index not in voting_peers and peer.status and not peer.status.is_loss_accepted
         ]
 
     def step(self) -> bool:
         """Return whether to complain about the current term."""
         if self._chain.is_before_upgrade and self._recovery.has_current_votes:
             self._nullify_before_upgrade()
+        self.is_loss_suspected = self.is_needed and self._is_loss_possible()
         if not self.is_needed or self.needs_consent or self.list_absent_peers() or self._is_behind():
             return False
         if self.list_peers_without_consent():
@@ -101,6 +111,9 @@ class JointRecovery:
             simplex.nullify_below_floor()
 
     def _is_loss_possible(self) -> bool:
+        # A substitute has proved a handover that is among the lost blocks.
+        if self.is_loss_suspected or self.is_loss_reported or self.substituted_seats:
+            return True
         committee = self._simplex.committee
         return committee.size - len(self._list_voting_peers()) >= committee.quorum
 
