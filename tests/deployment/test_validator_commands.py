@@ -227,3 +227,12 @@ def test_keys_and_data_that_root_creates_belong_to_the_service_except_the_owner_
     run_command("validator", "init", config)
     new_paths = set(directory.rglob("*")) - old_paths
     assert [path.name for path in new_paths if path.stat().st_uid != 1234] == ["owner.key"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_init_by_root_keeps_the_owner_of_existing_files_in_the_data_directory(config):
+    (directory := config.parent / "data").mkdir()
+    os.chown(directory, 1234, 1235)
+    (directory / "owner.key").touch()
+    run_command("validator", "init", config)
+    assert [path.name for path in directory.rglob("*") if path.stat().st_uid != 1234] == ["owner.key"]

@@ -88,9 +88,12 @@ def initialize_validator(
     directories = (setup.data_directory, *setup.data_directory.parents)
     with explain_storage_errors(setup.data_directory):
         missing_count = sum(not os.path.exists(path) for path in directories)
+        # These keep their owner, since `data_directory` may hold an owner key.
+        existing_paths = set(setup.data_directory.rglob("*"))
         if not _is_initialized(setup):
             initialize_data_directory(setup.genesis, setup.data_directory)
-    for path in (*setup.data_directory.rglob("*"), *directories[:missing_count]):
+    new_paths = set(setup.data_directory.rglob("*")) - existing_paths
+    for path in (*new_paths, *directories[:missing_count]):
         copy_owner(directories[missing_count], path)
     create_file(marker_path, roster, PRIVATE_MODE)
     return True
