@@ -322,6 +322,30 @@ def test_blocked_event_loop_does_not_count_towards_the_greeting_timeout(create_c
     asyncio.run(check_timeout())
 
 
+@mark_known_bug("a peer that connects after the greeting timeout looks like one that is down")
+def test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    intact, *restored = cluster.hosts
+    backups = {host: host.disk.device.copy() for host in restored}
+    run_to_height(cluster, 20)
+    drop_messages(cluster, lambda sender, receiver, _: intact in (sender, receiver))
+    lose_disks(cluster, restored, backups)
+    for host in restored:
+        host.boot()
+    probes = [PortProbe(host.node, host.key, HealthTracker(host.node)) for host in restored]
+    cluster.scheduler.run_for(1000)
+
+    async def run_probes():
+        with suppress(TimeoutError):
+            async with asyncio.timeout(3 * GREETING_TIMEOUT_S):
+                await asyncio.gather(*(probe.run() for probe in probes))
+
+    with mock.patch.object(PortProbe, "_try_connect", return_value=False):
+        asyncio.run(run_probes())
+    assert not all(host.node.simplex.is_voting for host in restored)
+
+
 def test_first_vote_waits_for_a_peer_that_runs_but_has_not_dialled_yet(create_cluster):
     cluster = create_cluster()
     run_to_height(cluster, 2)
