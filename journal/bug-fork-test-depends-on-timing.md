@@ -7,8 +7,8 @@
 
 **Probable cause:** The simulated attack; no promise is broken. A validator that lags gets the real block's certificate before it has finalized the other block.
 
-**Fix:** The test makes the attack up to three times, but repeats it only after a run whose replicas are identical. A fork that
-the system does not report still fails it.
+**Fix:** The test makes the attack up to three times, but repeats it only after a complete run in which the checker finds
+no fork. A fork that the system does not report still fails it.
 
 **Failed attempts,** none of which was kept:
 

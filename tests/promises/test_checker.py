@@ -485,4 +485,5 @@ def test_more_than_f_equivocators_fork_a_real_district(tmp_path, monkeypatch):
             report, _ = campaigns.run_campaigns(
                 ["fork"], directory, SITE_COUNT, VALIDATOR_COUNT, solve_count=4, awaits_recovery=False
             )
-            assert report.replicas_identical
+            assert report.replicas_identical and report.halt is None
+            assert "no_fork" not in find_violations(read_history(directory / HISTORY_FILE_NAME))
