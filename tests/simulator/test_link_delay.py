@@ -1,0 +1,20 @@
+"""The ledger must finalize blocks at any constant link delay."""
+
+import pytest
+
+from tests.known_bugs import mark_known_bug
+from tests.simulator.scripting import run_to_height
+
+
+@pytest.mark.parametrize(
+    "delay_ms", [1000, pytest.param(2500, marks=mark_known_bug("proposals arrive after `max_block_age_ms`"))]
+)
+def test_ledger_advances_on_slow_links(create_cluster, delay_ms):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    cluster.network.conditions.append(lambda *_: delay_ms)
+    cluster.scheduler.run_for(10_000)
+    height = cluster.ledger.height
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(60_000)
+    assert cluster.ledger.height > height
