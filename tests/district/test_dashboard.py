@@ -88,6 +88,7 @@ def test_resumed_run_is_followed_and_its_halt_is_recorded(tmp_path):
     district = District(tmp_path, SIZE)
     district.add_events(ValidatorFault(at_minute=35, mode="crash", validators=(0, 1)))
     assert district.run("--minutes", "20").returncode == 0
+    savings = district.read_json("report.json")["savings"]
     with run_serve_command(district.output_directory) as api:
 
         def get_recording():
@@ -102,6 +103,11 @@ def test_resumed_run_is_followed_and_its_halt_is_recorded(tmp_path):
             launcher.communicate(timeout=TIMEOUT_S)
         recording = get_recording()
         assert recording["halt"].startswith(f"the ledger is halted at height {recording['last_height']}:")
+    # The report covers the interval in which the run was resumed, and keeps the day's first plan.
+    report = district.read_json("report.json")
+    assert [item["interval_start"][14:16] for item in report["intervals"][:2]] == ["00", "15"]
+    assert savings is not None
+    assert report["savings"] == savings
 
 
 def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):

@@ -244,6 +244,8 @@ class DeviceStates(Message, frozen=True):
 
 class ProjectedStates(Message, frozen=True):
     by_site: dict[int, list[float | None]]
+    # Each site's encoded `DayPlan` records.
+    day_plans: dict[int, list[bytes]]
 
 
 class MemberCosts(msgspec.Struct, frozen=True):

@@ -13,6 +13,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.control import CorrectionInputs, DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
@@ -55,9 +56,10 @@ class SimulatedCore(AgentCore):
         store: SolveStore,
         clock: Clock,
         seed: int,
+        is_resumed: bool = False,
     ) -> None:
         super().__init__(genesis, site, key, controller, store, clock)
-        self._seed = seed
+        self._seed, self._is_resumed = seed, is_resumed
         # By the key of their event.
         self._faults: dict[int, Fault] = {}
         self._attack_keys: set[int] = set()
@@ -68,6 +70,13 @@ class SimulatedCore(AgentCore):
             MAX_RECORDED_SOLVE_COUNT
         )
         self.correction_inputs: BoundedMap[int, CorrectionInputs] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
+
+    def advance_time(self) -> None:
+        """A resumed building has kept its set-points, so the first row applies from the interval's start."""
+        time_ms = self.clock.get_time_ms()
+        if self._is_resumed and self.row is None:
+            time_ms -= time_ms % INTERVAL_MS
+        self.controller.set_time(time_ms)
 
     def start_event(self, key: int, event: Event) -> None:
         if isinstance(event, DeviceOutage):

@@ -34,6 +34,8 @@ class PlannerStates(msgspec.Struct, frozen=True):
 
     interval: int
     by_site: dict[int, list[State]]
+    # Each site's encoded `DayPlan` records, from which its savings are computed.
+    day_plans: dict[int, list[bytes]] = msgspec.field(default_factory=dict)
 
 
 class HostedSite(msgspec.Struct, frozen=True):
@@ -42,6 +44,7 @@ class HostedSite(msgspec.Struct, frozen=True):
     bidding_seed: bytes
     # At the setup's `start_interval`; None unless the run is resumed.
     states: list[State] | None
+    day_plans: list[bytes]
 
 
 class SiteHostSetup(msgspec.Struct, frozen=True):
@@ -67,7 +70,13 @@ def create_setup(
 ) -> SiteHostSetup:
     keys, forecast = district.keys, scenario.forecast
     sites = tuple(
-        HostedSite(i, scenario.sites[i], keys.sites[i].bidding.seed, states.by_site[i] if states else None)
+        HostedSite(
+            i,
+            scenario.sites[i],
+            keys.sites[i].bidding.seed,
+            states.by_site[i] if states else None,
+            states.day_plans.get(i, []) if states else [],
+        )
         for i in site_indexes
     )
     column_names = list_column_names(tuple(site.specification for site in sites))

@@ -13,6 +13,7 @@ from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
+from gridquorum.simulation.launcher.energy import OpenIntervals
 from gridquorum.simulation.launcher.output import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.physics.district import PhysicalState
 from gridquorum.simulation.report import EventReport, FlagReport, IntervalReport, SolveReport
@@ -39,6 +40,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     intervals: list[IntervalReport]
     # Site, reason and count.
     rejection_counts: list[tuple[int | None, int, int]]
+    # The default lets `read_checkpoint` name the release of an earlier checkpoint.
+    open_intervals: OpenIntervals = msgspec.field(default_factory=lambda: OpenIntervals({}, {}))
 
     @property
     def resume_time_ms(self) -> int:

@@ -47,6 +47,7 @@ class Checkpointer:
         if recorder.header is None or recorder.is_solve_open or recorder.is_recording:
             return None
         states = {site: item for result in results.values() for site, item in result.by_site.items()}
+        day_plans = {site: item for result in results.values() for site, item in result.day_plans.items()}
         physical_state = meters.physics.get_state()
         meters.energy.close_intervals(physical_state.time_ms // INTERVAL_MS, recorder.output)
         return Checkpoint(
@@ -55,12 +56,13 @@ class Checkpointer:
             ports=[card.port for card in recorder.genesis.validators],
             end_time_ms=end_time_ms,
             header=recorder.header,
-            planner_states=PlannerStates(request.interval, states),
+            planner_states=PlannerStates(request.interval, states, day_plans),
             physical_state=physical_state,
             solves=list(recorder.solves),
             events=list(map(copy.copy, recorder.injector.reports)),
             flags=list(recorder.flags),
             intervals=list(meters.energy.intervals),
+            open_intervals=meters.energy.get_open_intervals(),
             rejection_counts=[(*key, count) for key, count in recorder.rejection_counts.items()],
         )
 

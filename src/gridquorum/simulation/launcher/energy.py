@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Final, NamedTuple
 
+import msgspec
 import numpy as np
 
 from gridquorum.client import Schedule
@@ -35,6 +36,13 @@ class _Planned(NamedTuple):
     grid_w: Int64Array
 
 
+class OpenIntervals(msgspec.Struct, frozen=True):
+    """The scheduled power and the sites' registers, by interval that is not yet reported."""
+
+    planned_w: dict[int, list[list[int]]]
+    registers_wh: dict[int, dict[int, Sequence[int]]]
+
+
 class EnergyLog:
     def __init__(self, genesis: Genesis) -> None:
         self.intervals: list[IntervalReport] = []
@@ -42,6 +50,18 @@ class EnergyLog:
         self._planned: dict[int, _Planned] = {}
         # By the interval at whose start they were read, and by site.
         self._registers_wh: defaultdict[int, dict[int, Sequence[int]]] = defaultdict(dict)
+
+    def get_open_intervals(self) -> OpenIntervals:
+        return OpenIntervals(
+            {interval: np.array(planned).tolist() for interval, planned in self._planned.items()},
+            {interval: dict(by_site) for interval, by_site in self._registers_wh.items()},
+        )
+
+    def restore_intervals(self, closed: list[IntervalReport], open_intervals: OpenIntervals) -> None:
+        self.intervals = closed
+        for interval, planned_w in open_intervals.planned_w.items():
+            self._planned[interval] = _Planned(*np.array(planned_w, np.int64))
+        self._registers_wh.update(open_intervals.registers_wh)
 
     def add_schedule(self, schedule: Schedule, binding_interval: int) -> None:
         power_w = np.array([decode_power_vector(row.power_w) for row in schedule.rows], np.int64)

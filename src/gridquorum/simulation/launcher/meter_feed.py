@@ -60,7 +60,7 @@ class MeterFeed:
 
     def restore(self, checkpoint: Checkpoint) -> None:
         self.physics.restore_state(checkpoint.physical_state)
-        self.energy.intervals = checkpoint.intervals
+        self.energy.restore_intervals(checkpoint.intervals, checkpoint.open_intervals)
         self._resume_time_ms = checkpoint.resume_time_ms
 
     def advance(self, time_ms: int) -> None:

@@ -90,9 +90,12 @@ class SiteHost(ControlledProcess):
                 self._store,
                 self.clock,
                 setup.seed,
+                is_resumed=site.states is not None,
             )
             for site in setup.sites
         ]
+        for core, site in zip(self._cores, setup.sites, strict=True):
+            self._day_plans[core] = [decode(data, DayPlan) for data in site.day_plans]
         # The cores whose buildings have yet to get their latest set-points.
         self._changed_cores = set(self._cores)
         for core in self._cores:
@@ -151,7 +154,8 @@ class SiteHost(ControlledProcess):
                 )
             case control.GetPlannerStates():
                 by_site = {core.site: core.planner.project_states(request.interval) for core in self._cores}
-                return control.ProjectedStates(by_site)
+                day_plans = {core.site: list(map(encode, plans)) for core, plans in self._day_plans.items()}
+                return control.ProjectedStates(by_site, day_plans)
             case control.CompareCosts():
                 return control.ComparedCosts(list(self._compare_costs(request.day)))
             case control.HashReplica():
