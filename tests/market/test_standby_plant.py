@@ -9,7 +9,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
-from gridquorum.simulation.events import DeviceOutage, LoadStep
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
 from tests.known_bugs import mark_known_bug
@@ -27,11 +27,11 @@ WORKS, STANDBY, LIAR = 1, 2, 3
 PEAK_INTERVALS, CHANGED_INTERVAL = [2, 3], 40
 
 
-def create_profile(intervals, value, default=0):
-    return np.where(np.isin(np.arange(HORIZON), intervals), value, default)
+def create_profile(intervals, value, default=0, day_count=1):
+    return np.where(np.isin(np.arange(day_count * HORIZON), intervals), value, default)
 
 
-def start_standby_district(min_kw=0, sheddable_kw=0, peak_intervals=PEAK_INTERVALS, **keys):
+def start_standby_district(min_kw=0, sheddable_kw=0, peak_intervals=PEAK_INTERVALS, day_count=1, **keys):
     """The grid supplies 1,000 kW, and the works' peak is 1,400 kW. The standby plant has idled for a day."""
     process = CurtailableLoad("electricity", "peak", sheddable_kw, 0.0, 20)
     sites = (
@@ -41,8 +41,8 @@ def start_standby_district(min_kw=0, sheddable_kw=0, peak_intervals=PEAK_INTERVA
         create_site("liar", create_load(-1, profile="supply"), electricity=(0, 3000)),
     )
     columns = {
-        "load": create_profile(peak_intervals, 1400 - sheddable_kw, 800),
-        "peak": create_profile(peak_intervals, 1),
+        "load": create_profile(peak_intervals, 1400 - sheddable_kw, 800, day_count),
+        "peak": create_profile(peak_intervals, 1, 0, day_count),
         "supply": np.zeros(HORIZON),
     }
     district = start_district(sites, columns=columns, **keys)
@@ -126,3 +126,59 @@ def test_correction_keeps_a_range_extension(peak_intervals):
     assert [end.failure for end in district.solve_ends if end.trigger == Trigger.CORRECTION] == [None]
     for interval in peak_intervals:
         assert district.state.schedule.plan.power_w[STANDBY, ELECTRICITY, interval - 1] < -380_000
+
+
+def list_corrected_plans(district, first_minute, last_minute):
+    plans = {}
+    for time_ms in range(first_minute * 60_000, last_minute * 60_000, 250):
+        district.run_until(time_ms / 60_000)
+        if (plan := district.state.schedule.plan).correction:
+            plans[plan.solve] = plan
+    return list(plans.values())
+
+
+@pytest.mark.parametrize("peak_intervals", [[1], [1, 2, 3]])
+def test_range_extension_outlasts_a_roll_and_a_correction(peak_intervals):
+    """The plant's credit covers 14 kW, and each step needs more than its row in force."""
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=3_000_000))
+    steps = [
+        LoadStep(sites=("works",), market="electricity", delta_kw=60, at_minute=minute)
+        for minute in (17, 17.1)
+    ]
+    district = start_standby_district(0, 0, peak_intervals, day_count=2, events=steps, parameters=parameters)
+    plans = list_corrected_plans(district, 17, 19)
+    assert not any(end.failure for end in district.solve_ends if end.trigger == Trigger.CORRECTION)
+    assert plans[-1].power_w[STANDBY, ELECTRICITY, 0] < -490_000
+
+
+@pytest.mark.parametrize(
+    ("events", "first_peak_interval"),
+    [
+        ([LoadStep(sites=("broken",), market="electricity", delta_kw=400, at_minute=0)], 3),
+        ([SiteSilent(("broken",), at_minute=0.5), DeviceOutage(("broken",), "generator", at_minute=1)], 0),
+    ],
+    ids=["bidding", "silent"],
+)
+def test_plant_without_output_loses_its_rows_despite_corrections(events, first_peak_interval):
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", create_load(1, profile="load"), electricity=(2000, 0)),
+        create_site("standby", Generator("electricity", 1000, 0.3), electricity=(0, 1000)),
+        create_site("broken", Generator("electricity", 400, 0.1), electricity=(400, 400)),
+    )
+    district = start_district(sites, events, {"load": create_profile(range(first_peak_interval), 500, 1200)})
+    for minute in (89, 104):
+        district.run_until(minute)
+        assert district.state.schedule.plan.power_w[-1, ELECTRICITY, 1:].min() > -50_000
+
+
+def test_silent_plant_is_cut_only_in_the_failing_interval():
+    """The works cancels its later peak while the plant, which has sold supply for both, is silent."""
+    silence = SiteSilent(("standby",), at_minute=4, duration_minutes=12)
+    district = start_standby_district(0, 0, [1, CHANGED_INTERVAL], events=[silence])
+    change_forecast(district, 5, WORKS, "load", 30)
+    plan = district.state.schedule.plan
+    assert list_final_failures(district) == []
+    assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
+    assert np.argwhere(plan.is_cut).tolist() == [[STANDBY, ELECTRICITY, CHANGED_INTERVAL - 1]]
+    assert not any(position.withdrawals for position in district.state.accounts.positions.values())

@@ -154,6 +154,7 @@ def _open_solve(
         limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     contained_sites = get_quarantined_sites(cases)
     if task.containment is not None:
+        np.copyto(standing_w, clip_to_range(standing_w, limits.metered_w), where=task.containment.is_clipped)
         kept_w = measure_range(standing_w) * ~task.containment.had_excess
         limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin, kept_w)
         contained_sites += task.containment.held_sites
@@ -205,9 +206,20 @@ def _keep_ranges_in_force(
 ) -> BidRanges:
     """A correction has no time to find the extensions again. The current rows may be an older plan's."""
     bounds_w = np.where(_find_trusted_sites(state, block)[:, None, None], bounds_w, limits.allowed_w)
-    limits = limits.add_excess(np.minimum(sum(state.range_extensions_w), bounds_w - limits.allowed_w))
+    extension_w = np.max([np.zeros_like(bounds_w), *state.range_extensions_w.values()], 0)
+    limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
+    # Otherwise each correction's rows would renew an undelivered excess for the next one.
+    bounds_w = np.where(find_failing_ranges(state.accounts.credit), limits.allowed_w, bounds_w)
     rows_w = [item.power_w for key, item in state.accounts.positions.items() if key >= interval]
     return limits.include_rows(np.minimum(measure_range(np.stack(rows_w, -1)), bounds_w))
+
+
+def _record_extensions(state: State, solve: Solve) -> State:
+    """The current interval keeps the extensions of the last plan that has covered it."""
+    first_interval, old_w = solve.task.first_interval, state.range_extensions_w
+    extensions_w = {key: old_w[key] for key in sorted(old_w.keys() - {first_interval})[-1:]}
+    extensions_w[first_interval] = sum(solve.task.range_extensions_w, np.zeros_like(solve.bids.bounds_w))
+    return structs.replace(state, range_extensions_w=extensions_w)
 
 
 def _include_current_interval(warm_start: WarmStart, interval: int, correction: Correction) -> WarmStart:
@@ -264,9 +276,9 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
                 state, margin_cuts=task.margin_cuts, is_ramp_relaxed=task.ramp_retry_count > 0
             )
             is_repeat_due = 0 < warm_start.overdue_count <= MAX_OVERDUE_REPEAT_COUNT
-            state = structs.replace(
-                state, is_repeat_due=is_repeat_due, range_extensions_w=task.range_extensions_w
-            )
+            state = structs.replace(state, is_repeat_due=is_repeat_due)
+        if plan.correction is None:
+            state = _record_extensions(state, solve)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)

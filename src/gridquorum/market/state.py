@@ -83,7 +83,8 @@ class State(Record, frozen=True):
     # Of the last plan for a whole day.
     margin_cuts: MarginCuts = MarginCuts()
     is_ramp_relaxed: bool = False
-    range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
+    # By first interval: the total of the last plan, and of the current interval's. Corrections add none.
+    range_extensions_w: dict[int, Annotated[Int64Array, BY_SITE]] = msgspec.field(default_factory=dict)
 
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""

@@ -19,7 +19,7 @@ class BilledInterval:
     document: tuple
     row_w: np.ndarray
     adder: int
-    # More draw than a cut row costs no fee.
+    # Power beyond a cut row, in the row's direction, costs no fee.
     is_cut: np.ndarray
     # The grid connection's rent in its trades, and the terms of the last one.
     traded_rent: tuple | None

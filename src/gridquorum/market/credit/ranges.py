@@ -8,7 +8,7 @@ from collections.abc import Collection, Sequence
 from typing import Annotated, Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
@@ -38,6 +38,15 @@ MAX_MISS_SCORE: Final = 24 * MISS_SCORE
 SUSPENSION_INTERVAL_COUNT: Final = HORIZON
 
 
+class Redispatch(Record, frozen=True):
+    """One corrected interval. The powers are means by site and market."""
+
+    # Before the first correction.
+    row_w: Annotated[Int64Array, BY_SITE]
+    # What the corrections have changed, without the deviations that they have traded.
+    change_w: Annotated[Int64Array, BY_SITE]
+
+
 class Credit(Record, frozen=True):
     # The collateral, and what the losses on undelivered trades leave of it. Settlement keeps both up to date.
     collateral_micros: Annotated[Int64Array, BY_SITE]
@@ -49,6 +58,8 @@ class Credit(Record, frozen=True):
     delivered_w: Annotated[Int64Array, BY_SITE]
     miss_scores: Annotated[Int64Array, BY_SITE]
     suspension_end_intervals: Annotated[Int64Array, BY_SITE]
+    # By unsettled interval.
+    redispatches: dict[int, Redispatch] = field(default_factory=dict)
 
 
 class BidRanges(Struct, frozen=True):
@@ -116,6 +127,13 @@ def compute_bid_ranges(
     return BidRanges(allowed_w, metered_w, held_w, history_w, is_new)
 
 
+def record_redispatch(credit: Credit, interval: int, row_w: Int64Array, change_w: Int64Array) -> Credit:
+    """Add a correction that replaces `row_w` by the expected means plus `change_w`."""
+    if last := credit.redispatches.get(interval):
+        row_w, change_w = last.row_w, last.change_w + change_w
+    return replace(credit, redispatches=credit.redispatches | {interval: Redispatch(row_w, change_w)})
+
+
 def record_deliveries(
     topology: Topology,
     credit: Credit,
@@ -123,19 +141,19 @@ def record_deliveries(
     metered_w: Int64Array,
     is_measured: Mask,
     has_failed_solve: bool = False,
+    interval: int | None = None,
 ) -> Credit:
     """Add a settled interval. The powers are by site and market.
 
     If the interval's last solves were infeasible, no site could sell its row back, so none has missed it.
+    A correction trades a row down to its meter, so the row before the corrections of `interval` counts too.
     """
-    promised_w, delivered_w = measure_range(scheduled_w[..., None]), measure_range(metered_w[..., None])
-    is_known = is_measured[:, None, None]
-    is_missed = (
-        is_known
-        & (2 * delivered_w < promised_w)
-        & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)
-        & (promised_w > topology.members.parameters.balance_tolerance_w)
-    )
+    delivered_w, is_known = measure_range(metered_w[..., None]), is_measured[:, None, None]
+    is_missed, redispatches = _find_missed_rows(topology, scheduled_w, delivered_w), dict(credit.redispatches)
+    if interval is not None and (redispatch := redispatches.pop(interval, None)):
+        explained_w = measure_range(np.stack((metered_w, metered_w - redispatch.change_w), -1))
+        is_missed |= _find_missed_rows(topology, redispatch.row_w, explained_w)
+    is_missed &= is_known
     is_missed[topology.grid_sites] = False
     changes = np.where(is_missed, MISS_SCORE * (not has_failed_solve), -1)
     miss_scores = (credit.miss_scores + changes).clip(0, MAX_MISS_SCORE)
@@ -145,6 +163,16 @@ def record_deliveries(
         measured_counts=credit.measured_counts + is_measured,
         delivered_w=np.where(is_known, delivered_w, credit.delivered_w),
         miss_scores=miss_scores,
+        redispatches=redispatches,
+    )
+
+
+def _find_missed_rows(topology: Topology, row_w: Int64Array, delivered_w: Int64Array) -> Mask:
+    promised_w = measure_range(row_w[..., None])
+    return (
+        (2 * delivered_w < promised_w)
+        & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)
+        & (promised_w > topology.members.parameters.balance_tolerance_w)
     )
 
 

@@ -25,7 +25,7 @@ from gridquorum.market.credit.claims import (
     record_claim,
     spread_changes,
 )
-from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
+from gridquorum.market.credit.ranges import Credit, create_credit, record_redispatch, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
@@ -148,7 +148,9 @@ def book_correction(
         flagged_sites,
         time_ms,
     )
-    return _set_drift(accounts, replace(drift, published_accounts=drift.accounts))
+    change_w = accounts.positions[correction.interval].power_w - correction.expected_w
+    credit = record_redispatch(accounts.credit, correction.interval, old_position.power_w, change_w)
+    return _set_drift(replace(accounts, credit=credit), replace(drift, published_accounts=drift.accounts))
 
 
 def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interval: int) -> Accounts:

@@ -71,7 +71,9 @@ def bill_interval(
     ]
     credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)
     has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
-    credit = record_deliveries(topology, credit, position.power_w, metered_w, is_measured, has_failed_solve)
+    credit = record_deliveries(
+        topology, credit, position.power_w, metered_w, is_measured, has_failed_solve, interval
+    )
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()

@@ -112,6 +112,11 @@ class BidTable(Struct, frozen=True):
     def is_contained(self) -> Mask:
         return self.violation_counts >= MAX_VIOLATION_COUNT
 
+    @property
+    def is_silent(self) -> Mask:
+        is_silent: Mask = (self.answered_rounds == 0) & (self.violation_counts == 0)
+        return is_silent
+
     def record_first_answers(self) -> "BidTable":
         is_new = (self.answered_rounds > 0) & ~self.has_first
         if len(self.sites) < len(is_new) or not is_new.any():
@@ -128,12 +133,18 @@ class BidTable(Struct, frozen=True):
         """
         return find_non_convex(self.answers, self.first) & self.has_first & (self.answered_rounds > 0)
 
-    def find_cuts(self) -> Mask | None:
-        """Return where a bid is at a limit of its range, within its bounds. All sites must be asked."""
+    def find_cuts(self, is_clipped: Mask | None) -> Mask | None:
+        """Return where a bid is at a limit of its range, within its bounds. All sites must be asked.
+
+        `is_clipped` is that of the solve's `Containment`, which cuts silent sites too.
+        """
+        is_eligible = (self.answered_rounds > 0) | (self.is_silent & (is_clipped is not None))
         allowed_w, power_w = self.limits.allowed_w, self.answers.power_w
-        is_limited = (allowed_w < self.bounds_w) & (self.answered_rounds > 0)[:, None, None]
+        is_limited = (allowed_w < self.bounds_w) & is_eligible[:, None, None]
         is_cut: Mask = (power_w >= allowed_w[..., DRAW, None]) & is_limited[..., DRAW, None]
         is_cut |= (power_w <= -allowed_w[..., SUPPLY, None]) & is_limited[..., SUPPLY, None]
+        if is_clipped is not None:
+            is_cut |= is_clipped & self.is_silent[:, None, None]
         return is_cut if is_cut.any() else None
 
     def contain_sites(self, sites: list[int]) -> "BidTable":

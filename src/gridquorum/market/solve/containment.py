@@ -32,18 +32,23 @@ def plan_containment(
 
     Only a bid in a failing zone and interval counts. The last plan was balanced, so the excesses that were
     added since then go first, and then the traded ones. The ranges' margins go last, and only those of the
-    sites that had an excess, or all if the solve has a violator.
+    sites that had an excess, or all if the solve has a violator. A silent site cannot move its excess to
+    another interval, so its first cut applies only to the failing ones.
     """
     bids, excess_w = solve.bids, find_failing_excesses(solve, tolerance_w)
     no_ranges = np.zeros_like(bids.bounds_w, np.bool_)
-    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, no_ranges, [], 0)
+    no_cells = np.zeros_like(bids.held_w, np.bool_)
+    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, no_ranges, [], 0, no_cells)
     if last.count >= MAX_CONTAINMENT_COUNT or not exceeds_shift(solve, excess_w, tolerance_w):
         return None
     power_w, signs = bids.answers.power_w, solve.exchange.zones.spread_signs(np.sign(excess_w))
 
-    def find_excesses(range_w: Int64Array, signs: Int64Array) -> Mask:
+    def compute_excesses(range_w: Int64Array, signs: Int64Array) -> Int64Array:
         beyond_w = power_w - clip_to_range(power_w, range_w)
-        return measure_range(beyond_w * (beyond_w * signs > 0)) > 0
+        return beyond_w * (beyond_w * signs > 0)
+
+    def find_excesses(range_w: Int64Array, signs: Int64Array) -> Mask:
+        return measure_range(compute_excesses(range_w, signs)) > 0
 
     is_added, has_no_margin = (power_w - bids.held_w) * signs > tolerance_w, last.has_no_margin
     has_excess = has_added = find_excesses(bids.limits.metered_w, signs * is_added)
@@ -64,6 +69,11 @@ def plan_containment(
             if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
                 return None
             has_no_margin = has_no_margin | is_in_margin
+    is_clipped = last.is_clipped
+    if last.count < TARGETED_CONTAINMENT_COUNT:
+        is_first_cut = (bids.is_silent & has_excess.any((1, 2)) & ~is_clipped.any((1, 2)))[:, None, None]
+        is_clipped = is_clipped | is_first_cut & (compute_excesses(bids.limits.metered_w, signs) != 0)
+        has_excess = has_excess & ~is_first_cut
     # Liars that take turns would otherwise use up the retries.
     if last.count >= TARGETED_CONTAINMENT_COUNT and has_added.any():
         is_narrowed = is_narrowed | is_failing
@@ -76,6 +86,7 @@ def plan_containment(
         has_no_margin,
         sorted({*last.held_sites, *held_sites}),
         last.count + 1,
+        is_clipped,
     )
 
 

@@ -58,10 +58,13 @@ class Containment(Struct, frozen=True):
     has_no_margin: Mask
     held_sites: list[int]
     count: int
+    # By site, market and interval: where a silent site is held within its metered range.
+    is_clipped: Mask
 
     def list_curtailed_sites(self) -> tuple[int, ...]:
         """Return the sites that have lost their excess without having added to it."""
-        return tuple(np.flatnonzero(self.had_excess.any((1, 2)) & ~self.has_added.any((1, 2))).tolist())
+        is_cut = self.had_excess.any((1, 2)) | self.is_clipped.any((1, 2))
+        return tuple(np.flatnonzero(is_cut & ~self.has_added.any((1, 2))).tolist())
 
 
 class Task(Struct, frozen=True):
@@ -314,7 +317,8 @@ class Solve(Struct, frozen=True, dict=True):
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
-        terms = self.margins.published, self.correction, self.bids.find_cuts(), curtailed_sites
+        is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
+        terms = self.margins.published, self.correction, is_cut, curtailed_sites
         earlier_count = self.warm_start.overdue_count if self.warm_start and task.is_repeat else 0
         overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
         return (
