@@ -6,10 +6,12 @@
 
 **Cause.** A gap passed for a step of the clock if it had little energy or, after the first reading, if the rating allowed its energy in two minutes. The spans moved forward, and the time before them kept its estimate.
 
-**Fix.** A reading that was already over 15 minutes late when its predecessor arrived shows a queue, so its signed time stands. Without an earlier power to compare, a step needs a reading that was signed after its predecessor arrived. With one, the power always decides (`clock_checks.py`).
+**Fix.** A reading that was already over 15 minutes late when its predecessor arrived shows a queue, so its signed time stands (`clock_checks.py`).
+
+**Failed attempt.** Two stricter conditions for a step [dropped a corrected clock's energy](bug-corrected-clock-loses-energy.md), and were undone.
 
 **Cost.** A clock that is corrected in the middle of a first queue passes for an idle gap. The registers' advance is then billed once, at the signed times.
 
 **Still open.** An idle gap that ends less than 15 minutes before the queue arrives, or after that, has the readings and arrivals of a slow clock that was just corrected. So does a gap after a single late reading, at a low load. Any rule bills one of the two wrongly.
 
-**Tests.** `tests/market/test_metering.py`: `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the two tests after it, of which the last is expected to fail.
+**Tests.** `tests/market/test_metering.py`: `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the two tests after it, whose cases with a gap at the end are expected to fail.

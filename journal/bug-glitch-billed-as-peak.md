@@ -10,6 +10,6 @@
 
 **Cost.** If the other meters read over about 4% low in the peak's interval, the holder is not paid for that part. Nor is it, as before, for a true peak that its own meter misses while it takes a high value back. An estimate has two more columns.
 
-**Still open.** A meter without readings at the interval's bill counts with its whole connection, so that it refutes no true peak. A simultaneous glitch within that allowance is billed. Waiting for its readings would let one dead meter withhold the holder's charge.
+**Still open.** A meter without readings at the interval's bill, or [with a glitch of its own](bug-glitch-refutes-true-peak.md), counts with its whole connection, so that it refutes no true peak. A simultaneous glitch within that allowance is billed. Waiting for its readings would let one dead meter withhold the holder's charge.
 
 **Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it, of which the first is expected to fail.

@@ -105,6 +105,7 @@ def check_bypass_is_secured(metered_kw, bypass_kw):
         (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][0]
         free_micros = max(bill.deposit_micros - district.sum_lines(0), 0)
         assert index < 12 or bill.held_micros + free_micros >= min(gap_micros, bill.deposit_micros) > 0
+    return gap_micros, bill.held_micros + free_micros
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -117,6 +118,17 @@ def test_thiefs_hold_and_free_deposit_cover_the_gap_whatever_its_meter_shows_lat
 
 def test_bypass_that_exceeds_the_metered_load_is_secured():
     check_bypass_is_secured(np.full(HORIZON, 200), 250)
+
+
+@mark_known_bug("a suspect may be honest, so its hold is at most its base collateral")
+def test_gap_beyond_a_suspects_base_collateral_is_secured():
+    gap_micros, secured_micros = check_bypass_is_secured(np.full(HORIZON, 20), 750)
+    assert secured_micros >= gap_micros
+
+
+@mark_known_bug("a site whose load and connection are too small for a gap is no suspect")
+def test_bypass_that_exceeds_the_connection_is_secured():
+    check_bypass_is_secured(np.full(HORIZON, 200), 900)
 
 
 def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():

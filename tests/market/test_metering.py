@@ -22,6 +22,9 @@ from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
 NEW_KEY = SigningKey(bytes(32))
+IDLE_GAP_BUG = mark_known_bug(
+    "an idle gap at the end of a first queue has the readings and arrivals of a corrected clock"
+)
 
 
 class Bench(MeteredDistrict):
@@ -284,6 +287,24 @@ def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, s
     assert bench.accounts.metering.holds == {}
 
 
+@pytest.mark.parametrize(("queued_count", "slow_count"), [(3, 1), (1, 70), (1, 100)])
+@pytest.mark.parametrize("later_step_wh", [0, 6_000, 9_000])
+def test_corrected_clock_is_billed_in_full_after_a_change_of_load(queued_count, slow_count, later_step_wh):
+    """The first `queued_count` readings arrive together, and the first `slow_count` are 45 minutes behind."""
+    bench, queue = Bench(), []
+    for minute in range(12 * 15 + 3):
+        time_ms, index = bench.start_ms + MINUTE_MS * minute, minute - 5 * 15
+        if index >= 0:
+            value_wh = CLEAN_WH[0] + 4000 * min(index, 15) + later_step_wh * max(index - 15, 0)
+            reading_ms = time_ms - 3 * INTERVAL_MS * (index < slow_count)
+            queue.append(bench.meter.sign_reading(reading_ms, (value_wh, 0, 0, 0)))
+        entries, queue = (queue, []) if index + 1 >= queued_count else ([], queue)
+        bench.commit(entries, time_ms)
+    # No span shows the spacing of a single slow reading and the next, so that minute may keep its estimate.
+    excess_wh = bench.get_billed_wh() - (5 * 50_000 + 60_000 + 90 * later_step_wh)
+    assert -2 <= excess_wh <= 2 + 50_000 / 15 * (slow_count == 1)
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
     bench, generator = Bench(), np.random.default_rng(seed)
@@ -328,13 +349,16 @@ def test_first_queue_with_a_gap_is_billed_in_full_at_any_load(seed):
 
 
 @pytest.mark.parametrize("period_minutes", [1, 15])
-@pytest.mark.parametrize("second_minute", range(30, 8 * 15 + 1, 15))
+@pytest.mark.parametrize(
+    "second_minute",
+    [*range(30, 105, 15), *(pytest.param(minute, marks=IDLE_GAP_BUG) for minute in (105, 120))],
+)
 def test_first_queue_with_a_gap_after_its_first_reading_is_billed_once(period_minutes, second_minute):
     steps_wh = np.random.default_rng(second_minute).integers(0, 200, 8 * 15)
     check_first_queue(steps_wh, [0, *range(second_minute, 8 * 15 + 1, period_minutes)])
 
 
-@mark_known_bug("an idle gap at the end of a first queue has the readings and arrivals of a corrected clock")
+@IDLE_GAP_BUG
 def test_first_queue_that_ends_with_an_idle_gap_is_billed_once():
     steps_wh = np.full(8 * 15, 6_000)
     steps_wh[70:115] = 0

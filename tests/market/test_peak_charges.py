@@ -14,9 +14,10 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import PeakCharge, Tariff
-from gridquorum.protocol.units import HORIZON, QWH_PER_WH, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, QWH_PER_WH, VECTOR_SHAPE
 from tests.attacks.test_money import sum_lines
 from tests.audit.ledgers import seal_run, write_copy
 from tests.known_bugs import mark_known_bug
@@ -124,6 +125,36 @@ def test_late_readings_of_any_meter_refute_no_true_peak(seed):
         counts = generator.choice([0, 0, 0, 1, 3, 7], len(district.meters))
         district.run_interval(dict(enumerate(counts.tolist())))
     district.run_interval()
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("first_index", [1, 3])
+def test_high_value_of_another_meter_refutes_no_true_peak(seed, first_index):
+    """The check meter is high from interval `first_index` until 5 minutes into the peak's interval."""
+    district, peak_index, error_wh = start_district(seed, PRICE_MICROS_PER_KW), 4, 32_768
+    district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    district.true_wh[:, :peak_index] = district.true_wh[:, [0]] // 8
+    district.true_wh[:, peak_index] = (100_000,) * 3 + (300_000,) * 2
+    meter, sign_reading = district.meters[CHECK_METER], district.meters[CHECK_METER].sign_reading
+
+    def sign_high_reading(time_ms, registers_wh):
+        is_high = 15 * first_index + 10 <= (time_ms - district.start_ms) // MINUTE_MS < 15 * peak_index + 5
+        return sign_reading(time_ms, (registers_wh[0] + error_wh * is_high, *registers_wh[1:]))
+
+    meter.sign_reading = sign_high_reading
+    for _ in range(INTERVAL_COUNT):
+        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS))
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+
+
+@mark_known_bug("members' meters that read low have the readings of a grid meter that reads high")
+def test_meters_that_read_low_refute_no_true_peak():
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    is_member = np.arange(len(district.meters)) != GRID
+    district.true_wh[is_member] = district.true_wh[is_member] * 9 // 10
+    for _ in range(INTERVAL_COUNT):
+        district.run_interval()
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
 
 

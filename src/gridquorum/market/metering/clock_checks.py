@@ -93,10 +93,10 @@ def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> 
         if step_wh < 0 or not is_within_rating(step_wh, get_rating_w(meter, register), elapsed_ms):
             return False
         total_wh, last_total_wh = total_wh + step_wh, last_total_wh + last[FIRST_STEP_WH + register]
-    # The rating allows both, so the last power decides. Without one, a queued `sample` shows no step.
-    if not last[END_MS]:
-        return bool(block_ms > meter[BASE_ARRIVAL_MS] and queued_ms < 0)
+    # The rating allows both, so the last power decides if the two times differ enough.
     length_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
+    if not last[END_MS] or 2 * elapsed_ms > length_ms:
+        return True
     last_w = max(last_total_wh, 0) * HOUR_MS // (last[END_MS] - last[START_MS])
     return is_within_rating(total_wh, last_w, min(2 * elapsed_ms, (elapsed_ms + length_ms) // 2))
 

@@ -34,6 +34,7 @@ NO_FEEDERS: Final = Feeders(np.full(1, -1), 0)
 class Deliveries(NamedTuple):
     """One interval's energy, by meter and then by market."""
 
+    interval: int
     net_wh: Int64Array
     # Draw plus supply.
     gross_wh: Int64Array
@@ -136,6 +137,7 @@ def settle_usage(
     # A check meter's estimate is of the whole interval.
     is_derived = ~is_site & (uncovered_ms > 0)
     deliveries = Deliveries(
+        interval=interval,
         net_wh=net_wh,
         gross_wh=np.abs(steps_wh[:, ::2]) + np.abs(steps_wh[:, 1::2]) + np.abs(estimated_wh),
         corrections=corrections,

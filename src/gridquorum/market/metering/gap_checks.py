@@ -15,7 +15,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import gaps, suspects
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
-from gridquorum.market.metering.meter_table import IS_SUSPENDED
+from gridquorum.market.metering.meter_table import GLITCH_START_MS, IS_SUSPENDED
 from gridquorum.market.metering.register_checks import compute_rounding_wh
 from gridquorum.market.metering.suspects import Evidence
 from gridquorum.market.metering.usage import sum_rows
@@ -111,6 +111,13 @@ def bound_import_wh(
     topology: Topology, deliveries: Deliveries, meter_table: Int64Array, grid_site: int
 ) -> tuple[int, int]:
     """Return the most that the other meters can have drawn from `grid_site`, and honest meters' error."""
+    # The reading after a refused one may take back an earlier interval's high value, which lowers `net_wh`.
+    has_glitch = meter_table[:, GLITCH_START_MS] > (deliveries.interval - 1) * INTERVAL_MS
+    deliveries = deliveries._replace(
+        is_estimated=deliveries.is_estimated | has_glitch,
+        uncertain_ms=np.where(has_glitch, INTERVAL_MS, deliveries.uncertain_ms),
+        uncertain_wh=np.where(has_glitch[:, None], deliveries.net_wh, deliveries.uncertain_wh),
+    )
     slack_wh = _compute_slack_wh(topology, _create_feeder_balances(topology), deliveries)[0]
     meters, parameters = topology.district_meters + topology.grid_sites, topology.parameters
     other_meters = [meter for meter in meters if meter != grid_site]

@@ -1,0 +1,11 @@
+# A large theft is not secured while no site is named
+
+**Found by** the author of the fix for [dropped suspects](bug-thief-dropped-from-suspects.md), a model.
+
+**How it shows.** A thief bids as it meters, so its case names no site. Its hold stops at its base collateral while the gap grows. If its bypass exceeds both its unused connection and half of its metered load, it is no suspect and has nothing held.
+
+**Cause.** `compute_suspect_hold` caps a suspect's hold, and `attribute_gap` excludes sites that are too small for the gap.
+
+**Still open.** Such a thief [has the readings of an honest site beside a false check meter](bug-honest-suspects-held.md), where the failed attempts are listed. Without the two bounds, one false meter could have any amount held from every site of its feeder. The case freezes the thief's collateral, and a ruling charges it the whole gap, but it can default on that.
+
+**Tests.** `tests/market/test_honest_members.py`: `test_gap_beyond_a_suspects_base_collateral_is_secured` and the test after it. Both are expected to fail.
