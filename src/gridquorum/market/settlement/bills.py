@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_FEEDER, BY_SITE
+from gridquorum.market.columns import BY_FEEDER, BY_SITE, Axis, Column
 from gridquorum.market.credit.cases import (
     Cases,
     compute_suspect_hold,
@@ -84,6 +84,8 @@ class Funds(Record, frozen=True):
     # Each site's energy since its feeder's gap, and since the district's, came into doubt.
     feeder_weights_qwh: Annotated[Int64Array, BY_SITE]
     district_weights_qwh: Annotated[Int64Array, BY_SITE]
+    # The parts of its feeder's gap and of the district's that precede the site: their minima since its join.
+    inherited_gaps_micros: Annotated[Int64Array, Column(Axis.SITE, MAX_COUNTER)]
     balancing_micros: int = 0
     # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
     # it out yet.
@@ -105,7 +107,8 @@ class Funds(Record, frozen=True):
 
 def create_funds(topology: Topology) -> Funds:
     zeros = np.zeros(topology.site_count, np.int64)
-    return Funds(zeros, np.zeros(len(topology.feeder_sites), np.int64), zeros, zeros, zeros)
+    feeder_zeros = np.zeros(len(topology.feeder_sites), np.int64)
+    return Funds(zeros, feeder_zeros, zeros, zeros, zeros, np.zeros((topology.site_count, 2), np.int64))
 
 
 def create_terms(
@@ -398,6 +401,7 @@ class Draft:
         flags, disputed = list_flags(cases), np.zeros_like(self._held)
         gap_flags = [flag for flag in flags if has_gap_account(flag)]
         suspect_feeders = {case.flag.feeder for case in cases.open_cases.values() if case.suspects}
+        inherited_gaps = self._compute_inherited_gaps()
         for case in cases.open_cases.values():
             flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
             unmatched_sites = set(case.unmatched_suspects)
@@ -406,7 +410,8 @@ class Draft:
                     self._topology.required_deposits_micros[site],
                     site not in unmatched_sites,
                 )
-                amount = compute_suspect_hold(unexplained, collateral, int(free_deposits[site]), is_matched)
+                gap = unexplained - int(inherited_gaps[site, int(flag.feeder is None)])
+                amount = compute_suspect_hold(gap, collateral, int(free_deposits[site]), is_matched)
                 disputed[site] = max(disputed[site], amount)
             if flag.site is not None and has_gap_account(flag):
                 site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})
@@ -459,6 +464,7 @@ class Draft:
             silent_premiums_micros=self._silent_premiums,
             feeder_weights_qwh=self._feeder_weights,
             district_weights_qwh=self._district_weights,
+            inherited_gaps_micros=self._compute_inherited_gaps(),
             balancing_micros=balancing,
             district_gap_micros=self._district_gap,
             rent_micros=self._rent,
@@ -654,6 +660,13 @@ class Draft:
         sums = np.zeros((len(self._unexplained) + 1, *values.shape[1:]), np.int64)
         np.add.at(sums, self._feeders, values)
         return sums[:-1]
+
+    def _compute_inherited_gaps(self) -> Int64Array:
+        old = self._funds
+        feeder_gaps = np.append(np.minimum(old.unexplained_micros, self._unexplained), 0)[self._feeders]
+        district_gap = max(min(old.district_gap_micros, self._district_gap, MAX_COUNTER), 0)
+        gaps = np.stack((feeder_gaps, np.full_like(feeder_gaps, district_gap)), 1)
+        return np.asarray(gaps.clip(0, old.inherited_gaps_micros))
 
     def _get_unexplained(self, feeder: int | None) -> int:
         return self._district_gap if feeder is None else int(self._unexplained[feeder])

@@ -38,6 +38,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             silent_premiums_micros=np.zeros_like(deposits_micros),
             feeder_weights_qwh=np.zeros_like(deposits_micros),
             district_weights_qwh=np.zeros_like(deposits_micros),
+            inherited_gaps_micros=np.zeros((len(deposits_micros), 2), np.int64),
         ),
         "clearing": replace(clearing, reserve_micros=max(reserve_micros, 0)),
         "credit": _migrate_credit(old, deposits_micros),

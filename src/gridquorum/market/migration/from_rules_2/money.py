@@ -23,6 +23,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             Funds,
             feeder_weights_qwh=energy_qwh,
             district_weights_qwh=energy_qwh,
+            inherited_gaps_micros=np.zeros((len(energy_qwh), 2), np.int64),
             recent_rents_micros=(max(funds.rent_micros, 0),),
         ),
         "clearing": copy_record(
