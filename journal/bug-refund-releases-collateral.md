@@ -11,4 +11,4 @@
 
 **Test:** `tests/market/test_clearing.py`, `test_default_and_its_refund_change_no_required_collateral`.
 
-**Cost:** One more amount per site in the state. The part of a period before an upgrade from 0.2.0 counts whole.
+**Cost:** One more amount per site in the state. The part of a period before an upgrade from 0.2.0 counts whole, [less held money](bug-migrated-hold-raises-collateral.md).

@@ -11,11 +11,15 @@ from gridquorum.market.settlement.clearing import MAX_CLOSED_PERIOD_COUNT, compu
 from gridquorum.market.settlement.positions import TradingResults
 from gridquorum.market.settlement.waterfall import Exposure, allocate_default, record_results
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
+from tests.market.test_reconciliation import vote
 from tests.market.test_settlement import check_money_is_conserved, create_power_w
 
 GRID = 2
@@ -138,6 +142,34 @@ def test_default_and_its_refund_change_no_required_collateral(late_day_count):
         district.run_days(1)
         required_micros = district.accounts.clearing.required_micros[:2]
         assert required_micros == pytest.approx(INVOICES_MICROS[:2], rel=1e-3)
+
+
+def test_required_collateral_includes_stolen_energy():
+    district = ExactDistrict(0, deviating_sites=(), billing=replace(DAILY, payment_grace_day_count=1))
+    district.true_wh = np.tile(district.true_wh, 2)
+    district.true_wh[SITE_COUNT:, 8:40] += 50_000
+    for index in range(HORIZON):
+        district.run_interval(offsets_ms=())
+        if index == 40:
+            assert vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3)) == []
+    assert district.sum_lines(0, LineKind.RESTITUTION) > 0
+    expected_micros = district.sum_lines(0) - district.sum_lines(0, LineKind.PENALTY)
+    assert district.accounts.clearing.required_micros[0] == expected_micros
+
+
+@mark_known_bug("a correction counts for the collateral in the period that bills it")
+def test_refund_for_an_earlier_period_lowers_no_required_collateral():
+    """Site 0 draws nothing in the first period's last 8 intervals. Those readings are timely, then late."""
+    required_micros = []
+    for late_indexes in ((), range(HORIZON - 8, HORIZON)):
+        district = ExactDistrict(0, deviating_sites=(), billing=replace(DAILY, payment_grace_day_count=1))
+        district.true_wh = np.tile(district.true_wh, 3)
+        district.true_wh[0, HORIZON - 8 : HORIZON] = 0
+        district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
+        for index in range(2 * HORIZON):
+            district.run_interval({0: 0} if index in late_indexes else {}, offsets_ms=())
+        required_micros.append(district.accounts.clearing.term_debts_micros[0])
+    assert required_micros[1] >= 0.99 * required_micros[0] > 0
 
 
 def test_default_fund_is_not_paid_out_until_it_covers_a_default(district):

@@ -7,8 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
+from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import HORIZON, MINUTE_MS
+from gridquorum.protocol.changes import AppliedChange, SiteExit
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import ConnectionLimits, Generator, Storage
@@ -129,6 +132,18 @@ def test_gap_beyond_a_suspects_base_collateral_is_secured():
 @mark_known_bug("a site whose load and connection are too small for a gap is no suspect")
 def test_bypass_that_exceeds_the_connection_is_secured():
     check_bypass_is_secured(np.full(HORIZON, 200), 900)
+
+
+def test_departed_site_is_no_suspect_of_a_later_bypass():
+    district, leaver = ExactDistrict(0, deviating_sites=()), 2
+    change = AppliedChange(district.height, district.time_ms - 2 * DAY_MS, SiteExit(leaver))
+    district.topology = Topology(Members(district.genesis, [change]), district.topology.quorum)
+    district.true_wh[leaver] = 0
+    district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
+    district.true_wh[SITE_COUNT:, 8:20] += 50_000
+    for _ in range(24):
+        district.run_interval(dead_meters={leaver}, offsets_ms=())
+    assert [case.suspects for case in district.accounts.cases.open_cases.values()] == [(0, 1)]
 
 
 def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():

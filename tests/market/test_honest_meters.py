@@ -7,6 +7,7 @@ import pytest
 from gridquorum.market.metering.meter_table import RATINGS_W
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HEAT, HOUR_MS, INTERVAL_MS, MINUTE_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 SEEDS = range(12)
@@ -133,6 +134,14 @@ def test_rollback_is_flagged(seed):
         sample[1] -= rollback_wh * (1 + 50 * (seed % 2))
     district.submit(samples)
     assert district.list_rules() == ["meter_rollback"]
+
+
+@mark_known_bug("low values that pass the base before they end have the readings of a small rollback")
+def test_small_low_value_in_several_readings_has_no_lasting_effect():
+    samples = [
+        (minute * MINUTE_MS, 5_000_001 + 500 * minute - 1024 * (20 <= minute < 23), 0) for minute in range(41)
+    ]
+    check_honest(SingleMeter(30), samples, 20_000)
 
 
 def test_high_value_in_several_believed_readings_has_no_lasting_effect():

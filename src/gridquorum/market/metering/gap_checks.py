@@ -202,12 +202,15 @@ def _list_findings(
     topology: Topology, evidence: Evidence, result: Result, deliveries: Deliveries, height: int
 ) -> Iterator[Finding]:
     headroom_wh = topology.connections_w[..., 1] // QWH_PER_WH - deliveries.net_wh[: topology.site_count]
+    is_present = ~np.isin(
+        np.arange(topology.site_count), list(topology.get_departed_sites(deliveries.interval))
+    )
     for balance, market in np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist():
         feeder = balance - 1 if balance else None
         meters = np.array(topology.feeder_sites[balance - 1] if balance else topology.district_meters, int)
         sites = meters[meters < topology.site_count]
         suspect_sites, site, unmatched_sites = suspects.attribute_gap(
-            evidence, result, balance, market, sites, deliveries.gross_wh, headroom_wh
+            evidence, result, balance, market, sites, deliveries.gross_wh, headroom_wh, is_present
         )
         rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
         residual_wh, band_wh, step_wh = (int(values[balance, market]) for values in result[:3])

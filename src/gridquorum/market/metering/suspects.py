@@ -86,6 +86,7 @@ def attribute_gap(
     sites: Int64Array,
     gross_wh: Int64Array,
     headroom_wh: Int64Array,
+    is_present: Mask,
 ) -> Attribution:
     """`sites` are those of the balance. `headroom_wh` is each site's draw limit less its metered energy."""
     gap_wh, check_misfit_wh, witness_bound_wh = evidence.sums_wh[:, balance, market].tolist()
@@ -101,9 +102,10 @@ def attribute_gap(
     is_suspect = is_supported = is_close
     if sample_count >= MIN_SAMPLE_COUNT and not is_close.any():
         step_wh = abs(result.step_wh[balance, market])
-        is_suspect = is_match | (gross_wh[sites, market] >= MIN_METERED_PER_GAP * step_wh)
+        is_large = gross_wh[sites, market] >= MIN_METERED_PER_GAP * step_wh
         # A bypass changes no reading, so only the site's connection bounds it.
-        is_suspect |= headroom_wh[sites, market] >= step_wh
+        is_large |= headroom_wh[sites, market] >= step_wh
+        is_suspect = is_match | (is_large & is_present[sites])
         # Among loads that vary by as much as the gap, some fall always matches it.
         changes_wh = np.abs(fall_misfits_wh - gap_wh)
         is_sole_fall = (CLOSE_MARGIN * fall_misfits_wh < gap_wh) & (changes_wh.sum() - changes_wh < gap_wh)

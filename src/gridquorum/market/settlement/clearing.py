@@ -43,7 +43,6 @@ MAX_ARREARS_MICROS: Final = 1 << 61
 # They do not change the collateral that a site needs for its further draw.
 NONRECURRING_KINDS: Final = (
     LineKind.HELD,
-    LineKind.RESTITUTION,
     LineKind.PENALTY,
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,

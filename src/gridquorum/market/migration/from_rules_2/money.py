@@ -29,7 +29,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         "clearing": copy_record(
             clearing,
             Clearing,
-            recurring_micros=clearing.open_period.amounts_micros,
+            recurring_micros=clearing.open_period.amounts_micros - funds.held_micros,
             allocations=_estimate_allocations(
                 clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
             ),

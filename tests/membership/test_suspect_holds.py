@@ -1,0 +1,29 @@
+"""A site has no money held for a gap from before its membership."""
+
+import pytest
+
+from gridquorum.protocol.changes import SiteJoin
+from tests.membership.changing_district import DRAWN_WH, FOUNDER_COUNT, create_site_card, start_district
+
+BYPASS_WH, JOINER = 40_000, FOUNDER_COUNT
+
+
+def get_gap_micros(district):
+    funds = district.state.accounts.funds
+    return int(funds.unexplained_micros.sum()) + funds.district_gap_micros
+
+
+@pytest.mark.parametrize("feeder", ["feeder", None])
+def test_joiner_has_only_the_gap_since_its_join_held(feeder):
+    district = start_district()
+    district.step_by_meter = {0: 2 * DRAWN_WH + BYPASS_WH, "check": 2 * DRAWN_WH + BYPASS_WH * bool(feeder)}
+    district.run_intervals(6)
+    earlier_gap_micros = get_gap_micros(district)
+    district.commit(district.sign_approvals(SiteJoin(create_site_card(JOINER, feeder=feeder))))
+    district.sites.append(JOINER)
+    district.install_meter(JOINER)
+    district.step_by_meter[0] += DRAWN_WH
+    district.step_by_meter["check"] += DRAWN_WH * bool(feeder)
+    district.run_intervals(4)
+    assert earlier_gap_micros > 0
+    assert district.bills[-1][JOINER].held_micros == get_gap_micros(district) - earlier_gap_micros > 0
