@@ -1,17 +1,16 @@
 """An honest member is not charged, and has none of its money held."""
 
 from copy import copy
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering import suspects
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.changes import AppliedChange, SiteExit
-from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS
+from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import ConnectionLimits, Generator, Storage
@@ -135,15 +134,14 @@ def test_bypass_that_exceeds_the_connection_is_secured():
 
 
 def test_departed_site_is_no_suspect_of_a_later_bypass():
-    district, leaver = ExactDistrict(0, deviating_sites=()), 2
-    change = AppliedChange(district.height, district.time_ms - 2 * DAY_MS, SiteExit(leaver))
-    district.topology = Topology(Members(district.genesis, [change]), district.topology.quorum)
-    district.true_wh[leaver] = 0
-    district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
-    district.true_wh[SITE_COUNT:, 8:20] += 50_000
-    for _ in range(24):
-        district.run_interval(dead_meters={leaver}, offsets_ms=())
-    assert [case.suspects for case in district.accounts.cases.open_cases.values()] == [(0, 1)]
+    """No reading matches the gap, and each connection could carry it. Site 2 has left."""
+    evidence, gap_wh = suspects.create_evidence(3, 1), 50_000
+    evidence.misfits_wh[:] = evidence.sums_wh[:] = gap_wh
+    evidence.sample_counts[:] = suspects.MIN_SAMPLE_COUNT
+    result, sites = SimpleNamespace(step_wh=np.full((1, 2), gap_wh)), np.arange(3)
+    gross_wh, headroom_wh = np.zeros((3, 2), np.int64), np.full((3, 2), gap_wh)
+    attribution = suspects.attribute_gap(evidence, result, 0, 0, sites, gross_wh, headroom_wh, sites != 2)
+    assert attribution.suspects == (0, 1)
 
 
 def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
