@@ -21,6 +21,7 @@ from gridquorum.simulation.scenario_feeders import FlowLimits
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.live.optimizer import OptimizerPlanner
+from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
@@ -394,3 +395,16 @@ def test_a_bid_in_a_later_interval_does_not_stop_a_single_interval_correction():
     assert [end.failure is None for end in list_corrections(district)[:2]] == [False, True]
     assert {(flag.site, flag.rule) for flag in district.flags} == {(PLANT, "beyond_limit")}
     assert list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
+
+
+@pytest.mark.parametrize(
+    "is_silent", [False, pytest.param(True, marks=mark_known_bug("a held grid row fixes the feeder's flow"))]
+)
+def test_a_feeder_is_corrected_whether_or_not_the_grid_agent_is_silent(is_silent):
+    events = (SiteSilent(sites=("grid",), at_minute=16),) * is_silent
+    district = start_district("feeder", events=events)
+    district.run_until(16)
+    district.physics.meters[CHECK_METER].adversaries.append(ScaledMeter(1.02))
+    run_until(district, 17.5, spacing_s=10)
+    assert get_excess_kw(district) < -0.015 * LIMIT_KW
+    assert len(list_corrections(district)) <= 12
