@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.known_bugs import mark_known_bug
+from tests.market.limited_district import create_limited_scenario
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
     create_boiler_site,
@@ -65,3 +68,22 @@ def test_grid_connections_fallback_follows_a_small_load_change():
     district = start_district(sites, events)
     district.run_until(50)
     assert list_final_failures(district) == []
+
+
+@pytest.fixture(scope="module", params=[16, 76])
+def failures_beside_shiftable_load(request):
+    events = (SiteSilent(sites=("grid",), at_minute=request.param),)
+    district = InProcessDistrict(create_limited_scenario("feeder", events=events))
+    district.run_until(request.param + 20)
+    return list_final_failures(district)
+
+
+def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(
+    failures_beside_shiftable_load,
+):
+    assert FailureCause.UNCONVERGED not in [failure.cause for failure in failures_beside_shiftable_load]
+
+
+@mark_known_bug("a shiftable load cannot repeat today's draw in a window that the horizon cuts")
+def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(failures_beside_shiftable_load):
+    assert failures_beside_shiftable_load == []
