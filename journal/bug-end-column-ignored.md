@@ -14,4 +14,5 @@ count.
 **Cost:** A file with an unrelated column of end times is refused.
 
 **Second fix:** The plans tester, a model, found that `endtime`, `stop`, `till` and `expires` were not known, and that
-`start_local,end_utc` was refused. A column whose name has another zone is now not compared.
+`start_local,end_utc` was refused. Leaving out every pair of names with two zone words ignored further ends, so offsets are
+now compared. Only times without offsets, in columns of different zones, are left out.

@@ -158,6 +158,8 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
             for name in ("valid_until", "endtime", "stop", "valid_till", "expires")
         ),
         "start,end_utc,base\n2027-03-27T10:00Z,2027-03-27T12:00Z,400",
+        "Start local (CET),End local (CET),base\n27.03.2027 11:00,27.03.2027 13:00,400",
+        "start_local,end_utc,base\n2027-03-27T11:00+01:00,2027-03-27T12:00Z,400",
         "date,start_time,interval_end,base\n27.03.2027,10:00,12:00,400",
         "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
         "date,from,to,base\n"

@@ -2,6 +2,7 @@
 
 from copy import copy
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
 from gridquorum.market.metering import suspects
+from gridquorum.market.settlement.accounts import record_failure
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
@@ -64,6 +66,21 @@ def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_faile
     district.run_until(15 * 25 + 1)
     assert sum_lines(district, PLANT, LineKind.FAILED_SOLVE) > 0
     assert sum_lines(district, len(sites) - 1, LineKind.FAILED_SOLVE) == 0
+
+
+def test_store_that_charges_for_a_scarce_interval_claims_no_need():
+    district = start_district()
+    interval, shape = (
+        district.accounts.unsettled_interval + 2 * HORIZON,
+        (district.topology.site_count, 2, HORIZON),
+    )
+    bids_w = np.zeros(shape, np.int64)
+    bids_w[:2, 0, :2] = [[80_000, -80_000], [80_000, 0]]
+    positions = {interval + offset: Mock(power_w=bids_w[..., offset]) for offset in range(2)}
+    failure = Mock(market=0, interval=interval, imbalance_w=50_000)
+    accounts = replace(district.accounts, positions=positions)
+    (claim,) = record_failure(accounts, failure, interval, bids_w, bids_w, np.ones(shape, np.int64)).claims
+    assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
 def start_false_check_meter():

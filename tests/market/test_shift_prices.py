@@ -84,3 +84,15 @@ def test_grid_connection_is_congested_at_its_margin():
     position = district.state.accounts.positions[district.state.schedule.plan.first_interval]
     tolerance_w = district.state.roster.parameters.balance_tolerance_w
     assert position.congested_grid_w == pytest.approx(-950 * limited_district.LIMIT_KW, abs=tolerance_w)
+
+
+def test_shift_does_not_raise_the_monthly_peak():
+    sites = (
+        create_grid_site(3000, 0, peak_charge_per_kw=15, base_peak_kw=1000),
+        create_site("works", create_load(1000, profile="load"), electricity=(2000, 0)),
+        create_site("standby", Generator("electricity", 1000, 0.5), electricity=(0, 1000)),
+    )
+    district = start_district(sites, [create_step(-600)], {"load": [1.1] * 24 + [0.7] * 72})
+    district.run_until(14)
+    assert -district.state.schedule.plan.power_w[0, ELECTRICITY].min() == pytest.approx(1e6, abs=5000)
+    assert district.state.schedule.plan.shift_w[ELECTRICITY, :8].max() == 0

@@ -529,3 +529,13 @@ def test_extended_session_counts_a_measurement_that_arrived_after_its_window():
     site.measure("ev_charger", 4, delivered_kwh=10)
     site.measure("ev_charger", sessions=(create_session(0, 180, 50),))
     assert plan_charge_kwh(site) == pytest.approx(35, abs=0.01)
+
+
+def test_corrected_arrival_counts_the_energy_since_the_measurement_once():
+    site = Site(spec.EvCharger(100, (create_session(0, 60, 100),)))
+    site.set_minute(16)
+    site.measure("ev_charger", delivered_kwh=10)
+    site.set_minute(28)
+    expected = site.controller.planner.project_states(START + 2)
+    site.measure("ev_charger", sessions=(create_session(1, 60, 100),))
+    assert site.controller.planner.project_states(START + 2) == pytest.approx(expected, abs=0.01)

@@ -232,8 +232,12 @@ def record_failure(
     traded_w = np.stack([item.power_w[:, market] if item else np.zeros_like(bids_w) for item in positions], 1)
     sign, offset = 1 if failure.imbalance_w > 0 else -1, interval - first_interval
     corrected_w = spread_changes(accounts.corrected_w, market, len(bids_w))
-    changes_w = sign * (power_w[:, market] - traded_w)
-    moved_w = compute_moved_power(changes_w, sign * corrected_w, sign * prices[:, market], offset)
+    draws_w, prices = sign * power_w[:, market].astype(np.int64), sign * prices[:, market]
+    moved_w = np.maximum(
+        compute_moved_power(draws_w - sign * traded_w, sign * corrected_w, prices, offset),
+        # Nor is it a need if a store charges for another scarce interval.
+        compute_moved_power(draws_w, np.zeros_like(corrected_w), prices, offset),
+    )
     claim = Claim(
         first_interval,
         interval,

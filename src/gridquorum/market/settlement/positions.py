@@ -244,6 +244,8 @@ def _is_grid_at_limit(topology: Topology, plan: Plan, column: int, rents: dict[i
     max_supply_w, max_draw_w = topology.connections_w[site, ELECTRICITY].tolist()
     if row_w < 0:
         limit_w = min(rent.terms.max_import_w, max_supply_w)
+        if rent.terms.peak_price_micros_per_kw:
+            limit_w = min(limit_w, max(rent.terms.base_peak_w, -int(plan.power_w[site, ELECTRICITY].min())))
         reserved_w = max(shift_w, 0) + sum(item.draw_w for item in margins)
     else:
         limit_w = min(rent.terms.max_export_w, max_draw_w)

@@ -415,6 +415,7 @@ class Controller:
         old, new = previous.find_stay(self._time_ms), model.find_stay(self._time_ms)
         measured_kwh, measured_ms = record.measured_state or (0.0, 0)
         is_continued = old and new and old.intervals and old.intervals.start == new.intervals.start
+        fraction = self._get_elapsed_fraction()
         if old is None or not is_continued or self.interval < old.intervals.start:
             # Only a measurement since its arrival shows that this vehicle has received the energy.
             is_measured = new is not None and new.arrival_ms <= measured_ms
@@ -422,9 +423,11 @@ class Controller:
         elif self.interval >= old.intervals.stop:
             # The model's state was reset after the last whole interval of the stay, which now goes on.
             delivered_kwh = record.session_kwh
+        else:
+            fraction = timeline.get_elapsed_fraction(self.interval)
         record.session_kwh = delivered_kwh
         delivered_kwh *= model.is_occupied(self._time_ms)
-        timeline.record_state(self.interval, delivered_kwh, timeline.get_elapsed_fraction(self.interval))
+        timeline.record_state(self.interval, delivered_kwh, fraction)
         self.record.needs_solve = True
 
     def _check_temperature_step(

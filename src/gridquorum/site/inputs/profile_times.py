@@ -29,6 +29,7 @@ _RANGE_SEPARATOR = re.compile(" [-\N{EN DASH}] ")
 # Without spaces, its end looks like a negative offset.
 _TIGHT_RANGE = re.compile(r"(.* \d\d?:\d\d) ?[-\N{EN DASH}] ?(\d\d?:\d\d)")
 _CLOCK_TIME = re.compile(r"(\d\d?(?=:)|(?<=T)\d\d):?(\d\d)(?::[\d.]+)? ?([AP]M)?")
+_OFFSET = re.compile(r":\d\d(?:\.\d+)? ?(?:Z|([+-])(\d\d):?(\d\d)?)$")
 _DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", "finish", "expires", "expiry"}
@@ -97,13 +98,23 @@ def choose_time_column(
             and "hour" not in words[index] - name_words
             and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
             and index not in indexes
-            and len((words[index] | name_words) & {"local", *_ZONE_BY_WORD}) < 2
+            and _are_comparable((row[indexes[-1]], cell), (name_words, words[index]))
         ),
         key=lambda index: len(words[index] - _END_WORDS - name_words - {"date", "time"}),
         default=None,
     )
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
     return TimeColumn(indexes, is_end, timezone, None if is_end else end_index)
+
+
+def _are_comparable(cells: tuple[str, str], names: tuple[set[str], set[str]]) -> bool:
+    """Whether both times have offsets, or the words of their columns' names state no different zones."""
+    first, second = (words & {"local", *_ZONE_BY_WORD} for words in names)
+    return first <= second or second <= first or all(_OFFSET.search(cell.strip()) for cell in cells)
+
+
+def _get_offset_minutes(match: re.Match[str]) -> int:
+    return (60 * int(match[2] or 0) + int(match[3] or 0)) * (-1 if match[1] == "-" else 1)
 
 
 def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
@@ -127,10 +138,14 @@ def _get_minute_of_day(cell: str) -> int:
 
 
 def _count_minutes(start: str, end: str) -> float:
-    """By the clock, so a clock change is not counted. Any other date of `end` counts as the next day."""
+    """Without offsets, a clock change is not counted. Any other date of `end` counts as the next day."""
     if not (is_date(end) or _TIME_OF_DAY.match(end)):
         return np.nan
     minute_count = _get_minute_of_day(end) - _get_minute_of_day(start)
+    if (start_offset := _OFFSET.search(start)) and (end_offset := _OFFSET.search(end)):
+        shift_minutes = _get_offset_minutes(start_offset) - _get_offset_minutes(end_offset)
+        if shift_minutes:
+            return (minute_count + shift_minutes) % _DAY_MINUTES
     start_date, end_date = _DATE.match(start), _DATE.match(end)
     if start_date and end_date and start_date[1].split("T")[0] != end_date[1].split("T")[0]:
         return minute_count + _DAY_MINUTES
