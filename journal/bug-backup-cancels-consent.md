@@ -6,9 +6,9 @@
 
 **Cause.** The need for consent followed the current count of non-voting validators, and a backup counts as voting unless a peer has seen its later votes.
 
-**Fix.** A validator that has seen a possible loss needs the consent until its joint recovery ends. Its status message says so, and a restarted peer adopts that.
+**Fix.** A validator that has seen a possible loss needs the consent until it [votes again](bug-older-backup-cancels-consent.md), also [after a restart](bug-restart-cancels-consent.md). Its status message says so, and a restarted peer adopts that.
 
-**Limits.** The suspicion is not stored, so it ends if all non-voting validators are down at once. Backups that start before anyone has seen a possible loss still look like a restart.
+**Limits.** Backups that start before anyone has seen a possible loss still look like a restart.
 
 **Cost.** One field in the status message. The remaining owners must consent also after an intact directory has returned, unless a quorum votes. A Byzantine validator can make a joint recovery need consent; it could already stop one by not connecting.
 

@@ -39,6 +39,7 @@ from gridquorum.validator.upgrades.preparation import open_earlier_release
 
 SAFETY_STOP_NAME: Final = "safety-stop"
 ACCEPT_LOSS_NAME: Final = "accept-loss"
+LOSS_SUSPECTED_NAME: Final = "loss-suspected"
 HEALTH_POLL_S: Final = 1.0
 
 _FULL_DISK_REMEDY: Final = (
@@ -144,6 +145,8 @@ class ValidatorService:
     def __init__(self, setup: ValidatorSetup) -> None:
         self.setup = setup
         self.process = _ServiceProcess(setup)
+        self._suspicion_path = setup.data_directory / LOSS_SUSPECTED_NAME
+        self.process.node.joint_recovery.is_loss_suspected = self._suspicion_path.exists()
 
     def assess_health(self) -> Health:
         # The seat has another name before a successor has caught up, and after a replacement.
@@ -186,6 +189,16 @@ class ValidatorService:
             path.unlink(missing_ok=True)
         node.joint_recovery.is_loss_accepted = path.exists()
 
+    def _save_suspicion(self) -> None:
+        """After a restart, no peer may be left that remembers the possible loss."""
+        try:
+            if not self.process.node.joint_recovery.is_loss_suspected:
+                self._suspicion_path.unlink(missing_ok=True)
+            elif not self._suspicion_path.exists():
+                create_file(self._suspicion_path, b"", PRIVATE_MODE)
+        except OSError as error:
+            raise StorageError(f"cannot write {LOSS_SUSPECTED_NAME}: {error.strerror}") from error
+
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
         await process.is_listening.wait()
@@ -198,6 +211,7 @@ class ValidatorService:
             process.clock.confirm_wall_clock(node.clock.list_peer_clocks_ms(), node.committee.max_faulty + 1)
             process.save_clock()
             self._read_consent()
+            self._save_suspicion()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)

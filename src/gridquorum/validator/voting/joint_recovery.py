@@ -37,7 +37,7 @@ class JointRecovery:
     def __init__(self, simplex: Simplex, chain: Chain, peers: Peers, recovery: Recovery) -> None:
         # Set by this validator's owner.
         self.is_loss_accepted = False
-        # Set from the first sign of a possible loss until this validator needs no joint recovery.
+        # Set from the first sign of a possible loss until this validator votes again.
         self.is_loss_suspected = False
         # The seats whose connection leads to a successor; see hosting/seat_substitution.py.
         self.substituted_seats: frozenset[int] = frozenset()
@@ -89,7 +89,11 @@ class JointRecovery:
         """Return whether to complain about the current term."""
         if self._chain.is_before_upgrade and self._recovery.has_current_votes:
             self._nullify_before_upgrade()
-        self.is_loss_suspected = self.is_needed and self._is_loss_possible()
+        # It outlasts `is_needed`, since a peer's outdated backup counts as voting until its first greeting.
+        if not (self._recovery.has_seat and is_non_voting(self._recovery.voting_floor, self._simplex.view)):
+            self.is_loss_suspected = False
+        elif self.is_needed and self._is_loss_possible():
+            self.is_loss_suspected = True
         if not self.is_needed or self.needs_consent or self.list_absent_peers() or self._is_behind():
             return False
         if self.list_peers_without_consent():
