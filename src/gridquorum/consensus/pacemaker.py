@@ -110,7 +110,7 @@ class Pacemaker:
         )
 
     def has_timed_out(self, now_ms: float) -> bool:
-        """Whether the pending or the last block has exhausted the budget by missing its allowance."""
+        """Whether the pending or the last block has exhausted the budget, or exceeded `wait_limit_ms`."""
         deadline_ms = max(self.get_deadline_ms(), self._get_expected_ms())
         return self._has_timed_out or min(deadline_ms, self._get_wait_end_ms()) <= now_ms
 
@@ -141,6 +141,8 @@ class Pacemaker:
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
         excess_ms = now_ms - self._get_expected_ms()
         self._has_timed_out = excess_ms > 0 and self.lateness_ms + excess_ms >= self.budget_ms
+        # The complaints about this block may end the term only after it has been finalized.
+        self._has_timed_out |= now_ms >= self._get_wait_end_ms()
         self._is_on_probation &= not closes_round
         # One block cannot exhaust the budget for good, so a complaint about a single stall is withdrawn.
         budget_ms = self.budget_ms
