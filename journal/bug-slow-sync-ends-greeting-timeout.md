@@ -2,7 +2,7 @@
 
 **Found by** the recovery tester, a model, in the fix of [a fork beside a successor](bug-backups-fork-beside-successor.md).
 
-**How it showed.** Three validators started from backups on disks that needed 1.2 s per sync, and forked beside a running validator with every block.
+**How it showed.** Only in its regression test, where a blocked event loop ended the wait for greetings. That could let a quorum from backups fork, but no fork was seen.
 
 **Cause.** The timeout also ran while a sync blocked the event loop, when no peer could connect.
 

@@ -76,6 +76,8 @@ class TlsConnection(asyncio.Protocol):
         self._is_reading = True
         self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
+        self._handshake_input_s = self._loop.time()
+        self._has_authenticated_frame = False
 
     def attach(self, remote_key: PublicKey, budget: ReceiveBudget, handler: Handler) -> None:
         """End the handshake and pass the connection to `handler`."""
@@ -86,6 +88,11 @@ class TlsConnection(asyncio.Protocol):
         if budget.limits.keepalive_s != HANDSHAKE_LIMITS.keepalive_s and not self._transport.is_closing():
             configure_socket(self._transport.get_extra_info("socket"), budget.limits.keepalive_s)
         handler.handle_connect(self)
+
+    def is_opening(self, max_silence_s: float) -> bool:
+        """Whether the handshake advanced within `max_silence_s`, and no frame has followed it yet."""
+        is_advancing = self._loop.time() - self._handshake_input_s < max_silence_s
+        return is_advancing and not (self._has_authenticated_frame or self._is_closed)
 
     def get_unsent_size(self) -> int:
         return 0 if self._is_closed else self._transport.get_write_buffer_size()
@@ -172,6 +179,7 @@ class TlsConnection(asyncio.Protocol):
         if self.remote_key:
             self._process_input(len(data))
         else:
+            self._handshake_input_s = self._loop.time()
             self._process_handshake_input()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -279,6 +287,7 @@ class TlsConnection(asyncio.Protocol):
             if frame is None:
                 break
             self.traffic.received_frame_bytes += len(frame)
+            self._has_authenticated_frame = bool(self.remote_key)
             self._handler.handle_frame(self, frame)
             if (expansion_size := len(frame) + len(decoder.buffer) - buffered_size) > 0:
                 size += expansion_size

@@ -85,10 +85,12 @@ async def connect(
     limits: ConnectionLimits,
     handler: Handler,
     on_round_trip: Callable[[], object] = bool,
+    on_open: Callable[[DialedConnection], object] = bool,
 ) -> DialedConnection:
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError.
 
-    It takes four round trips, and calls `on_round_trip` after each but the last.
+    It takes four round trips, and calls `on_round_trip` after each but the last. `on_open` gets the
+    connection before its handshake.
     """
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
@@ -100,6 +102,7 @@ async def connect(
     on_round_trip()
     transport.set_protocol(connection)
     connection.connection_made(transport)
+    on_open(connection)
     try:
         await connection.handshake_ended.wait()
     except asyncio.CancelledError:
@@ -127,14 +130,18 @@ class Dialer:
         self.last_error: Exception | None = None
         self._arguments = (card, key, district, limits, handler)
         self._redial_window_s = limits.redial_window_s
-        self._connection: DialedConnection | None = None
+        # Set from the start of the handshake on. It may have closed.
+        self.connection: DialedConnection | None = None
         self._task = asyncio.get_running_loop().create_task(self._run())
         self._task.add_done_callback(_report_failure)
 
     def close(self) -> None:
         self._task.cancel()
-        if self._connection is not None:
-            self._connection.close()
+        if self.connection is not None:
+            self.connection.close()
+
+    def _set_connection(self, connection: DialedConnection) -> None:
+        self.connection = connection
 
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()
@@ -142,15 +149,15 @@ class Dialer:
         while True:
             start_s = loop.time()
             try:
-                self._connection = await connect(*self._arguments)
+                connection = await connect(*self._arguments, on_open=self._set_connection)
             except (HandshakeError, ConnectionError) as error:
                 if isinstance(error, HandshakeError) and not isinstance(self.last_error, HandshakeError):
                     _logger.warning("%s", error)
                 self.last_error = error
             else:
                 self.last_error, early_count = None, 0
-                await self._connection.closed.wait()
-                self._connection = None
+                await connection.closed.wait()
+                self.connection = None
                 if loop.time() - start_s > STABLE_CONNECTION_S:
                     start_s, backoff_s = loop.time(), MIN_BACKOFF_S
             # An attempt that timed out has already waited.

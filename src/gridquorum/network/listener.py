@@ -67,9 +67,12 @@ class Listener:
     def close(self) -> None:
         """Stop accepting, and close every accepted connection."""
         self._server.close()
-        for connections in (*self._unauthenticated.values(), *self._authenticated.values()):
-            for connection in connections:
-                connection.close()
+        for connection in self.list_connections():
+            connection.close()
+
+    def list_connections(self) -> list[TlsConnection]:
+        groups = (*self._unauthenticated.values(), *self._authenticated.values())
+        return [connection for connections in groups for connection in connections]
 
     def register(self, connection: "_AcceptedConnection") -> None:
         if self._unauthenticated_count >= self._max_unauthenticated_count:

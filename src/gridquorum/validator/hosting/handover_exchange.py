@@ -19,6 +19,7 @@ from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
+from gridquorum.network.connection import HANDSHAKE_TIMEOUT_S
 from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.encoding import Digest, PublicKey, decode, encode, hash_record
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
@@ -119,7 +120,9 @@ class HandoverExchange:
 
     async def _exchange(self, card: ValidatorCard, key: SigningKey, frames: list[bytes]) -> None:
         handler = ExchangeHandler(frames, self._receive_frame)
-        await open_exchange(card, key, self._node.committee.district, handler)
+        # Proofs must reach every seat that a dialer can reach, and no other attempt waits for this one.
+        timeout_s = HANDSHAKE_TIMEOUT_S if frames else CONNECT_TIMEOUT_S
+        await open_exchange(card, key, self._node.committee.district, handler, timeout_s)
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
         known = self.epochs
@@ -159,11 +162,15 @@ class ExchangeHandler:
 
 
 async def open_exchange(
-    card: ValidatorCard, key: SigningKey, district: Digest, handler: ExchangeHandler
+    card: ValidatorCard,
+    key: SigningKey,
+    district: Digest,
+    handler: ExchangeHandler,
+    timeout_s: float = CONNECT_TIMEOUT_S,
 ) -> None:
     """Do nothing if the validator is unreachable, or refuses `key`."""
     with suppress(HandshakeError, OSError):
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
 
 

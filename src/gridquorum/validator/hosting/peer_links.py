@@ -9,7 +9,7 @@ from typing import Final
 from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.network.buffer_limit import BufferLimit
-from gridquorum.network.connection import INPUT_ERRORS
+from gridquorum.network.connection import INPUT_ERRORS, TlsConnection
 from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
@@ -128,6 +128,9 @@ class PeerLinks:
     def close(self) -> None:
         for dialer in self._dialers.values():
             dialer.close()
+
+    def list_dialed_connections(self) -> list[TlsConnection]:
+        return [dialer.connection for dialer in self._dialers.values() if dialer.connection]
 
     def expect_response(self, peer: int) -> None:
         self._set_owed_count(peer, self._owed_response_counts[peer] + 1)

@@ -5,10 +5,12 @@ Of two processes with one key, only the one at the card's address may vote.
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
+from gridquorum.network.connection import HANDSHAKE_TIMEOUT_S, TlsConnection
 from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.validator.hosting.health import HealthTracker
@@ -25,6 +27,8 @@ SEAT_POLL_S: Final = 0.05
 GREETING_TIMEOUT_S: Final = 2.5 * MAX_BACKOFF_S
 # An address that has answered is probed again after this long, or after its validator has restarted.
 PROBE_INTERVAL_MS: Final = 60_000
+
+ListConnections = Callable[[], list[TlsConnection]]
 
 
 class PortProbe:
@@ -46,10 +50,10 @@ class PortProbe:
         self._has_accepted_own_probe |= validator == self._node.index
         return PROBE_LIMITS, self
 
-    async def run(self) -> None:
-        """Run until cancelled."""
+    async def run(self, list_connections: ListConnections = list) -> None:
+        """Run until cancelled. `list_connections` returns those on which a peer may yet greet."""
         node = self._node
-        await self._wait_for_greetings()
+        await self._wait_for_greetings(list_connections)
         while True:
             # A handshake would delay a round, and a validator without its seat is refused.
             if node.recovery.has_seat:
@@ -79,12 +83,24 @@ class PortProbe:
     def handle_disconnect(self, connection: Connection) -> None:
         pass
 
-    async def _wait_for_greetings(self) -> None:
+    async def _wait_for_greetings(self, list_connections: ListConnections = list) -> None:
         """A quorum that starts from backups learns of its lost votes only from the other validators."""
         self.restart_greeting_timeout()
-        while self._remaining_greeting_s > 0 and not self._is_greeting_complete():
+        # Anyone can keep a handshake going, so all extensions share one limit.
+        remaining_extension_s = HANDSHAKE_TIMEOUT_S
+        connections: list[TlsConnection] = []
+        while not self._is_greeting_complete():
             # Polls are counted, since no peer can connect while a slow sync blocks the event loop.
-            self._remaining_greeting_s -= SEAT_POLL_S
+            if self._remaining_greeting_s > 0:
+                self._remaining_greeting_s -= SEAT_POLL_S
+                connections = list_connections()
+            elif remaining_extension_s > 0 and any(
+                item.is_opening(GREETING_TIMEOUT_S) for item in connections
+            ):
+                # The first frame on a connection that began in time may be a greeting or a handover's proof.
+                remaining_extension_s -= SEAT_POLL_S
+            else:
+                return
             await asyncio.sleep(SEAT_POLL_S)
 
     def _is_greeting_complete(self) -> bool:

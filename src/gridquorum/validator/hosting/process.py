@@ -117,7 +117,11 @@ class ValidatorProcess:
         tune_runtime()
         self._stepper.queue_step()
         self.is_listening.set()
-        probe = asyncio.create_task(self.port_probe.run())
+        probe = asyncio.create_task(
+            self.port_probe.run(
+                lambda: listener.list_connections() + self.peer_links.list_dialed_connections()
+            )
+        )
         exchange = asyncio.create_task(self._handovers.run())
         substitution = asyncio.create_task(self._substitution.run())
         try:
