@@ -160,6 +160,8 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "start,end_utc,base\n2027-03-27T10:00Z,2027-03-27T12:00Z,400",
         "Start local (CET),End local (CET),base\n27.03.2027 11:00,27.03.2027 13:00,400",
         "start_local,end_utc,base\n2027-03-27T11:00+01:00,2027-03-27T12:00Z,400",
+        "start,end,base\n2027-03-27T11:00+01:00,2027-03-28T11:00Z,400",
+        "start,end,base\n27.03.2027 11:00+01:00,28.03.2027 13:00+02:00,400",
         "date,start_time,interval_end,base\n27.03.2027,10:00,12:00,400",
         "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
         "date,from,to,base\n"
@@ -179,6 +181,8 @@ def test_row_that_would_end_before_its_stated_end_is_refused(grid, text):
     [
         ("start,end,base\n27.03.2027 23:00,28.03.2027 00:00,400", 4),
         ("date,from,to,base\n27.03.2027,23:00,23:30,400", 2),
+        ("start,end,base\n2027-03-28T00:00+02:00,2027-03-27T22:30Z,400", 2),
+        ("start,end,base\n2027-03-27T22:00Z,2027-03-28T00:00+01:00,400", 4),
         ("timestamp,base\n27.03.2027 23:00 - 23:59,400", 4),
         ("start,end,base\n27.03.2027 11:00 PM,28.03.2027 12:00 AM,400", 4),
     ],

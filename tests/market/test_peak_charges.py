@@ -148,6 +148,23 @@ def test_high_value_of_another_meter_refutes_no_true_peak(seed, first_index):
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
 
 
+@mark_known_bug("a high value is believed until its register falls, which is after the peak's bill")
+def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak():
+    district, peak_index = start_district(0, PRICE_MICROS_PER_KW), 4
+    district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    district.true_wh[:, peak_index] = (100_000,) * 3 + (300_000,) * 2
+    meter, sign_reading = district.meters[CHECK_METER], district.meters[CHECK_METER].sign_reading
+
+    def sign_high_reading(time_ms, registers_wh):
+        is_high = abs(time_ms - district.start_ms - (peak_index + 1) * INTERVAL_MS) <= MINUTE_MS
+        return sign_reading(time_ms, (registers_wh[0], registers_wh[1] + 32_768 * is_high, *registers_wh[2:]))
+
+    meter.sign_reading = sign_high_reading
+    for _ in range(INTERVAL_COUNT):
+        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS))
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+
+
 @mark_known_bug("members' meters that read low have the readings of a grid meter that reads high")
 def test_meters_that_read_low_refute_no_true_peak():
     district = start_district(0, PRICE_MICROS_PER_KW)

@@ -4,6 +4,7 @@ import datetime
 import re
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -137,6 +138,15 @@ def _get_minute_of_day(cell: str) -> int:
     return 60 * (int(hour) % 12 + 12 * (half == "PM") if half else int(hour)) + int(minute)
 
 
+def _list_elapsed_minutes(start: str, end: str) -> list[float]:
+    """Return one duration for each date order in which `start` and `end` parse. Both have offsets."""
+    minute_counts = []
+    for order in ("day_first", "month_first"):
+        with suppress(ValueError, OverflowError):
+            minute_counts.append((_parse_time(end, order) - _parse_time(start, order)).total_seconds() / 60)
+    return minute_counts
+
+
 def _count_minutes(start: str, end: str) -> float:
     """Without offsets, a clock change is not counted. Any other date of `end` counts as the next day."""
     if not (is_date(end) or _TIME_OF_DAY.match(end)):
@@ -145,7 +155,8 @@ def _count_minutes(start: str, end: str) -> float:
     if (start_offset := _OFFSET.search(start)) and (end_offset := _OFFSET.search(end)):
         shift_minutes = _get_offset_minutes(start_offset) - _get_offset_minutes(end_offset)
         if shift_minutes:
-            return (minute_count + shift_minutes) % _DAY_MINUTES
+            default_minutes = (minute_count + shift_minutes) % _DAY_MINUTES
+            return min(_list_elapsed_minutes(start, end), key=abs, default=default_minutes)
     start_date, end_date = _DATE.match(start), _DATE.match(end)
     if start_date and end_date and start_date[1].split("T")[0] != end_date[1].split("T")[0]:
         return minute_count + _DAY_MINUTES
