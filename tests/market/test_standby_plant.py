@@ -182,3 +182,39 @@ def test_silent_plant_is_cut_only_in_the_failing_interval():
     assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
     assert np.argwhere(plan.is_cut).tolist() == [[STANDBY, ELECTRICITY, CHANGED_INTERVAL - 1]]
     assert not any(position.withdrawals for position in district.state.accounts.positions.values())
+
+
+def test_correction_keeps_the_row_that_a_repaired_plant_delivers():
+    """The plant's third miss is settled while it delivers the peak's last row."""
+    process = CurtailableLoad("electricity", "peak", 600, 0.0, 20)
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", create_load(800), process, electricity=(2000, 0)),
+        create_site("standby", Generator("electricity", 500, 0.25), electricity=(0, 500)),
+    )
+    events = [
+        SiteSilent(("standby",), at_minute=0.5, duration_minutes=44.2),
+        DeviceOutage(("standby",), "generator", at_minute=1, duration_minutes=43.5),
+        LoadStep(sites=("works",), market="electricity", delta_kw=60, at_minute=48),
+    ]
+    district = start_district(sites, events, {"peak": create_profile(range(4), 1, day_count=2)})
+    plan = list_corrected_plans(district, 48, 50)[-1]
+    assert plan.power_w[STANDBY, ELECTRICITY, 0] == pytest.approx(-450_000, abs=10_000)
+
+
+@mark_known_bug("a correction is not retried with wider ranges")
+def test_credit_sheds_no_load_in_a_correction():
+    """The plant has 1,000 kW and a range of less than 700 kW. The step needs a mean of about 750 kW."""
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=80_000))
+    step = LoadStep(sites=("works",), market="electricity", delta_kw=400, at_minute=17)
+    district = start_standby_district(0, 600, [1, 2], day_count=2, events=[step], parameters=parameters)
+    assert list_corrected_plans(district, 17, 19)[-1].power_w[STANDBY, ELECTRICITY, 0] < -700_000
+
+
+@mark_known_bug("a silent site's cut is marked only in the plan whose retry has made it")
+def test_silent_plants_cut_stays_marked_after_a_roll():
+    silence = SiteSilent(("standby",), at_minute=4)
+    district = start_standby_district(0, 0, [CHANGED_INTERVAL], events=[silence])
+    change_forecast(district, 5, WORKS, "load", 30)
+    district.run_until(16)
+    assert list_cut_sites(district) == [STANDBY]

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import get_flagged_sites
-from gridquorum.market.credit.ranges import clip_to_range
+from gridquorum.market.credit.ranges import add_margin, clip_to_range, measure_range
 from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.limits import list_current_limits
 from gridquorum.market.margins import Margins
@@ -120,6 +120,18 @@ def open_correction(state: State, task: CorrectionTask, time_ms: int) -> tuple[S
         times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
     is_outdated = state.schedule is not None and state.schedule.plan.first_interval < time_ms // INTERVAL_MS
     return replace(state, correction_times_ms=times_ms), replace(task, is_single_interval=is_outdated)
+
+
+def project_delivered_ranges(state: State, time_ms: int) -> Int64Array:
+    """Return the range, with its margin, of the part of each current row that the site's meter projects."""
+    topology, accounts = state.roster.topology, state.accounts
+    position, flagged_sites = accounts.positions[time_ms // INTERVAL_MS], get_flagged_sites(accounts.cases)
+    deviations_w, _, is_unknown = project_site_deviations(
+        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, flagged_sites, time_ms
+    )
+    row_w = (position.power_w * ~is_unknown[:, None])[..., None]
+    delivered_w = np.minimum(measure_range(row_w), measure_range(row_w + deviations_w[..., None]))
+    return add_margin(topology, delivered_w)
 
 
 def plan_correction(

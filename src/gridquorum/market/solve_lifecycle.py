@@ -7,7 +7,12 @@ from msgspec import structs
 
 from gridquorum.market.arrays import Mask, stack_bounds
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
+from gridquorum.market.corrections import (
+    open_correction,
+    plan_correction,
+    project_delivered_ranges,
+    relax_correction,
+)
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.ranges import (
@@ -208,8 +213,12 @@ def _keep_ranges_in_force(
     bounds_w = np.where(_find_trusted_sites(state, block)[:, None, None], bounds_w, limits.allowed_w)
     extension_w = np.max([np.zeros_like(bounds_w), *state.range_extensions_w.values()], 0)
     limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
-    # Otherwise each correction's rows would renew an undelivered excess for the next one.
-    bounds_w = np.where(find_failing_ranges(state.accounts.credit), limits.allowed_w, bounds_w)
+    if (is_failing := find_failing_ranges(state.accounts.credit)).any():
+        # A repaired plant's output enters its metered range only when `interval` is settled.
+        delivered_w = project_delivered_ranges(state, block.time_ms) * is_failing
+        limits = limits.include_rows(np.minimum(delivered_w, bounds_w))
+        # Otherwise each correction's rows would renew an undelivered excess for the next one.
+        bounds_w = np.where(is_failing, limits.allowed_w, bounds_w)
     rows_w = [item.power_w for key, item in state.accounts.positions.items() if key >= interval]
     return limits.include_rows(np.minimum(measure_range(np.stack(rows_w, -1)), bounds_w))
 
