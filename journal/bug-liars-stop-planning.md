@@ -45,3 +45,5 @@ A program that withdraws supply with neither a notice nor a request is held at i
 `test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule` with the default collateral.
 
 What remains is shown by `test_lie_within_the_metered_range_fails_no_solve`, which is expected to fail.
+
+**Open, without a test.** After the later fixes of retries and fallbacks, `adaptive` by 10 of 100 sites failed one solve that is feasible within their metered ranges. The cause is not known.

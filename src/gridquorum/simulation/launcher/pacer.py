@@ -25,6 +25,8 @@ from gridquorum.validator.node import NodeStatus
 # Within the validators' tolerance for a block's time, so it is safe while a block is in flight.
 BACKLOG_STEP_MS: Final = MAX_CLOCK_SKEW_MS * 3 // 4
 POLL_S: Final = 0.05
+# On a slow machine a new reading is due before each block is final. After these blocks, new ones wait.
+MAX_UNDRAINED_BLOCK_COUNT: Final = 3
 RECOVERY_TIMEOUT_MS: Final = 10_000
 # How long without a block counts as a halt: if the events leave no quorum, and if they do.
 EVENT_HALT_TIMEOUT_MS: Final = 1000
@@ -66,6 +68,8 @@ class Pacer:
     def __post_init__(self) -> None:
         self._progress = (-1, -1)
         self._progress_ms = 0.0
+        # Of the latest solve, backlog or skip.
+        self._busy_height = self.recorder.height
         self._recovery_start_ms: float | None = None
 
     async def run(self) -> HaltReport | None:
@@ -73,8 +77,11 @@ class Pacer:
         while not self._has_all_solves():
             self.changed.clear()
             self.injector.handle_time()
+            if self.recorder.is_solve_open or self.meters.has_backlog:
+                self._busy_height = self.recorder.height
             if self.recorder.is_solve_open or self.meters.unsaved_count:
-                self.meters.advance(self.clock.get_time_ms())
+                if self.recorder.height <= self._busy_height + MAX_UNDRAINED_BLOCK_COUNT:
+                    self.meters.advance(self.clock.get_time_ms())
             elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
                 if self.clock.get_time_ms() >= self.end_time_ms:
                     return None
@@ -139,7 +146,7 @@ class Pacer:
         await self.fleet.set_time(time_ms)
         self.injector.handle_time()
         self.meters.advance(self.clock.get_time_ms())
-        self._progress_ms = self.clock.get_monotonic_ms()
+        self._progress_ms, self._busy_height = self.clock.get_monotonic_ms(), self.recorder.height
 
     async def _handle_stall(self) -> HaltReport | None:
         now_ms, quorum = self.clock.get_monotonic_ms(), self.committee.quorum

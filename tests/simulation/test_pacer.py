@@ -1,0 +1,23 @@
+"""When the launcher skips time."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from gridquorum.simulation.launcher.pacer import Pacer
+
+
+def test_time_is_skipped_although_a_reading_becomes_due_during_each_block():
+    meters = Mock(unsaved_count=1, has_backlog=False)
+    meters.advance.side_effect = lambda _: setattr(meters, "unsaved_count", meters.unsaved_count + 1)
+    recorder = Mock(height=0, is_solve_open=False, is_recording=False)
+
+    async def finalize_block():
+        recorder.height, meters.unsaved_count = recorder.height + 1, meters.unsaved_count - 1
+
+    options, clock, changed = Mock(max_step_ms=1000), Mock(get_time_ms=lambda: 0), Mock(wait=finalize_block)
+    pacer = Pacer(options, 10_000, Mock(), Mock(), meters, Mock(), recorder, clock, changed, AsyncMock())
+    pacer._has_all_solves = lambda: recorder.height > 20 or pacer._skip.called
+    pacer._skip, pacer._handle_stall = AsyncMock(), AsyncMock(return_value=None)
+    pacer._find_due_time_ms = AsyncMock(return_value=5000)
+    asyncio.run(pacer.run())
+    pacer._skip.assert_awaited_once_with(1000)
