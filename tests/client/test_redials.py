@@ -23,7 +23,7 @@ ATTEMPT_COUNT = 1000
 async def test_redials_of_all_sites_take_about_a_third_of_a_core_at_most(site_count):
     delays_by_port = {}
 
-    async def refuse(card, *_):
+    async def refuse(card, *_, on_open):
         asyncio.current_task().set_name(card.port)
         if len(delays_by_port.setdefault(card.port, [])) == ATTEMPT_COUNT:
             await asyncio.Future()
