@@ -8,7 +8,7 @@
 
 **Fix.** A validator that has seen a possible loss needs the consent until it [votes again](bug-older-backup-cancels-consent.md), also [after a restart](bug-restart-cancels-consent.md). Its status message says so, and a restarted peer adopts that.
 
-**Limits.** Backups that start before anyone has seen a possible loss still look like a restart.
+**Limits.** Backups that start before anyone has seen a possible loss must be [detected as copies](bug-backups-fork-beside-slow-peer.md).
 
 **Cost.** One field in the status message. The remaining owners must consent also after an intact directory has returned, unless a quorum votes. A Byzantine validator can make a joint recovery need consent; it could already stop one by not connecting.
 

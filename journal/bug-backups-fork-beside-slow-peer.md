@@ -1,15 +1,22 @@
-# A quorum that starts from backups forks beside a peer on a slow link (partly open)
+# A quorum that started from backups forked beside a slow or absent peer (open for snapshots)
 
 **Found by** the recovery tester, a model, in the fix of [a fork beside a successor](bug-backups-fork-beside-successor.md).
 
-**How it showed.** With 700 ms of one-way delay, three validators started from backups, and forked beside a running founder or successor with every block.
+**How it showed.** Three validators started from backups. They forked beside a founder or successor that had every block, but was paused or had 700 ms of one-way delay.
 
-**Cause.** Only a peer that has seen a validator's later votes can tell it that its disk is outdated. That peer's handshake outlasted the greeting timeout of 2 s. A successor also abandoned each connection for its handover proof after 3 s.
+**Cause.** Only a peer that had seen a validator's later votes could tell it that its disk was outdated, and only within the greeting timeout of 2 s.
 
-**Fix.** After the greeting timeout, a validator still waits for the first frame of each connection that had begun by then, unless its handshake is silent for 2 s. These extensions are limited to 10 s in total. A connection for a proof gets the handshake timeout.
+**Fix.** A validator detects a copied data directory (`hosting/copy_detection.py`), and treats its votes as lost. A quorum of copies therefore waits for all validators, and for its owners' consent.
 
-**Cost.** Anyone who can reach the port can delay a start by those 10 s, unless every peer has greeted and a quorum votes. A peer that is down or paused adds no delay.
+An earlier fix remains for undetected rollbacks. After the greeting timeout, a validator waits for the first frame of each connection that had begun by then, for at most 10 s in total.
 
-**What stays open.** A peer with no TCP connection within the 2 s: one that is partitioned or paused or, by calculation, has a round trip above 1 s. The quorum then has the same disks and messages as after an ordinary restart with that peer down, and must resume. So every rule that keeps the ledger available with `f` validators down forks at some delay. The validator guide gives a start order that needs no timeout.
+**Options that were dropped.**
+- A longer timeout. Every rule that resumes with `f` validators down forks at some delay.
+- Storing a file's inode number or birth time. A restore in place keeps both.
+- A counter beside the signing key. It is restored with the same backup.
 
-**Tests.** `tests/validator/test_greeting_wait.py`. `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` in `tests/simulator/test_joint_recovery.py` is expected to fail.
+**Cost.** One inode update per second, without a sync. A current directory also rejoins after a move to another disk, or a change of its files' owner or mode while stopped. If that is done to over `f` at once, all validators must connect. Anyone who can reach the port can delay a start by 10 s, unless every peer has greeted and a quorum votes.
+
+**What stays open.** A rolled-back snapshot of a disk restores the inodes too. The quorum then has the same disks and messages as after a power loss with that peer down, and must resume, so no automatic fix is possible. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../docs/validator-guide.md#restoring-a-backup), `touch last-run`, makes each of them safe.
+
+**Tests.** `tests/deployment/test_copied_directory.py`, `tests/validator/test_greeting_wait.py`, and `test_detected_copies_wait_for_the_validator_with_later_blocks` in `tests/simulator/test_joint_recovery.py`. There, `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` rolls back whole disks, and is expected to fail.

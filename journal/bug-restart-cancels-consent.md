@@ -8,6 +8,6 @@
 
 **Fix.** The service keeps the file `loss-suspected` in the data directory while the flag is set, and reads it at the start.
 
-**Limits.** The file is written within 1 s, and goes with its directory. If all non-voting validators replace their directories at once, the backups look like a restart.
+**Limits.** The file is written within 1 s, and goes with its directory. If all non-voting validators replace their directories at once, the need for consent stays only because [copies are detected](bug-backups-fork-beside-slow-peer.md).
 
 **Test.** `test_need_for_consent_survives_a_restart_until_the_rejoin` in `tests/deployment/test_loss_suspicion.py`.

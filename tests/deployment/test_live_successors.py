@@ -160,9 +160,10 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
 
         for validator in remaining:
             validator.start()
-        for validator in remaining[1:]:
-            wait_until(lambda validator=validator: "all_validators_needed" in get_problems(validator))
+        for validator in remaining:
+            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
             (validator.config.parent / "data" / "accept-loss").touch()
+            wait_until(lambda validator=validator: "all_validators_needed" in get_problems(validator))
         successor.start()
         wait_until(lambda: "loss_possible" in get_problems(successor))
         (successor.config.parent / "data" / "accept-loss").touch()

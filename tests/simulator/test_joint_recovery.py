@@ -322,7 +322,31 @@ def test_blocked_event_loop_does_not_count_towards_the_greeting_timeout(create_c
     asyncio.run(check_timeout())
 
 
-@mark_known_bug("a peer that connects after the greeting timeout looks like one that is down")
+@pytest.mark.parametrize("seed", range(4))
+def test_detected_copies_wait_for_the_validator_with_later_blocks(seed):
+    random = Random(seed)
+    with start_cluster(Settings(validator_count=4, term_length=random.choice([3, 4096])), random) as cluster:
+        intact, *restored = random.sample(cluster.hosts, 4)
+        backups = {}
+        for host in restored:
+            run_to_height(cluster, cluster.ledger.height + random.randint(0, 4))
+            backups[host] = host.disk.device.copy()
+        run_to_height(cluster, 20)
+        header = intact.node.chain.tip.header
+        drop_messages(cluster, lambda sender, receiver, _: intact in (sender, receiver))
+        lose_disks(cluster, restored, backups)
+        for host in restored:
+            host.boot()
+            # As `ValidatorService` does in a copied data directory.
+            host.node.recovery.set_voting_floor(None)
+            host.node.joint_recovery.is_loss_accepted = True
+        check_halt(cluster)
+        heal_network(cluster)
+        check_progress(cluster)
+        assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
+@mark_known_bug("a rolled-back disk snapshot beside an absent peer looks like a restart with that peer down")
 def test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects(create_cluster):
     cluster = create_cluster()
     run_to_height(cluster, 5)

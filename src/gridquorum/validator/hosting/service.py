@@ -27,6 +27,7 @@ from gridquorum.storage.errors import StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
+from gridquorum.validator.hosting.copy_detection import MARKER_NAME, is_directory_copied, update_marker
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 from gridquorum.validator.hosting.upgrade_watcher import (
@@ -147,6 +148,10 @@ class ValidatorService:
         self.process = _ServiceProcess(setup)
         self._suspicion_path = setup.data_directory / LOSS_SUSPECTED_NAME
         self.process.node.joint_recovery.is_loss_suspected = self._suspicion_path.exists()
+        if is_directory_copied(setup.data_directory):
+            _logger.warning("the data directory is a copy, which may lack later votes; rejoining")
+            self.process.node.recovery.set_voting_floor(None)
+        self._update_marker()
 
     def assess_health(self) -> Health:
         # The seat has another name before a successor has caught up, and after a replacement.
@@ -199,6 +204,12 @@ class ValidatorService:
         except OSError as error:
             raise StorageError(f"cannot write {LOSS_SUSPECTED_NAME}: {error.strerror}") from error
 
+    def _update_marker(self) -> None:
+        try:
+            update_marker(self.setup.data_directory)
+        except OSError as error:
+            raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
+
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
         await process.is_listening.wait()
@@ -212,6 +223,7 @@ class ValidatorService:
             process.save_clock()
             self._read_consent()
             self._save_suspicion()
+            self._update_marker()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)
