@@ -21,33 +21,59 @@ from tests.gateway.support import (
 pytestmark = pytest.mark.district
 
 SIZE = Size(12, 4)
+READ_STATE_SCRIPT = """() => {
+    const find = (selector) => document.querySelector(selector);
+    return {
+        clock: find("#clock").innerText,
+        label: find("#connection").innerText,
+        notices: find("#notices").innerText,
+        summary: find("#validators-figure strong").innerText,
+        opacity: getComputedStyle(find("#electricity")).opacity,
+        rule: find("#electricity .rule text").textContent,
+        heading: find("#electricity-figure h2").innerText,
+    };
+}"""
 
 
-@pytest.mark.parametrize("mode", ["crash", "withhold"])
+def read_halted_state(page, api, labels):
+    """Return the page's texts and the API's answer of one height. Two withholders let some blocks pass."""
+    for _ in range(100):
+        expect(page.locator("#connection")).to_have_text(re.compile(labels))
+        state, answer = page.evaluate(READ_STATE_SCRIPT), api.get_json("v1/district")
+        if re.match(labels, state["label"]) and f"Block {answer['height']} " in state["clock"]:
+            return state, answer
+        page.wait_for_timeout(500)
+    pytest.fail(f"the page shows {state} at height {answer['height']}")
+
+
+@pytest.mark.parametrize("mode", ["crash", "split", "withhold"])
 def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     district = District(tmp_path, SIZE)
     district.add_events(ValidatorFault(at_minute=6, duration_seconds=200, mode=mode, validators=(0, 1)))
+    # Validators that withhold ignore half of all clients, by their random keys. Such a gateway
+    # cannot tell a halt from a fault of its own network, unless both other validators report one.
+    labels = "Halted since|No quorum, last block" if mode == "withhold" else "Halted since"
     with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
         load_dashboard(page, api)
-        page.wait_for_selector("#notices [data-key=state]")
-        # Validators that withhold ignore half of all clients, by their random keys. Such a gateway
-        # cannot tell a halt from a fault of its own network, unless both other validators report one.
-        is_answered = api.get_json("v1/validators")["validators"][0]["reported_height"] is not None
-        summary = "Too few vote" if is_answered else "2 of 4 are down"
-        labels = "Halted since" if is_answered or mode == "crash" else "Halted since|No quorum, last block"
-        expect(page.locator("#connection")).to_have_text(re.compile(labels))
-        answer = api.get_json("v1/district")
-        time, label = answer["time"][11:16], "Halted since 00:06"
-        if answer["stalled_since"] is not None or "|" not in labels:
-            assert answer["stalled_since"][11:16] == "00:06", "the fault begins in minute 6"
-        expected_labels = {label} if "|" not in labels else {label, f"No quorum, last block {time}"}
         for _ in range(2):
-            assert page.inner_text("#connection") in expected_labels
-            assert f"are from Tue 12 Jan {time}, and are not being updated" in page.inner_text("#notices")
-            assert page.inner_text("#validators-figure strong") == summary
-            assert page.eval_on_selector("#electricity", "card => getComputedStyle(card).opacity") == "0.55"
-            assert page.text_content("#electricity .rule text") == time
-            assert page.inner_text("#electricity-figure h2") == "Electricity price"
+            state, answer = read_halted_state(page, api, labels)
+            is_answered = api.get_json("v1/validators")["validators"][0]["reported_height"] is not None
+            time, stall_time = answer["time"][11:16], (answer["stalled_since"] or "")[11:16]
+            expected_labels = {f"Halted since {stall_time}"}
+            if mode != "withhold":
+                assert stall_time == "00:06", "the fault begins in minute 6"
+                assert is_answered == (mode == "split")
+            else:
+                # Both still vote with one honest validator, so the halt begins with the reading after the
+                # last block. A skip of one reading period from late in a minute can pass two minute marks.
+                minutes = range(max(6, int(time[3:])), int(time[3:]) + 3)
+                assert not stall_time or stall_time in [f"00:{minute:02}" for minute in minutes]
+                if not is_answered:
+                    expected_labels.add(f"No quorum, last block {time}")
+            assert state["label"] in expected_labels
+            assert f"are from Tue 12 Jan {time}, and are not being updated" in state["notices"]
+            assert state["summary"] == ("Too few vote" if is_answered else "2 of 4 are down")
+            assert (state["opacity"], state["rule"], state["heading"]) == ("0.55", time, "Electricity price")
             page.reload()
             page.wait_for_selector("#figures .figure")
 
