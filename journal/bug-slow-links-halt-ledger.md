@@ -1,13 +1,17 @@
-# Very slow links or syncs halt the ledger while they last (open)
+# Very slow links or syncs halted the ledger while they lasted
 
 **Found by** the recovery tester, a model.
 
-**How it showed.** With 2.5 s of one-way delay on all links, no block was finalized in 70 s. With syncs of 3 s and a step of the wall clock, at most one was. The ledger resumed within 3 s of the fault's end.
+**How it showed.** With 2.5 s of one-way delay on all links, no block was finalized in 70 s. With syncs of 3 s and a step of the wall clock, at most one was.
 
-**Cause.** By reading: `max_block_age_ms` is about 2 s, so followers get every proposal too late to vote for it.
+**Cause.** Followers refuse a proposal whose time is over about 2 s old. On those links, every proposal was. With slow syncs, the clock step only caused a leader change: each validator then synced its log on entering a term, and so read every new leader's proposal too late.
 
-**Failed attempt.** Adding half of the quorum's round trip to the limit. The simulator's vote checker then failed the test below: validators voted for a block time far from their clocks. Nothing was tried for the slow syncs.
+**Fix.** The leader postdates a block by what half of the quorum's round trip exceeds 1 s. A new term gets a sync of its own only at a validator that is rejoining. The followers' rule is unchanged. On real processes, those 70 s now have 5 and 10 blocks.
 
-**Why it stays open.** A follower cannot tell a delayed proposal from a backdated one. A higher limit would break the promise that a block's time is within 2 s of the district's.
+**Failed attempt.** Adding half of the round trip to the followers' limit. Validators then voted for a block time far from their clocks.
 
-**Test.** `test_ledger_advances_on_slow_links` in `tests/simulator/test_link_delay.py` is expected to fail at 2.5 s. The slow syncs have no test.
+**Limits.** A block takes 6 to 18 s under these faults, so a solve misses its 60 s. A new connection must still finish its handshake within 10 s.
+
+**Cost.** None on links below 1 s.
+
+**Tests.** `test_ledger_advances_on_slow_links` in `tests/simulator/test_link_delay.py`, and `test_ledger_advances_after_a_leader_change_during_slow_syncs` in `tests/simulator/test_stale_proposals.py`.

@@ -24,7 +24,7 @@ def _has_recovered(host):
     return (
         node
         and node.simplex.is_voting
-        and node.vote_log.durable_term == node.simplex.term
+        and not node.vote_log.is_term_sync_due
         and host.index not in host.cluster.votes.suspected_indexes
         and not node.store.get_gap()
         and host.cluster.ledger.check_history(host)

@@ -2,13 +2,10 @@
 
 import pytest
 
-from tests.known_bugs import mark_known_bug
 from tests.simulator.scripting import run_to_height
 
 
-@pytest.mark.parametrize(
-    "delay_ms", [1000, pytest.param(2500, marks=mark_known_bug("proposals arrive after `max_block_age_ms`"))]
-)
+@pytest.mark.parametrize("delay_ms", [1000, 2500, 5000])
 def test_ledger_advances_on_slow_links(create_cluster, delay_ms):
     cluster = create_cluster()
     run_to_height(cluster, 2)

@@ -1,6 +1,9 @@
 """A proposal that is too old for a vote must not hold up the ledger until a long deadline."""
 
+import pytest
+
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.effects import JobKind
 from gridquorum.validator.messages import BlockProposal
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import FOREVER_MS, run_to_height
@@ -26,3 +29,31 @@ def test_validator_that_cannot_vote_for_a_stale_proposal_complains(create_cluste
     wait_until(cluster, "a proposal", 5000, lambda: delayed)
     height = delayed[0].context.height
     wait_until(cluster, "the next blocks", MAX_CLOCK_SKEW_MS + 5000, lambda: cluster.ledger.height > height)
+
+
+def delay_syncs(host, delay_ms):
+    """Each sync blocks the host's steps for `delay_ms`, as in a district without workers."""
+    node, scheduler, finish_job = host.node, host.cluster.scheduler, host.node.finish_job
+
+    def finish_job_later(job, result):
+        if job.kind != JobKind.SYNC:
+            finish_job(job, result)
+            return
+        host.paused_until_ms = scheduler.now_ms + delay_ms
+        scheduler.call_later(delay_ms, host._handle_input, finish_job, job, result)
+
+    node.finish_job = finish_job_later
+
+
+@pytest.mark.parametrize("delay_ms", [3000, 6000])
+def test_ledger_advances_after_a_leader_change_during_slow_syncs(create_cluster, delay_ms):
+    cluster = create_cluster(min_round_count=200)
+    run_to_height(cluster, 4)
+    term = cluster.hosts[0].node.simplex.term
+    for host in cluster.hosts:
+        delay_syncs(host, delay_ms)
+        host.node.voter.faulty_term = term
+    wait_until(cluster, "the next term", 60_000, lambda: cluster.hosts[0].node.simplex.term > term)
+    height = cluster.ledger.height
+    cluster.scheduler.run_for(20 * delay_ms)
+    assert cluster.ledger.height >= height + 5

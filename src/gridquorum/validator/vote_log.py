@@ -9,6 +9,7 @@ from gridquorum.validator.effects import JobKind, Outbox
 from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
+from gridquorum.validator.voting.joint_recovery import is_non_voting
 
 
 class VoteLog:
@@ -36,6 +37,17 @@ class VoteLog:
     def has_unsynced_votes(self) -> bool:
         return bool(self._unsynced_votes)
 
+    @property
+    def is_term_sync_due(self) -> bool:
+        """A power loss must not put a rejoined validator back into a term in which it cannot vote.
+
+        Any other term gets no sync of its own, during which its first proposal could become stale.
+        """
+        durable_view = self._simplex.committee.get_term_start(self.durable_term)
+        return self.durable_term != self._simplex.term and is_non_voting(
+            self._store.voting_floor, durable_view
+        )
+
     def append_output(self, output: Output, now_ms: float) -> None:
         for certificate in output.certificates:
             self._store.append(certificate)
@@ -44,8 +56,7 @@ class VoteLog:
         for vote in output.votes:
             self._store.append(vote)
         self._unsynced_votes += output.votes
-        # A power loss must not put a rejoined validator back into a term in which it cannot vote.
-        if not self.is_syncing and (self._unsynced_votes or self.durable_term != self._simplex.term):
+        if not self.is_syncing and (self._unsynced_votes or self.is_term_sync_due):
             finish = partial(self._release_votes, self._unsynced_votes, self._simplex.term, now_ms)
             self._outbox.start_job(JobKind.SYNC, self._store.start_sync(), finish)
             self._unsynced_votes, self.is_syncing = [], True

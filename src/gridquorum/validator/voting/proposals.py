@@ -17,12 +17,15 @@ from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.speculation import TimeAnnouncer
 
 # Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
 IDLE_BLOCK_BURST: Final = 8
+# Followers refuse an old block time, so on slow links the leader postdates a block by the delay beyond this.
+MAX_AGE_AT_ARRIVAL_MS: Final = MAX_CLOCK_SKEW_MS // 2
 
 
 class IdleSpacing:
@@ -92,17 +95,18 @@ class Proposer:
             return None
         self._proposed_view = view
         self._dissemination.retain_proposed(batches)
+        time_ms = timer.time_ms + max(round(self._pacemaker.round_trip_ms / 2) - MAX_AGE_AT_ARRIVAL_MS, 0)
         context = Context(
             simplex.committee.epoch,
             view,
             parent.context.height + 1,
             parent_view,
             parent.header.digest,
-            max(timer.time_ms, parent.context.time_ms + 1),
+            max(time_ms, parent.context.time_ms + 1),
             closes_round=parent is self._chain.tip and self._dissemination.collection is not None,
         )
         proposal = BlockProposal(context, tuple(pooled.batch.digest for pooled in batches))
-        return self._time_announcer.set_times(proposal, timer.time_ms, self._chain.tip.context.time_ms)
+        return self._time_announcer.set_times(proposal, time_ms, self._chain.tip.context.time_ms)
 
     def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
         dissemination, collection = self._dissemination, self._dissemination.collection
