@@ -14,10 +14,12 @@
 - Resuming with `f + 1` intact validators instead of all. That is safe only without any Byzantine validator. With all connected, every honest disk has been read.
 - Taking the floor from the peers' floors. Each validator would then add a term to the last one's.
 
-**Limits.** No procedure can keep a block that is on no honest disk, which takes a quorum of lost and Byzantine validators together. A validator that voted finalize on a notarization which only lost disks held can be flagged for its later nullify vote.
+**Limits.** No procedure can keep a block that is on no honest disk, which takes a quorum of lost and Byzantine validators together.
+
+**A false flag.** A validator that had voted finalize on a notarization which only lost disks held was flagged for its later nullify vote. The recovery needs that vote, so peers now submit no evidence for a nullify vote whose signer and `f` others are non-voting in its view. They decide that at the next block: deciding at once failed, since a peer may not yet have heard all of those. A dishonest validator could still submit the pair, since execution cannot know of the recovery. That takes over `f` faults.
 
 **Cost.** Two leader changes. A status message's `voting_floor` may now be empty.
 
 **Tests.** `tests/simulator/test_joint_recovery.py`; 150 seeds of its first test passed. The vote checker used to reject every vote in a term whose votes were lost. It now admits a nullify vote there, once the honest nullify votes that it has seen leave no quorum to finalize that view, or with the owner's consent.
 
-What remains is shown by `test_joint_recovery_flags_no_honest_validator`, which is expected to fail.
+`tests/simulator/test_conflicting_votes.py` covers the flag.

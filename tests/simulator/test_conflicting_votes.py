@@ -3,18 +3,19 @@
 import asyncio
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
-from gridquorum.protocol.votes import VoteKind
+from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import PortProbe
 from tests.known_bugs import mark_known_bug
-from tests.simulator.checkers.progress import check_progress
+from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.scripting import drop_messages, get_kind, heal_network, run_to_height
 from tests.simulator.test_joint_recovery import lose_disks
 
 
-@mark_known_bug("a joint recovery's nullify vote can follow a finalize vote that only peers remember")
 def test_joint_recovery_flags_no_honest_validator(create_cluster):
     cluster = create_cluster()
     run_to_height(cluster, 5)
@@ -32,6 +33,35 @@ def test_joint_recovery_flags_no_honest_validator(create_cluster):
         check_progress(cluster)
     headers = [header for height, header in cluster.ledger.headers.items() if height]
     assert [flag.rule for header in headers for flag in header.outcome.flags] == []
+
+
+@pytest.mark.parametrize(
+    ("kinds", "non_voting_peers", "is_excused"),
+    [
+        ((VoteKind.FINALIZE, VoteKind.NULLIFY), [2, 3], True),
+        ((VoteKind.FINALIZE, VoteKind.NULLIFY), [3], False),
+        ((VoteKind.FINALIZE, VoteKind.NULLIFY), [1, 2], False),
+        ((VoteKind.NOTARIZE, VoteKind.NOTARIZE), [2, 3], False),
+    ],
+)
+def test_only_a_joint_recoverys_nullify_vote_is_excused(create_cluster, kinds, non_voting_peers, is_excused):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    for peer in map(node.peers.by_index.get, non_voting_peers):
+        peer.status = replace(peer.status, voting_floor=None)
+    digests = node.chain.tip.header.digest, ZERO_DIGEST
+    votes = [
+        node.committee.sign_vote(Statement(kind, 0, node.simplex.view, digest), 3, cluster.hosts[3].key)
+        for kind, digest in zip(kinds, digests, strict=True)
+    ]
+    # Later status messages would replace the voting floors above.
+    with mock.patch.object(node.peers, "record_status"):
+        node._accuse(*votes)
+        with mock.patch.object(node._intake, "publish_batch", return_value=False):
+            height = node.chain.height
+            wait_until(cluster, "the next block", 10_000, lambda: node.chain.height > height)
+    assert node._accused_validators == (set() if is_excused else {3})
 
 
 @mark_known_bug("a failed probe and f reports also occur without a copy, behind a router and beside liars")

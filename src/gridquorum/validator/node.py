@@ -311,6 +311,8 @@ class Node:
             )
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
+            for first, second in self.joint_recovery.take_unexplained_conflicts():
+                self._submit_evidence(first, second)
         for executed in blocks:
             self._intake.block_count += 1
             context, batches = executed.context, executed.block.batches
@@ -381,6 +383,10 @@ class Node:
     def _accuse(self, first: Vote, second: Vote) -> None:
         if first.signer == self.simplex.leader:
             self.voter.faulty_term = self.simplex.term
+        if not self.joint_recovery.try_defer_conflict(first, second):
+            self._submit_evidence(first, second)
+
+    def _submit_evidence(self, first: Vote, second: Vote) -> None:
         if first.signer not in self._accused_validators:
             self._accused_validators.add(first.signer)
             self._intake.submit_own_entry(
