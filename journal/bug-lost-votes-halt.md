@@ -16,7 +16,7 @@
 
 **Limits.** No procedure can keep a block that is on no honest disk, which takes a quorum of lost and Byzantine validators together.
 
-**A false flag.** A validator that had voted finalize on a notarization which only lost disks held was flagged for its later nullify vote. The recovery needs that vote, so peers now submit no evidence for a nullify vote whose signer and `f` others are non-voting in its view. They decide that at the next block: deciding at once failed, since a peer may not yet have heard all of those. A dishonest validator could still submit the pair, since execution cannot know of the recovery. That takes over `f` faults.
+**A false flag.** A validator that had voted finalize on a notarization which only lost disks held was flagged for its later nullify vote. The recovery needs that vote. So if the signer reports lost votes, peers withhold the evidence until a quorum has reported that it can vote in that view (`voting/deferred_conflicts.py`). Counting the non-voting validators instead failed, since a peer need not have heard all of them. A dishonest validator could still submit the pair, since execution cannot know of the recovery. That takes over `f` faults.
 
 **Cost.** Two leader changes. A status message's `voting_floor` may now be empty.
 

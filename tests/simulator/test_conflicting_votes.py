@@ -11,7 +11,7 @@ from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import PortProbe
 from tests.known_bugs import mark_known_bug
-from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.checkers.progress import check_progress
 from tests.simulator.scripting import drop_messages, get_kind, heal_network, run_to_height
 from tests.simulator.test_joint_recovery import lose_disks
 
@@ -48,20 +48,25 @@ def test_only_a_joint_recoverys_nullify_vote_is_excused(create_cluster, kinds, n
     cluster = create_cluster()
     run_to_height(cluster, 2)
     node = cluster.hosts[0].node
-    for peer in map(node.peers.by_index.get, non_voting_peers):
-        peer.status = replace(peer.status, voting_floor=None)
+    record_status = node.peers.record_status
+
+    def record_lost_votes(peer, status, now_ms):
+        record_status(
+            peer, replace(status, voting_floor=None) if peer in non_voting_peers else status, now_ms
+        )
+
+    node.peers.record_status = record_lost_votes
+    cluster.scheduler.run_for(1000)
     digests = node.chain.tip.header.digest, ZERO_DIGEST
     votes = [
         node.committee.sign_vote(Statement(kind, 0, node.simplex.view, digest), 3, cluster.hosts[3].key)
         for kind, digest in zip(kinds, digests, strict=True)
     ]
-    # Later status messages would replace the voting floors above.
-    with mock.patch.object(node.peers, "record_status"):
+    with mock.patch.object(node, "_submit_evidence") as submit_evidence:
         node._accuse(*votes)
-        with mock.patch.object(node._intake, "publish_batch", return_value=False):
-            height = node.chain.height
-            wait_until(cluster, "the next block", 10_000, lambda: node.chain.height > height)
-    assert node._accused_validators == (set() if is_excused else {3})
+        cluster.scheduler.run_for(1000)
+        check_progress(cluster)
+    assert submit_evidence.call_args_list == ([] if is_excused else [mock.call(*votes)])
 
 
 @mark_known_bug("a failed probe and f reports also occur without a copy, behind a router and beside liars")

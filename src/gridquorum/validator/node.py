@@ -46,6 +46,7 @@ from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 from gridquorum.validator.vote_log import VoteLog
 from gridquorum.validator.vote_queue import VoteQueue
+from gridquorum.validator.voting.deferred_conflicts import DeferredConflicts
 from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.proposals import Proposer
@@ -131,6 +132,7 @@ class Node:
         self._complaint_terms = range(0)
         self._term = simplex.term
         self._accused_validators: set[int] = set()
+        self._deferred_conflicts = DeferredConflicts(peers, committee.quorum)
         dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
 
     def get_status(self) -> NodeStatus:
@@ -311,7 +313,7 @@ class Node:
             )
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
-            for first, second in self.joint_recovery.take_unexplained_conflicts():
+            for first, second in self._deferred_conflicts.take_unexplained_votes(self.store.voting_floor):
                 self._submit_evidence(first, second)
         for executed in blocks:
             self._intake.block_count += 1
@@ -383,7 +385,7 @@ class Node:
     def _accuse(self, first: Vote, second: Vote) -> None:
         if first.signer == self.simplex.leader:
             self.voter.faulty_term = self.simplex.term
-        if not self.joint_recovery.try_defer_conflict(first, second):
+        if not self._deferred_conflicts.try_defer_votes(first, second, self._clock.get_monotonic_ms()):
             self._submit_evidence(first, second)
 
     def _submit_evidence(self, first: Vote, second: Vote) -> None:

@@ -21,7 +21,7 @@ still holds after one of them returns with votes, which may come from an outdate
 import logging
 
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.votes import Vote, VoteKind
+from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.voting.recovery import Recovery
@@ -41,8 +41,6 @@ class JointRecovery:
         self.is_loss_suspected = False
         # The seats whose connection leads to a successor; see hosting/seat_substitution.py.
         self.substituted_seats: frozenset[int] = frozenset()
-        # By signer.
-        self._deferred_conflicts: dict[int, tuple[Vote, Vote]] = {}
         self._simplex, self._chain, self._peers, self._recovery = simplex, chain, peers, recovery
 
     @property
@@ -86,24 +84,6 @@ class JointRecovery:
             for index, peer in self._peers.by_index.items()
             if index not in voting_peers and peer.status and not peer.status.is_loss_accepted
         ]
-
-    def try_defer_conflict(self, first: Vote, second: Vote) -> bool:
-        """Return whether step 2 may explain the pair: its nullify vote can contradict a lost finalize."""
-        has_nullify_vote = VoteKind.NULLIFY in (first.statement.kind, second.statement.kind)
-        if is_deferred := has_nullify_vote and first.signer in self._list_peers_below_floor(
-            first.statement.view
-        ):
-            self._deferred_conflicts[first.signer] = first, second
-        return is_deferred
-
-    def take_unexplained_conflicts(self) -> list[tuple[Vote, Vote]]:
-        """Call after a block, by which the peers have reported the voting floors of a joint recovery.
-
-        Step 2 takes more than f non-voting validators, so Byzantine ones alone cannot claim it.
-        """
-        conflicts, self._deferred_conflicts = self._deferred_conflicts.values(), {}
-        max_faulty = self._simplex.committee.max_faulty
-        return [pair for pair in conflicts if self._count_non_voting(pair[0].statement.view) <= max_faulty]
 
     def step(self) -> bool:
         """Return whether to complain about the current term."""
@@ -150,15 +130,6 @@ class JointRecovery:
             if index not in self.substituted_seats
             and not (peer.status and is_non_voting(peer.status.voting_floor, max(peer.status.view, view)))
         ]
-
-    def _list_peers_below_floor(self, view: int) -> list[int]:
-        peers = self._peers.by_index.items()
-        return [
-            index for index, peer in peers if peer.status and is_non_voting(peer.status.voting_floor, view)
-        ]
-
-    def _count_non_voting(self, view: int) -> int:
-        return len(self._list_peers_below_floor(view)) + is_non_voting(self._recovery.voting_floor, view)
 
     def _is_behind(self) -> bool:
         statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
