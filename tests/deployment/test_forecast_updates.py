@@ -162,6 +162,11 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "start_local,end_utc,base\n2027-03-27T11:00+01:00,2027-03-27T12:00Z,400",
         "start,end,base\n2027-03-27T11:00+01:00,2027-03-28T11:00Z,400",
         "start,end,base\n27.03.2027 11:00+01:00,28.03.2027 13:00+02:00,400",
+        "start,end,base\n2027-03-27T23:00Z,2027-03-29T00:00Z,400",
+        "start,end,base\n27.03.2027 18:00,28.03.2027,400",
+        "start,end,base\n27.03.2027,28.03.2027,400",
+        "end,base,start\n27.03.2027 12:00,400,27.03.2027 10:00",
+        "start_date,start_time,end_date,end_time,base\n27.03.2027,16:00,28.03.2027,17:00,400",
         "date,start_time,interval_end,base\n27.03.2027,10:00,12:00,400",
         "start,base,end\n27.03.2027 10:00,400,27.03.2027 12:00",
         "date,from,to,base\n"
@@ -181,6 +186,9 @@ def test_row_that_would_end_before_its_stated_end_is_refused(grid, text):
     [
         ("start,end,base\n27.03.2027 23:00,28.03.2027 00:00,400", 4),
         ("date,from,to,base\n27.03.2027,23:00,23:30,400", 2),
+        ("date,from,to,valid_to,base\n27.03.2027,23:00,23:30,31.12.2027,400", 2),
+        ("end,base,start\n28.03.2027,400,27.03.2027 23:00", 4),
+        ("start_date,start_time,end_date,end_time,base\n27.03.2027,23:00,28.03.2027,00:00,400", 4),
         ("start,end,base\n2027-03-28T00:00+02:00,2027-03-27T22:30Z,400", 2),
         ("start,end,base\n2027-03-27T22:00Z,2027-03-28T00:00+01:00,400", 4),
         ("timestamp,base\n27.03.2027 23:00 - 23:59,400", 4),

@@ -397,6 +397,16 @@ def test_late_trip_keeps_the_late_measurement_before_it(report_minute, is_restar
     assert site.controller.planner.project_states(START + 2) == pytest.approx([100 - 10 / 0.95], abs=0.01)
 
 
+@pytest.mark.parametrize("report_minute", [14, 16])
+def test_outage_counts_also_if_it_is_reported_after_its_expected_return(report_minute):
+    site = Site(BATTERY)
+    site.set_minute(report_minute)
+    site.measure(
+        "storage", report_minute - 3, in_service=False, expected_return=create_session(0, 15, 1).departure
+    )
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 60 / 0.95], abs=0.01)
+
+
 def test_brief_step_back_does_not_move_a_trip():
     site = Site(BATTERY)
     site.set_minute(18)

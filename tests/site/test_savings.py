@@ -1,12 +1,14 @@
 """Costs with and without the district, in cases that can be computed by hand."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from gridquorum.protocol.encoding import encode_vector32, encode_vector64
 from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.site import specification as spec
-from gridquorum.site.savings import DayPlan, Tariff, compare_costs
+from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
 from tests.client.fake_ledger import create_genesis
 from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL
@@ -56,3 +58,16 @@ def test_battery_alone_raises_the_peak_that_a_congested_price_prevents():
     costs = compare(LOAD, battery, electricity=0.3, tariff=Tariff("utility", 0.0), utility=prices)
     assert (costs.draw_kw.max(), costs.standalone_draw_kw.max()) == pytest.approx((100, 300), abs=0.1)
     assert costs.congestion_prices[:3] == pytest.approx([0.2, 0.2, 0], abs=1e-6)
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_day_is_stored_with_the_states_that_its_row_was_bid_from(is_held):
+    planner = create_planner(spec.Storage("electricity", 100, 400, 100))
+    states = planner.project_states(START_INTERVAL)
+    plan = answer_prices(planner.create_problem(START_INTERVAL), 0.2)
+    planner.timelines[0].record_state(START_INTERVAL, states[0] / 2)
+    planner.follow_row(START_INTERVAL, plan.power_w, None if is_held else plan)
+    row = SimpleNamespace(first_interval=START_INTERVAL, power_w=b"", add_premiums=bytes, is_held=is_held)
+    header = SimpleNamespace(outcome=SimpleNamespace(schedule=None, open_solve=None, prices=b""))
+    day = create_day_plan(create_genesis([1] * 4), planner, SimpleNamespace(row=row, header=header), None)
+    assert (day and day.states) == (None if is_held else list(states))

@@ -69,6 +69,8 @@ class SitePlanner:
         self.apply_exceptions: Callable[[int, DeviceInput, int, float], DeviceInput] = lambda _, item, *__: (
             item
         )
+        # Behind the latest adopted row, if the site has bid for that with its present devices.
+        self.bid_problem: LocalProblem | None = None
         self._trading_limits_w: Int64Array | None = None
         self.reset(start_interval, start_interval)
 
@@ -159,6 +161,9 @@ class SitePlanner:
             or plan.problem.first_interval != first_interval
             or plan.problem.specification is not self.specification
         ):
+            plan = None
+        self.bid_problem = None if plan is None else plan.problem
+        if plan is None:
             self.adopt_row(first_interval, power_w)
         elif (remainder := plan.problem.remainder) is not None:
             self.adopt_plan(first_interval, plan)

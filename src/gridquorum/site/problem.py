@@ -108,7 +108,7 @@ class LocalProblem:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.specification, self.first_interval = specification, context.first_interval
         self.first_fraction = context.first_fraction = 1.0 if remainder is None else remainder.fraction
-        self.devices, self.remainder = devices, remainder
+        self.devices, self.remainder, self.forecast = devices, remainder, context.forecast
         # In a correction, by market: the part of the first mean that no set-point can still change.
         self.uncontrolled_kw = np.zeros(MARKET_COUNT)
         self.warnings, self.is_ramp_relaxed = context.warnings, context.ramp_excesses_kw is not None

@@ -71,15 +71,21 @@ def create_day_plan(
     is_correction = outcome.schedule is not None and outcome.schedule.corrected_interval is not None
     if outcome.open_solve is not None or is_correction or first_interval < planner.first_interval:
         return None
-    states = [None if state is None else float(state) for state in planner.project_states(first_interval)]
-    outage_lengths = [timeline.get_outage_length(first_interval) for timeline in planner.timelines]
+    if row.is_held:
+        return None
+    # An input that arrived during the solve does not fit the row, which would bear its violation costs.
+    if (problem := planner.bid_problem) is not None:
+        inputs = [(device.state, device.outage_length) for device in problem.devices]
+    else:
+        lengths = [timeline.get_outage_length(first_interval) for timeline in planner.timelines]
+        inputs = list(zip(planner.project_states(first_interval), lengths, strict=True))
     return DayPlan(
         first_interval,
         row.power_w,
         row.add_premiums(outcome.prices),
         planner.origin_interval,
-        states,
-        outage_lengths,
+        [None if state is None else float(state) for state, _ in inputs],
+        [outage_length for _, outage_length in inputs],
     )
 
 

@@ -389,12 +389,17 @@ class Controller:
     def _set_service(
         self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None, time_ms: int
     ) -> None:
+        return_ms = record.measured_ms
         if return_interval is not None and return_interval <= self.interval:
+            if not is_in_service:
+                # The outage has ended before its report, and the states must still show it.
+                self._set_service(index, record, False, None, time_ms)
+                return_ms = return_interval * INTERVAL_MS
             is_in_service, return_interval = True, None
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
             # A device stops at its trip, but restarts only when it gets a set-point.
             if is_in_service and not record.is_in_service:
-                self._exceptions.record_return(index, record.measured_ms, time_ms)
+                self._exceptions.record_return(index, return_ms, time_ms)
             elif record.is_in_service and not is_in_service:
                 self._exceptions.record_trip(index, min(record.measured_ms, time_ms), time_ms)
             record.is_in_service, record.return_interval = is_in_service, return_interval

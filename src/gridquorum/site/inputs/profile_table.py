@@ -115,7 +115,10 @@ def read_profile_table(
             if named_index is None and not any(map(is_date, cells[: len(header)])):
                 raise InputError(f"{location}: the row has no timestamp; remove a row of units")
             time_column = choose_time_column(path, header, cells, named_index, layout)
-        time_cell = " ".join(cells[index].strip() for index in time_column.indexes if index < len(cells))
+        time_cell, end_cell = (
+            " ".join(cells[index].strip() for index in column_indexes if index < len(cells))
+            for column_indexes in (time_column.indexes, time_column.end_indexes)
+        )
         if _LABEL.match(time_cell):
             # A row such as "Total" is an error only if data follows it.
             footer_error = footer_error or InputError(
@@ -129,8 +132,7 @@ def read_profile_table(
         shapes.append((len(cells), any(map(str.strip, cells[len(header) :]))))
         line_numbers.append(line_number)
         time_cells.append(time_cell)
-        end_index = time_column.end_index
-        end_cells.append(cells[end_index] if end_index and end_index < len(cells) else "")
+        end_cells.append(end_cell)
         rows.append(_CELL_SEPARATOR.join(["".join(cells[index : index + 1]) for index in indexes.values()]))
     if time_column is None or not rows:
         raise footer_error or InputError(f"{path}: there are no rows below the header")

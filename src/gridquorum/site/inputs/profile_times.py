@@ -34,6 +34,8 @@ _OFFSET = re.compile(r":\d\d(?:\.\d+)? ?(?:Z|([+-])(\d\d):?(\d\d)?)$")
 _DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", "finish", "expires", "expiry"}
+# These distinguish a date's column from that of its time of day.
+_PART_WORDS = {"date", "time", "day", "datum", "zeit", "uhrzeit", "tijd", "enddate", "endtime"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
@@ -61,8 +63,8 @@ class TimeColumn(NamedTuple):
     is_end: bool
     # Of times without an offset, if it is declared or in the column's name.
     timezone: ZoneInfo | ZoneHint | None
-    # The column of the rows' ends, if the others have their starts.
-    end_index: int | None
+    # Likewise of the rows' ends, if the others have their starts.
+    end_indexes: tuple[int, ...]
 
 
 def is_date(cell: str) -> bool:
@@ -90,22 +92,36 @@ def choose_time_column(
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
-    # The column of ends that is named like the starts has their zone. "Hour ending" is only a label.
-    end_index = min(
-        (
-            index
-            for index, cell in enumerate(row[: len(header)])
-            if words[index] & _END_WORDS
-            and "hour" not in words[index] - name_words
-            and (_TIME_OF_DAY.match(cell) or (is_date(cell) and _CLOCK_TIME.search(cell)))
-            and index not in indexes
-            and _are_comparable((row[indexes[-1]], cell), (name_words, words[index]))
-        ),
-        key=lambda index: len(words[index] - _END_WORDS - name_words - {"date", "time"}),
-        default=None,
-    )
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
-    return TimeColumn(indexes, is_end, timezone, None if is_end else end_index)
+    return TimeColumn(indexes, is_end, timezone, () if is_end else _find_end_indexes(row, words, indexes))
+
+
+def _find_end_indexes(
+    row: Sequence[str], words: Sequence[set[str]], start_indexes: tuple[int, ...]
+) -> tuple[int, ...]:
+    """The column of ends that is named like the starts has their zone. "Hour ending" is only a label."""
+    start_words = set().union(*(words[index] for index in start_indexes))
+    indexes = [
+        index
+        for index, cell in enumerate(row[: len(words)])
+        if words[index] & _END_WORDS
+        and "hour" not in words[index] - start_words
+        and (_TIME_OF_DAY.match(cell) or is_date(cell))
+        and index not in start_indexes
+        and _are_comparable((row[start_indexes[-1]], cell), (start_words, words[index]))
+    ]
+    if not indexes:
+        return ()
+    date_indexes = [index for index in indexes if not _CLOCK_TIME.search(row[index])]
+    end_index = min(
+        indexes,
+        key=lambda index: (index in date_indexes, len(words[index] - _END_WORDS - start_words - _PART_WORDS)),
+    )
+    if not is_date(row[end_index]):
+        for index in date_indexes:
+            if words[index] ^ words[end_index] <= _PART_WORDS:
+                return index, end_index
+    return (end_index,)
 
 
 def _are_comparable(cells: tuple[str, str], names: tuple[set[str], set[str]]) -> bool:
@@ -139,7 +155,7 @@ def _get_minute_of_day(cell: str) -> int:
 
 
 def _list_elapsed_minutes(start: str, end: str) -> list[float]:
-    """Return one duration for each date order in which `start` and `end` parse. Both have offsets."""
+    """Return one duration for each date order in which `start` and `end` parse."""
     minute_counts = []
     for order in ("day_first", "month_first"):
         with suppress(ValueError, OverflowError):
@@ -148,7 +164,7 @@ def _list_elapsed_minutes(start: str, end: str) -> list[float]:
 
 
 def _count_minutes(start: str, end: str) -> float:
-    """Without offsets, a clock change is not counted. Any other date of `end` counts as the next day."""
+    """Without offsets, a clock change is not counted."""
     if not (is_date(end) or _TIME_OF_DAY.match(end)):
         return np.nan
     minute_count = _get_minute_of_day(end) - _get_minute_of_day(start)
@@ -157,9 +173,9 @@ def _count_minutes(start: str, end: str) -> float:
         if shift_minutes:
             default_minutes = (minute_count + shift_minutes) % _DAY_MINUTES
             return min(_list_elapsed_minutes(start, end), key=abs, default=default_minutes)
-    start_date, end_date = _DATE.match(start), _DATE.match(end)
-    if start_date and end_date and start_date[1].split("T")[0] != end_date[1].split("T")[0]:
-        return minute_count + _DAY_MINUTES
+    dates = [match[1].split("T")[0] for match in map(_DATE.match, (start, end)) if match]
+    if len(set(dates)) == 2:
+        return minute_count + min(_list_elapsed_minutes(*dates), key=abs, default=_DAY_MINUTES)
     return minute_count % _DAY_MINUTES
 
 

@@ -55,7 +55,8 @@ def prepare_day_write(
     plan = create_day_plan(setup.genesis, planner, verified, int(paths[-1].stem) if paths else None)
     if plan is None:
         return None
-    forecast, path = planner.forecast, _get_directory(setup) / f"{plan.first_interval:010}.json"
+    forecast = (planner.bid_problem or planner).forecast
+    path = _get_directory(setup) / f"{plan.first_interval:010}.json"
     columns = {
         key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
     }
