@@ -16,7 +16,6 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 from tests.market.test_reconciliation import vote
@@ -157,7 +156,6 @@ def test_required_collateral_includes_stolen_energy():
     assert district.accounts.clearing.required_micros[0] == expected_micros
 
 
-@mark_known_bug("a correction counts for the collateral in the period that bills it")
 def test_refund_for_an_earlier_period_lowers_no_required_collateral():
     """Site 0 draws nothing in the first period's last 8 intervals. Those readings are timely, then late."""
     required_micros = []

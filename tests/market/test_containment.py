@@ -4,11 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.credit.ranges import suspend_credit
+from gridquorum.market.solve.containment import MAX_CONTAINMENT_COUNT
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.outcome import ScheduleSummary
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, QWH_PER_KWH
 from gridquorum.simulation.in_process import InProcessDistrict
+from tests.attacks.payments import deliver_positions
 from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
@@ -248,6 +251,47 @@ def test_liars_that_take_turns_fail_no_solve_and_cut_no_trade(sign):
             break
     assert end.failure is None
     assert district.get_schedule_w()[1:3, 0, 0] == pytest.approx([300_000, -300_000], abs=10_000)
+
+
+@pytest.mark.parametrize("sign", [1, -1], ids=["shortage", "surplus"])
+def test_retry_restores_a_cut_row_that_balances_a_held_sites_row(sign):
+    """SITE has traded 300 kW beyond its history with site 2, which is suspended and withdraws."""
+    district = District()
+    district.lower_w[:] = district.upper_w[:] = 0
+    district.lower_w[2, 0] = district.upper_w[2, 0] = -sign * 300_000
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = sign * 300_000
+    record_idle_day(district, [SITE])
+    assert run_with_notices(district).failure is None
+    credit = suspend_credit(district.state.accounts.credit, [2], district.get_interval())
+    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    district.lower_w[2, 0, 20] = district.upper_w[2, 0, 20] = 0
+    # As a store does that follows the prices of the failing attempt.
+    district.lower_w[SITE, 0, 20] = district.upper_w[SITE, 0, 20] = sign * 350_000
+    assert run_with_notices(district).is_retried
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = sign * 300_000
+    assert run_with_retries(lambda: run_with_notices(district), MAX_CONTAINMENT_COUNT).failure is None
+    assert district.get_schedule_w()[[SITE, 2], 0, 20].tolist() == [sign * 300_000, -sign * 300_000]
+
+
+@pytest.mark.parametrize("sign", [1, -1], ids=["shortage", "surplus"])
+@pytest.mark.parametrize("offer_w", [5_000, 50_000, 100_000, 200_000])
+def test_liars_that_bid_like_a_store_pay_once_for_the_failed_solve(offer_w, sign):
+    """Site 3 bids a false need in one interval, and offers `offer_w` in another, which site 4 overbids."""
+    district = District()
+    district.lower_w[:] = district.upper_w[:] = 0
+    assert district.run_solve().failure is None
+    accounts = district.state.accounts
+    credit = replace(accounts.credit, envelope_w=np.full_like(accounts.credit.envelope_w, LIMIT_W))
+    district.state = replace(district.state, accounts=replace(accounts, credit=credit))
+    bids_w = sign * np.array([[200_000, -offer_w], [0, offer_w + 20_000]])
+    district.lower_w[3:5, 0, 20:22] = district.upper_w[3:5, 0, 20:22] = bids_w
+    assert run_with_retries(lambda: run_with_notices(district)).failure
+    accounts = replace(district.state.accounts, positions={})
+    billed = deliver_positions(district.state.roster.topology, accounts)
+    amounts_micros = billed.clearing.open_period.amounts_micros - billed.clearing.recurring_micros
+    cap_micros_per_kwh = district.state.roster.parameters.billing.price_cap_micros_per_kwh
+    charged_w = amounts_micros * QWH_PER_KWH // cap_micros_per_kwh
+    assert 100_000 <= charged_w[3:5].sum() == charged_w.sum() <= 200_000
 
 
 @mark_known_bug("a false need within the metered range has the entries of a real one")

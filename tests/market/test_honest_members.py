@@ -50,10 +50,19 @@ def test_real_outage_pays_for_no_failed_solve():
 @pytest.mark.parametrize("reading_period_ms", [15 * MINUTE_MS, 3 * MINUTE_MS], ids=["bids", "corrections"])
 def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_failed_solve(reading_period_ms):
     """It has sold its energy for intervals 20 to 23. Without the plant, 12 to 19 lack power too."""
-    loads_kw = dict(enumerate([-300] * 12 + [100] * 8 + [300] * 4 + [-300] * 72)) | {2: 300}
+    storage = Storage("electricity", 220, 250, 0, loss_per_hour=0.01, cost_per_kwh=0.01)
+    check_only_plant_pays(storage, [-300] * 12 + [100] * 8 + [300] * 4, reading_period_ms)
+
+
+def test_store_whose_energy_a_correction_buys_after_a_repair_pays_for_no_failed_solve():
+    storage = Storage("electricity", 250, 250, 0, loss_per_hour=0, efficiency=1, cost_per_kwh=0.01)
+    check_only_plant_pays(storage, [-300] * 8 + [100] * 8 + [0] * 4 + [300] * 4, 15 * MINUTE_MS, 150)
+
+
+def check_only_plant_pays(storage, first_loads_kw, reading_period_ms, outage_minutes=None):
+    loads_kw = dict(enumerate(first_loads_kw + [-300] * 72)) | {2: 300}
     scenario = create_scenario(2200, extra_load_kw=loads_kw)
     hospital, store, plant, grid = scenario.sites
-    storage = Storage("electricity", 220, 250, 0, loss_per_hour=0.01, cost_per_kwh=0.01)
     sites = (
         hospital,
         replace(store, devices=(plant_district.create_load(200),)),
@@ -61,7 +70,7 @@ def test_store_that_moves_its_supply_to_other_scarce_intervals_pays_for_no_faile
         grid,
         replace(store, id="battery", devices=(storage,), electricity=ConnectionLimits(250, 250)),
     )
-    outage = DeviceOutage(("plant",), "generator", at_minute=65)
+    outage = DeviceOutage(("plant",), "generator", at_minute=65, duration_minutes=outage_minutes)
     district = ObservedDistrict(replace(scenario, sites=sites, events=(outage,)), reading_period_ms)
     district.run_until(15 * 25 + 1)
     assert sum_lines(district, PLANT, LineKind.FAILED_SOLVE) > 0
@@ -77,9 +86,10 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     bids_w = np.zeros(shape, np.int64)
     bids_w[:2, 0, :2] = [[80_000, -80_000], [80_000, 0]]
     positions = {interval + offset: Mock(power_w=bids_w[..., offset]) for offset in range(2)}
-    failure = Mock(market=0, interval=interval, imbalance_w=50_000)
+    failure = Mock(market=0, interval=interval, imbalance_w=50_000, feeder=None)
     accounts = replace(district.accounts, positions=positions)
-    (claim,) = record_failure(accounts, failure, interval, bids_w, bids_w, np.ones(shape, np.int64)).claims
+    vectors = bids_w, bids_w, np.ones(shape, np.int64), 50_000 * (np.arange(HORIZON) == 0)
+    claim = record_failure(district.topology, accounts, failure, interval, *vectors).claims[0]
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 

@@ -3,6 +3,7 @@
 import pytest
 
 from gridquorum.protocol.changes import SiteJoin
+from gridquorum.protocol.payloads import Reading
 from tests.membership.changing_district import DRAWN_WH, FOUNDER_COUNT, create_site_card, start_district
 
 BYPASS_WH, JOINER = 40_000, FOUNDER_COUNT
@@ -13,8 +14,8 @@ def get_gap_micros(district):
     return int(funds.unexplained_micros.sum()) + funds.district_gap_micros
 
 
-@pytest.mark.parametrize("feeder", ["feeder", None])
-def test_joiner_has_only_the_gap_since_its_join_held(feeder):
+def join_during_theft(feeder):
+    """Return the district and its gap before the join."""
     district = start_district()
     district.step_by_meter = {0: 2 * DRAWN_WH + BYPASS_WH, "check": 2 * DRAWN_WH + BYPASS_WH * bool(feeder)}
     district.run_intervals(6)
@@ -24,6 +25,21 @@ def test_joiner_has_only_the_gap_since_its_join_held(feeder):
     district.install_meter(JOINER)
     district.step_by_meter[0] += DRAWN_WH
     district.step_by_meter["check"] += DRAWN_WH * bool(feeder)
+    return district, earlier_gap_micros
+
+
+@pytest.mark.parametrize("feeder", ["feeder", None])
+def test_flagged_joiner_has_no_gap_from_before_its_join_held(feeder):
+    district, earlier_gap_micros = join_during_theft(feeder)
+    forged_reading = Reading(1, district.time_ms, (0, 0, 0, 0), bytes(32))
+    assert [flag.site for flag in district.commit([district.sign(forged_reading, JOINER)]).flags] == [JOINER]
+    district.run_intervals(2)
+    assert 0 < district.bills[-1][JOINER].held_micros <= get_gap_micros(district) - earlier_gap_micros
+
+
+@pytest.mark.parametrize("feeder", ["feeder", None])
+def test_joiner_has_only_the_gap_since_its_join_held(feeder):
+    district, earlier_gap_micros = join_during_theft(feeder)
     district.run_intervals(4)
     assert earlier_gap_micros > 0
     assert district.bills[-1][JOINER].held_micros == get_gap_micros(district) - earlier_gap_micros > 0

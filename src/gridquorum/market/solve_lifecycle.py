@@ -382,7 +382,11 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
     prices = solve.exchange.requests.zone_prices[solve.exchange.zones.site_zones]
-    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, prices)
+    zone = 0 if failure.feeder is None else solve.exchange.zones.feeders.index(failure.feeder) + 1
+    imbalances_w = solve.find_excesses(tolerance_w)[zone, failure.market]
+    accounts = record_failure(
+        state.roster.topology, accounts, failure, task.first_interval, *vectors_w, prices, imbalances_w
+    )
     return structs.replace(state, accounts=accounts)
 
 

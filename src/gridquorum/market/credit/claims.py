@@ -40,6 +40,9 @@ class Claim(Record, frozen=True):
     held_w: Annotated[Int64Array, BY_SITE]
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
+    # A secondary claim is for the largest imbalance if no site had moved power, since liars can bid like a
+    # store. Only false needs are liable for it: failed solves keep a real store from buying what it has sold.
+    is_secondary: bool = False
 
 
 class Liability(NamedTuple):
@@ -58,48 +61,52 @@ def add_changes(sums_w: Changes, changes_w: Int64Array) -> Changes:
     return sums_w | {site: tuple((changes_w[site] + sums_w.get(site, 0)).tolist()) for site in sites}
 
 
-def compute_moved_power(
-    changes_w: Int64Array, corrected_w: Int64Array, prices: Int64Array, offset: int
-) -> Int64Array:
-    """Return by site the rise of its bid at `offset` that it offsets where power is about as scarce.
+def compute_moved_power(changes_w: Int64Array, corrected_w: Int64Array) -> Int64Array:
+    """Return the parts of each site's rises and falls in `changes_w` that offset each other.
 
-    A store does that only because the prices ask for it, or because corrections have used its energy.
-    `changes_w` has the bids less the positions. It and `prices` are by site and interval.
+    A store moves power only because the prices ask for it, or because corrections have used its energy.
+    `changes_w` is by site and interval, and is 0 where power is not scarce. `corrected_w` is by site.
     """
-    change_w = changes_w * (2 * prices >= prices[:, offset, None])
-    rise_w, fall_w = change_w.clip(0).sum(1), (-change_w).clip(0).sum(1) + (-corrected_w).clip(0)
-    percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
-    return np.asarray(change_w[:, offset].clip(0) * percents // 100)
+    rises_w, falls_w = changes_w.clip(0), (-changes_w).clip(0)
+    rise_w, fall_w = rises_w.sum(1), falls_w.sum(1) + (-corrected_w).clip(0)
+    rise_percents = np.minimum(fall_w * (100 + STORAGE_LOSS_PERCENT) // rise_w.clip(1), 100)
+    fall_percents = np.minimum(rise_w * 100 // fall_w.clip(1), 100)
+    return np.asarray(rises_w * rise_percents[:, None] // 100 - falls_w * fall_percents[:, None] // 100)
 
 
-def record_claim(claims: Sequence[Claim], claim: Claim) -> tuple[Claim, ...]:
-    """Keep one claim per roll, so that requests for a solve cannot multiply what an outage costs."""
-    is_repeat = claims and claims[-1].first_interval == claim.first_interval
-    return tuple(claims) if is_repeat else (*claims, claim)
+def record_claims(claims: Sequence[Claim], new_claims: Sequence[Claim]) -> tuple[Claim, ...]:
+    """Keep one solve's claims per roll, so that requests for a solve cannot multiply what an outage costs."""
+    is_repeat = claims and claims[-1].first_interval == new_claims[0].first_interval
+    return tuple(claims) if is_repeat else (*claims, *new_claims)
 
 
 def withdraw_claim(
     claims: Sequence[Claim], plan: Plan, missed_sites: Sequence[int], tolerance_w: int
 ) -> tuple[Claim, ...]:
     """Nobody pays for a solve that failed without `missed_sites`, if their rows in `plan` close its gap."""
-    if not claims or (claim := claims[-1]).first_interval != plan.first_interval:
+    claim = next((item for item in claims if item.first_interval == plan.first_interval), None)
+    if claim is None:
         return tuple(claims)
     sites = [site for site in missed_sites if plan.rounds[site]]
     rows_w = plan.power_w[sites, claim.market, claim.interval - plan.first_interval]
     relief_w = int(np.sign(claim.imbalance_w) * (claim.bids_w[sites] - rows_w).sum())
-    return tuple(claims[:-1] if sites and relief_w >= abs(claim.imbalance_w) - tolerance_w else claims)
+    is_closed = sites and relief_w >= abs(claim.imbalance_w) - tolerance_w
+    return tuple(item for item in claims if not is_closed or item.first_interval != plan.first_interval)
 
 
 def list_liabilities(
-    topology: Topology, claim: Claim, metered_w: Int64Array, traded_w: Int64Array, corrected_w: Changes
+    topology: Topology, claim: Claim, metered_w: Int64Array, traded_w: Int64Array, corrected_w: Int64Array
 ) -> list[Liability]:
-    """Return the fewest sites whose liable power covers the imbalance, each with its part; or none."""
+    """Return the fewest sites whose liable power covers the imbalance, each with its part; or none.
+
+    `corrected_w` is the part of `traded_w` that corrections have added during the claim's interval.
+    """
     sign = 1 if claim.imbalance_w > 0 else -1
     bids_w, imbalance_w = sign * claim.bids_w, abs(claim.imbalance_w)
     withdrawn_w = (np.minimum(bids_w, 0) - sign * claim.positions_w).clip(0)
     # A correction plans one interval, so it can buy stored energy that the bid had kept for a later one.
     sold_w = np.minimum(sign * claim.positions_w, 0) - sign * traded_w[:, claim.market]
-    sold_w = np.minimum(sold_w, -sign * spread_changes(corrected_w, claim.market, len(bids_w))).clip(0)
+    sold_w = np.minimum(sold_w, -sign * corrected_w[:, claim.market]).clip(0)
     overstated_w = bids_w - sign * metered_w[:, claim.market] - sold_w
     connections_w = topology.connections_w[:, claim.market].max(1)
     margin_w = (np.abs(bids_w) * FORECAST_ERROR_PERCENT + connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
@@ -107,13 +114,15 @@ def list_liabilities(
     # The grid connection's meter shows the other sites' deviations.
     is_contradicted[topology.grid_sites] = False
     liable_w = np.maximum(withdrawn_w, overstated_w * is_contradicted)
+    is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
+    is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
+    if claim.is_secondary:
+        liable_w *= is_false
     if claim.feeder is not None:
         liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
     if liable_w.sum() < imbalance_w - topology.members.parameters.balance_tolerance_w:
         return []
     sites = np.argsort(-liable_w, kind="stable")
     parts_w = np.diff(np.minimum(liable_w[sites].cumsum(), imbalance_w), prepend=0)
-    is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
-    is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
     columns = (item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites]))
     return list(map(Liability, *columns))

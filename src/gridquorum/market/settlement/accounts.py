@@ -22,7 +22,7 @@ from gridquorum.market.credit.claims import (
     Claim,
     add_changes,
     compute_moved_power,
-    record_claim,
+    record_claims,
     spread_changes,
 )
 from gridquorum.market.credit.ranges import Credit, create_credit, record_redispatch, suspend_credit
@@ -216,39 +216,56 @@ def record_bid_flags(
 
 
 def record_failure(
+    topology: Topology,
     accounts: Accounts,
     failure: SolveFailure,
     first_interval: int,
     power_w: Int64Array,
     held_w: Int64Array,
     prices: Int64Array,
+    imbalances_w: Int64Array,
 ) -> Accounts:
-    """`power_w` and `prices` have each site's last vectors in a solve that was infeasible for good."""
-    market, interval = failure.market, failure.interval
-    bids_w, held_w = (
-        item[:, market, interval - first_interval].astype(np.int64) for item in (power_w, held_w)
-    )
-    positions = map(accounts.positions.get, range(first_interval, first_interval + HORIZON))
-    traded_w = np.stack([item.power_w[:, market] if item else np.zeros_like(bids_w) for item in positions], 1)
-    sign, offset = 1 if failure.imbalance_w > 0 else -1, interval - first_interval
-    corrected_w = spread_changes(accounts.corrected_w, market, len(bids_w))
+    """`power_w` and `prices` have each site's last vectors in a solve that was infeasible for good.
+
+    `imbalances_w` is by interval, for the zone and market of `failure`.
+    """
+    market, sign = failure.market, 1 if failure.imbalance_w > 0 else -1
     draws_w, prices = sign * power_w[:, market].astype(np.int64), sign * prices[:, market]
-    moved_w = np.maximum(
-        compute_moved_power(draws_w - sign * traded_w, sign * corrected_w, prices, offset),
-        # Nor is it a need if a store charges for another scarce interval.
-        compute_moved_power(draws_w, np.zeros_like(corrected_w), prices, offset),
+    zeros_w = np.zeros(len(draws_w), np.int64)
+    positions = map(accounts.positions.get, range(first_interval, first_interval + HORIZON))
+    traded_w = np.stack([item.power_w[:, market] if item else zeros_w for item in positions], 1)
+    corrected_w = spread_changes(accounts.corrected_w, market, len(draws_w))
+    worst_offset = failure.interval - first_interval
+    is_scarce = 2 * prices >= prices[:, worst_offset, None]
+    moves_w = np.stack(
+        (
+            compute_moved_power((draws_w - sign * traded_w) * is_scarce, sign * corrected_w),
+            # Nor is it a need if a store charges for another scarce interval.
+            compute_moved_power(draws_w * is_scarce, zeros_w),
+        )
     )
-    claim = Claim(
-        first_interval,
-        interval,
-        market,
-        failure.imbalance_w,
-        bids_w - sign * moved_w,
-        traded_w[:, offset],
-        held_w,
-        failure.feeder,
-    )
-    return replace(accounts, claims=record_claim(accounts.claims, claim))
+    rises_w, falls_w = moves_w.max(0).clip(0), (-moves_w).max(0).clip(0)
+    is_in_zone = np.array([failure.feeder in (None, feeder) for feeder in topology.site_feeders])
+    unmoved_w = (sign * imbalances_w + (falls_w - rises_w)[is_in_zone].sum(0)) * is_scarce[is_in_zone].any(0)
+
+    def create_claim(offset: int, imbalance_w: int, is_secondary: bool) -> Claim:
+        return Claim(
+            first_interval,
+            first_interval + offset,
+            market,
+            imbalance_w,
+            sign * (draws_w - rises_w)[:, offset],
+            traded_w[:, offset],
+            held_w[:, market, offset].astype(np.int64),
+            failure.feeder,
+            is_secondary,
+        )
+
+    claims = [create_claim(worst_offset, failure.imbalance_w, is_secondary=False)]
+    if rises_w[is_in_zone, worst_offset].any() and unmoved_w.max() > 0:
+        imbalance_w = sign * min(int(unmoved_w.max()), abs(failure.imbalance_w))
+        claims.append(create_claim(int(unmoved_w.argmax()), imbalance_w, is_secondary=True))
+    return replace(accounts, claims=record_claims(accounts.claims, claims))
 
 
 def _set_drift(accounts: Accounts, drift: Drift) -> Accounts:

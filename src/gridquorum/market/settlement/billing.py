@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
-from itertools import repeat
+from itertools import chain, repeat
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,10 +11,12 @@ from gridquorum.market.credit.claims import Claim, Liability, list_liabilities
 from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.usage import START_MS
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
+from gridquorum.market.settlement.deviations import compute_corrected_costs
 from gridquorum.market.settlement.exposure import record_trades
 from gridquorum.market.settlement.peak_charges import (
     bill_peak_charges,
@@ -26,7 +28,7 @@ from gridquorum.market.settlement.positions import Position, create_empty_positi
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.withdrawn_supply import compute_withdrawal_lines
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
-from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, QWH_PER_WH
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 
 def get_position(topology: Topology, accounts: Accounts) -> Position:
@@ -63,12 +65,17 @@ def bill_interval(
     )
 
     claims = [claim for claim in accounts.claims if claim.interval == interval]
-    liabilities = [
-        item
-        for claim in claims
-        for item in list_liabilities(topology, claim, metered_w, position.power_w, accounts.corrected_w)
-        if not _was_stopped(topology, item.site, claim)
-    ]
+    redispatch = accounts.credit.redispatches.get(interval)
+    corrected_w = position.power_w - (redispatch.row_w if redispatch else position.power_w)
+    # By first interval of the failed solve, which is charged for only one of its claims.
+    charges: dict[int, list[Liability]] = {}
+    for claim in claims:
+        charges[claim.first_interval] = charges.get(claim.first_interval) or [
+            item
+            for item in list_liabilities(topology, claim, metered_w, position.power_w, corrected_w)
+            if not _was_stopped(topology, item.site, claim)
+        ]
+    liabilities = list(chain.from_iterable(charges.values()))
     credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)
     has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
     credit = record_deliveries(
@@ -105,6 +112,7 @@ def bill_interval(
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
     is_released = draft.find_released_sites(cases, clearing.required_micros)
     nonrecurring_micros = draft.sum_lines(*clearing_rules.NONRECURRING_KINDS)
+    nonrecurring_micros += _compute_earlier_refunds(deliveries, clearing.open_period.first_interval)[sites]
     clearing = clearing_rules.book_bills(
         topology,
         clearing,
@@ -175,10 +183,25 @@ def bill_interval(
         credit=credit,
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,
-        claims=tuple(claim for claim in accounts.claims if claim.interval > interval),
+        claims=tuple(
+            item
+            for item in accounts.claims
+            if item.interval > interval and not charges.get(item.first_interval)
+        ),
     )
     clearing = replace(clearing, payments_micros=np.zeros_like(clearing.payments_micros))
     return update_clearing(accounts, clearing), summary, list(bills)
+
+
+def _compute_earlier_refunds(deliveries: Deliveries, first_interval: int) -> Int64Array:
+    """Return by meter the sum of its corrections for intervals before `first_interval`, if that is negative.
+
+    A positive sum counts for the collateral, or a site could hide its draw by reporting it late.
+    """
+    corrections = deliveries.corrections
+    is_earlier = corrections.estimates[:, START_MS] < first_interval * INTERVAL_MS
+    amounts_micros = np.sum(compute_corrected_costs(corrections), (0, 2)) * is_earlier
+    return corrections.sum_meters(amounts_micros, len(deliveries.net_wh)).clip(max=0)
 
 
 def _was_stopped(topology: Topology, site: int, claim: Claim) -> bool:

@@ -405,12 +405,13 @@ class Draft:
         for case in cases.open_cases.values():
             flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
             unmatched_sites = set(case.unmatched_suspects)
+            earlier_gaps = inherited_gaps[:, int(flag.feeder is None)]
             for site in case.suspects:
                 collateral, is_matched = (
                     self._topology.required_deposits_micros[site],
                     site not in unmatched_sites,
                 )
-                gap = unexplained - int(inherited_gaps[site, int(flag.feeder is None)])
+                gap = unexplained - int(earlier_gaps[site])
                 amount = compute_suspect_hold(gap, collateral, int(free_deposits[site]), is_matched)
                 disputed[site] = max(disputed[site], amount)
             if flag.site is not None and has_gap_account(flag):
@@ -419,6 +420,7 @@ class Draft:
                 if not case.suspects and flag.feeder in suspect_feeders:
                     # The gap has other suspects, so this site's broken meter makes it only one of them.
                     amount = min(amount, self._topology.required_deposits_micros[flag.site])
+                amount = min(amount, unexplained - int(earlier_gaps[flag.site]))
                 disputed[flag.site] = max(disputed[flag.site], amount)
         # Silence is no lie, so it leaves a site its earnings.
         open_cases = {

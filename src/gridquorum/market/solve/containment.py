@@ -8,9 +8,11 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range, measure_range
+from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_missing_sites
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.market.standing import SiteDeclarations
@@ -67,7 +69,7 @@ def plan_containment(
             # The solve is repeated when a silent site returns, which may make a further cut needless.
             missing_w = bids.max_width_w[find_missing_sites(solve)].sum()
             if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
-                return None
+                return _restore_cut_rows(bids, last, signs)
             has_no_margin = has_no_margin | is_in_margin
     is_clipped = last.is_clipped
     if last.count < TARGETED_CONTAINMENT_COUNT:
@@ -88,6 +90,20 @@ def plan_containment(
         last.count + 1,
         is_clipped,
     )
+
+
+def _restore_cut_rows(bids: BidTable, last: Containment, signs: Int64Array) -> Containment | None:
+    """Widen to their last rows the ranges whose cuts add to the imbalance, or return None if none does.
+
+    The other party of a cut trade may be held at its row, or be unable to leave it.
+    """
+    allowed_w = bids.limits.allowed_w
+    opposing_w = measure_range(bids.held_w * (bids.held_w * signs < 0))
+    is_cut = last.had_excess & (opposing_w >= allowed_w.clip(1)) & (allowed_w < bids.bounds_w)
+    if not is_cut.any():
+        return None
+    had_excess, has_no_margin = last.had_excess & ~is_cut, last.has_no_margin & ~is_cut
+    return replace(last, had_excess=had_excess, has_no_margin=has_no_margin, count=last.count + 1)
 
 
 def find_unannounced_departures(
