@@ -46,4 +46,4 @@ A program that withdraws supply with neither a notice nor a request is held at i
 
 What remains is shown by `test_lie_within_the_metered_range_fails_no_solve`, which is expected to fail.
 
-**Open, without a test.** After the later fixes of retries and fallbacks, `adaptive` by 10 of 100 sites failed one solve that is feasible within their metered ranges. The cause is not known.
+A cut could also [unbalance a held site's row](bug-cut-unbalances-held-row.md), which is fixed.

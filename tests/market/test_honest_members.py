@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
+from gridquorum.market.credit.claims import Claim, list_liabilities
 from gridquorum.market.metering import suspects
 from gridquorum.market.settlement.accounts import record_failure
 from gridquorum.protocol.bills import LineKind
@@ -91,6 +92,16 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     vectors = bids_w, bids_w, np.ones(shape, np.int64), 50_000 * (np.arange(HORIZON) == 0)
     claim = record_failure(district.topology, accounts, failure, interval, *vectors).claims[0]
     assert claim.bids_w[:2].tolist() == [0, 80_000]
+
+
+@pytest.mark.parametrize(("withdrawn_w", "expected_sites"), [(1, [0]), (50_000, [0, 1])])
+def test_withdrawal_within_the_tolerance_is_not_liable_beside_an_outage(withdrawn_w, expected_sites):
+    topology = start_district().topology
+    positions_w, zeros_w = np.zeros((2, topology.site_count, 2), np.int64)
+    positions_w[:2, 0] = -100_000, -withdrawn_w
+    claim = Claim(0, 0, 0, 100_000 + withdrawn_w, zeros_w[:, 0], positions_w[:, 0], positions_w[:, 0], None)
+    liabilities = list_liabilities(topology, claim, zeros_w, positions_w, zeros_w)
+    assert [item.site for item in liabilities] == expected_sites
 
 
 def start_false_check_meter():

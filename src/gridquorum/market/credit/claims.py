@@ -120,9 +120,12 @@ def list_liabilities(
         liable_w *= is_false
     if claim.feeder is not None:
         liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
-    if liable_w.sum() < imbalance_w - topology.members.parameters.balance_tolerance_w:
+    excess_w = max(imbalance_w - topology.members.parameters.balance_tolerance_w, 1)
+    if liable_w.sum() < excess_w:
         return []
     sites = np.argsort(-liable_w, kind="stable")
     parts_w = np.diff(np.minimum(liable_w[sites].cumsum(), imbalance_w), prepend=0)
+    # An imbalance within the tolerance fails no solve.
+    parts_w *= parts_w.cumsum() - parts_w < excess_w
     columns = (item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites]))
     return list(map(Liability, *columns))
