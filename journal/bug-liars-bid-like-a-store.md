@@ -10,6 +10,8 @@
 
 **Cost.** Up to two claims per failed roll in the state.
 
-**Limits.** By splitting the lie between two intervals, the pair pays for only half of it. A plant that withdraws supply, and offers a small part of it in another scarce interval, can still pay nothing. It has the bids of a store that could not charge.
+**Limits.** By splitting the lie between two intervals, the pair pays for only half of it.
+
+**Still open.** A plant that withdraws supply, and offers part of it in another scarce interval, pays nothing. It has the bids of a store that failed solves kept from charging. Counting withdrawals in the secondary claim was tried on 12 honest shortages: a battery paid in one, and a plant's real outage paid more in eight. `test_plant_that_offsets_part_of_its_withdrawal_pays_for_the_failed_solve` is expected to fail.
 
 **Test.** `tests/market/test_containment.py`, `test_liars_that_bid_like_a_store_pay_once_for_the_failed_solve`.

@@ -276,18 +276,28 @@ def test_retry_restores_a_cut_row_that_balances_a_held_sites_row(sign):
 @pytest.mark.parametrize("sign", [1, -1], ids=["shortage", "surplus"])
 @pytest.mark.parametrize("offer_w", [5_000, 50_000, 100_000, 200_000])
 def test_liars_that_bid_like_a_store_pay_once_for_the_failed_solve(offer_w, sign):
-    """Site 3 bids a false need in one interval, and offers `offer_w` in another, which site 4 overbids."""
+    check_store_like_liars_pay(offer_w, sign, sold_w=0)
+
+
+@mark_known_bug("a partly offset withdrawal has the bids of a store that could not charge")
+def test_plant_that_offsets_part_of_its_withdrawal_pays_for_the_failed_solve():
+    check_store_like_liars_pay(50_000, 1, sold_w=200_000)
+
+
+def check_store_like_liars_pay(offer_w, sign, sold_w):
+    """Site 3 adds 200 kW to its row in one interval, and offers `offer_w` in another that site 4 overbids."""
     district = District()
     district.lower_w[:] = district.upper_w[:] = 0
+    # The next solve has this interval at index 20.
+    district.lower_w[2:4, 0, 21] = district.upper_w[2:4, 0, 21] = sold_w, -sold_w
     assert district.run_solve().failure is None
     accounts = district.state.accounts
     credit = replace(accounts.credit, envelope_w=np.full_like(accounts.credit.envelope_w, LIMIT_W))
     district.state = replace(district.state, accounts=replace(accounts, credit=credit))
-    bids_w = sign * np.array([[200_000, -offer_w], [0, offer_w + 20_000]])
-    district.lower_w[3:5, 0, 20:22] = district.upper_w[3:5, 0, 20:22] = bids_w
+    bids_w = sign * np.array([[sold_w, 0], [200_000 - sold_w, -offer_w], [0, offer_w + 20_000]])
+    district.lower_w[2:5, 0, 20:22] = district.upper_w[2:5, 0, 20:22] = bids_w
     assert run_with_retries(lambda: run_with_notices(district)).failure
-    accounts = replace(district.state.accounts, positions={})
-    billed = deliver_positions(district.state.roster.topology, accounts)
+    billed = deliver_positions(district.state.roster.topology, district.state.accounts)
     amounts_micros = billed.clearing.open_period.amounts_micros - billed.clearing.recurring_micros
     cap_micros_per_kwh = district.state.roster.parameters.billing.price_cap_micros_per_kwh
     charged_w = amounts_micros * QWH_PER_KWH // cap_micros_per_kwh
