@@ -1,4 +1,4 @@
-"""Runs whole solves: the real market and site planners in one process, without consensus or meters."""
+"""Runs whole solves: the real market and site planners in one process, with exact meters."""
 
 import tempfile
 import time
@@ -31,6 +31,7 @@ from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
 from tests.oracle.central import solve_central
 from tests.oracle.comparison import MAX_PRICE_ERROR
+from tests.oracle.meters import ExactMeters
 from tests.oracle.model import PlanInputs
 from tests.oracle.program import InfeasibleError
 from tests.scenario.random_districts import RandomDistrict
@@ -82,7 +83,7 @@ class Driver:
         # The site index and device type of each outage.
         self.outages = set()
         self.state = market.create_state(self.genesis)
-        self._founding_credit = self.state.accounts.credit
+        self.meters = ExactMeters(self.genesis, district.keys)
         self.height, self.time_ms = 0, 0
         self.problems, self.previous_w, self.solve_end = [], None, None
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
@@ -92,14 +93,17 @@ class Driver:
         return self.run_solve(step)
 
     def run_solve(self, step, is_repeat=False):
-        self.time_ms = max(self.time_ms, (self.interval - 1) * INTERVAL_MS)
+        if (roll_ms := (self.interval - 1) * INTERVAL_MS) > self.time_ms:
+            if self.state.schedule is not None:
+                # A schedule trades only the intervals that have not begun by the block after it.
+                self._commit([], closes_round=False)
+            self.state, self.time_ms = structs.replace(self.state, solve=None), roll_ms
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
-        self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
+        readings = self.meters.sign_readings(self.state, self.time_ms)
+        self._commit([*map(self._sign_fallback, faulty_sites), *restrictions, *readings], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
-        # No meter runs, so settlement would count every row as undelivered, and use up the credit.
-        accounts = structs.replace(self.state.accounts, credit=self._founding_credit)
-        parent = structs.replace(self.state, solve=None, accounts=accounts, is_repeat_due=is_repeat)
+        parent = structs.replace(self.state, solve=None, is_repeat_due=is_repeat)
         trigger = Trigger.REQUEST if is_repeat else Trigger.DRIFT
         self.state = start_solve(parent, block, trigger, self.shift_w)
         result = self._run_attempt(step)
@@ -228,8 +232,6 @@ class Driver:
                 arrivals[busy_until[site]].append(self._sign(bid))
             outcome, elapsed_ms = self._commit(arrivals.pop(solve.round, []), closes_round=True)
             execution_ms.append(elapsed_ms)
-            if outcome.flags:
-                raise RuntimeError(f"an honest answer to round {solve.round} was flagged: {outcome.flags}")
         self.solve_end, is_published = outcome.solve_end, outcome.solve_end.failure is None
         if is_published:
             for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):
@@ -263,6 +265,8 @@ class Driver:
         start = time.thread_time()
         transition = market.execute_block(self.state, block)
         self.state = transition.state
+        if flags := transition.outcome.flags:
+            raise RuntimeError(f"an honest member was flagged at height {self.height}: {flags}")
         return transition.outcome, 1000 * (time.thread_time() - start)
 
 
