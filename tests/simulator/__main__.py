@@ -13,10 +13,11 @@ from multiprocessing import Pool
 
 from tests.simulator.handover import run_handover_seed
 from tests.simulator.planted_bugs import PLANTED_BUGS
-from tests.simulator.run import run_seed
+from tests.simulator.run import ADVERSARIES, run_seed
 
 # Times the square of the validator count: about a hundred times a typical seed.
 CPU_LIMIT_SECONDS = 3
+ADVERSARIES_BY_NAME = {classes[0].__name__: classes for classes in ADVERSARIES}
 
 
 def raise_timeout(*_):
@@ -51,8 +52,16 @@ def main():
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--handover", action="store_true", help="replace validators during each seed")
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
+    parser.add_argument(
+        "--adversary", choices=ADVERSARIES_BY_NAME, help="of the last f validators in every seed"
+    )
     arguments = parser.parse_args()
+    if arguments.adversary and arguments.handover:
+        parser.error("--adversary and --handover exclude each other")
     run = run_handover_seed if arguments.handover else run_seed
+    if arguments.adversary:
+        indexes = range(arguments.validators - (arguments.validators - 1) // 3, arguments.validators)
+        run = partial(run, adversaries=dict.fromkeys(indexes, ADVERSARIES_BY_NAME[arguments.adversary]))
     totals, failed_seeds = Counter(), []
     with Pool(arguments.jobs) as pool:
         for seed, coverage, failure in pool.imap_unordered(
@@ -64,6 +73,7 @@ def main():
                 command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
                 command += " --handover" if arguments.handover else ""
                 command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
+                command += f" --adversary {arguments.adversary}" if arguments.adversary else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)
     for name, count in sorted(totals.items()):
         print(f"{name:<28}{count:>14,}")

@@ -6,9 +6,6 @@ from gridquorum.validator.batches.pool import MAX_BATCHES_PER_RELAY
 from gridquorum.validator.messages import Acknowledgement, BlockProposal
 from tests.simulator.adversaries.base import Adversary
 
-# With more validators a burst costs the simulator as much as hundreds of views, so bursts become rarer.
-MAX_STEADY_VALIDATOR_COUNT = 7
-
 
 class BatchSpammer(Adversary):
     action_interval_ms = 2000.0
@@ -27,8 +24,6 @@ class BatchSpammer(Adversary):
 
     def act(self):
         committee, leader = self.cluster.committee, self.node.simplex.leader
-        if committee.size > MAX_STEADY_VALIDATOR_COUNT:
-            self.action_interval_ms *= 4
         followers = [host.index for host in self.cluster.honest_hosts if host.index != leader]
         spam = self.send_spam([leader, *followers[: committee.quorum - committee.max_faulty - 1]])
         self._spam_digests = {message.batch.digest for message in spam}
