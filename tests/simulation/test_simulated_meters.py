@@ -17,7 +17,10 @@ from tests.market.metered_district import create_scenario
 
 
 def test_launcher_signs_readings_while_earlier_ones_are_unsaved(monkeypatch):
-    meters, recorder = Mock(unsaved_count=1), Mock(height=0, is_solve_open=False, is_recording=False)
+    meters, recorder = (
+        Mock(unsaved_count=1, has_backlog=False),
+        Mock(height=0, is_solve_open=False, is_recording=False),
+    )
     options = SimpleNamespace(solve_count=None)
     pacer = Pacer(
         options, float("inf"), Mock(), Mock(), meters, Mock(), recorder, Mock(), asyncio.Event(), Mock()
