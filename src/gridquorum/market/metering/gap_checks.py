@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import gaps, suspects
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import DEPARTED_BACKLOG_INTERVAL_COUNT, Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, IS_SUSPENDED
 from gridquorum.market.metering.register_checks import compute_rounding_wh
@@ -80,6 +80,11 @@ def check_gaps(
     # The next interval offsets an interpolation between two readings near the boundary, as it does rounding.
     rounding_wh = slack_wh.max(axis=0) * (deliveries.is_measured & ~deliveries.is_awaited)[:, None]
     rounding_wh += compute_rounding_wh(meter_table)
+    # No reading offsets a departed meter's last rounding error, so it is slack once and then hides no gap.
+    for site, first_interval in topology.members.unmetered_intervals.items():
+        if (expired_count := deliveries.interval - first_interval - DEPARTED_BACKLOG_INTERVAL_COUNT) >= 0:
+            slack_wh[:, site] += rounding_wh[site] * (expired_count == 0)
+            rounding_wh[site] *= expired_count == 0
     is_suspended = meter_table[:, IS_SUSPENDED] > 0
     sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, rounding_wh, is_suspended)
     feeder_monitor, result = gaps.check_balances(
