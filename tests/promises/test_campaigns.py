@@ -47,13 +47,15 @@ def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
 
 
 def test_byzantine_validators_alone_and_mixed(tmp_path):
-    # In the slow first solve, the colluding sites may leave their relays before a forged bid is checked.
+    # In the slow first solve, the colluding sites may leave their relays and replace their forged bids.
     report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed", "corrupt_tags")
     check_solve_counts(verdict, 13)
     full_submission_count = 16 * sum(solve.round_count for solve in report.solves)
     assert sum(solve.submission_count for solve in report.solves) < 0.7 * full_submission_count
     assert verdict.counts["false replies refused"] > 0
     assert ("bad_signature", None) in list_flags(report)
+    # A flag in one solve excuses no forged last bid in another.
+    assert verdict.counts["unflagged forgeries"] == 0
     modes = ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate")
     equivocators = report.events[modes.index("equivocate")].validators + report.events[-3].validators
     accused = {validator for rule, validator in list_flags(report) if rule == "vote_equivocation"}

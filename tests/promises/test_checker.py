@@ -15,13 +15,13 @@ from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.market.test_late_readings import GRID, ExactDistrict
 from tests.promises import campaigns
-from tests.promises.checker import bills, schedules, tampering, wire
+from tests.promises.checker import bills, lines, schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.positions import Trade
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
-from tests.promises.checker.verdict import Verdict, judge_history
+from tests.promises.checker.verdict import Verdict, check_metered_lines, judge_history
 from tests.promises.floods import FloodingListener
 
 pytestmark = pytest.mark.district
@@ -354,6 +354,25 @@ def test_tampering_without_a_flag(history, monkeypatch):
     assert "caught" not in find_violations(history)
 
 
+def test_forged_last_bid_needs_a_flag_in_its_own_solve(history):
+    def advance_round(bid):
+        bid[3] += 1
+
+    verdict = judge_history(history, create_ledger=accept_entry(wire.BID_TAG, advance_round))
+    assert "is forged, without a flag" in verdict.violations["caught"][0]
+    assert verdict.counts["unflagged forgeries"] == 1
+
+
+def test_flag_for_a_forgery_needs_a_forged_bid(history):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.get_header(ledger.solves[2].last_height).flags.append(wire.Flag(3, "bad_signature", None))
+        return ledger
+
+    add_fault(history, "corrupt_tags", [0], 0, math.inf, [3])
+    assert "forged no bid" in judge_history(history, create_ledger=create_ledger).violations["blameless"][0]
+
+
 def test_interval_without_a_solve(history):
     def create_ledger(*arguments):
         ledger = Ledger(*arguments)
@@ -415,7 +434,7 @@ class RecordingDistrict(ExactDistrict):
         self.accounts = replace(self.accounts, positions=positions)
         self.positions = {
             interval: SimpleNamespace(
-                trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w)],
+                trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w, None)],
                 is_cut=np.full(item.power_w.shape, is_cut),
             )
             for interval, item in self.accounts.positions.items()
@@ -428,21 +447,18 @@ class RecordingDistrict(ExactDistrict):
         )
         if len(self.bills) > len(self.documents):
             summary = self.summaries[-1]
-            terms = SimpleNamespace(
-                prices=summary.prices_micros_per_kwh, is_unplanned=False, is_fee_waived=False
-            )
-            leaves = [bills.Bill(*decode(encode(bill))) for bill in self.bills[-1]]
-            self.documents.append(bills.BillsDocument(summary.interval, self.height, [], leaves, terms))
+            leaves = list(map(encode, (summary, *self.bills[-1])))
+            self.documents.append(bills.decode_document(summary.interval, self.height, leaves))
         return reasons
 
     def list_violations(self):
         district, verdict = wire.District(decode(encode(self.genesis))), Verdict()
         signed = SignedEntries(district, self)
-        bills.check_fees_and_rents(district, signed, self.positions, self.documents, verdict)
+        check_metered_lines(district, signed, self.positions, self.documents, False, verdict)
         return verdict.violations.get("billed", [])
 
 
-@pytest.mark.parametrize(("site", "kind"), [(0, bills.DEVIATION_ADDER), (GRID, bills.RENT)])
+@pytest.mark.parametrize(("site", "kind"), [(0, lines.DEVIATION_ADDER), (GRID, lines.RENT)])
 @pytest.mark.parametrize("error_micros", [-1, 1])
 @pytest.mark.parametrize("is_cut", [False, True])
 def test_wrong_fee_or_rent_in_a_bill_with_a_correction(site, kind, error_micros, is_cut):

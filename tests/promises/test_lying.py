@@ -7,7 +7,7 @@ import pytest
 
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
-from tests.promises.checker import bills, wire
+from tests.promises.checker import bills, lines, wire
 from tests.promises.checker.caps import compute_cap_w
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import read_history
@@ -68,8 +68,8 @@ def add_lines(kind, *amounts_micros):
 
 
 def pay_negative_rent(document):
-    document.bills[-1].lines[:] = [line for line in document.bills[-1].lines if line[:2] != [bills.RENT, 0]]
-    document.bills[-1].lines.append([bills.RENT, 0, -1])
+    document.bills[-1].lines[:] = [line for line in document.bills[-1].lines if line[:2] != [lines.RENT, 0]]
+    document.bills[-1].lines.append([lines.RENT, 0, -1])
     document.account_payments_micros.append(
         -sum(line[2] for bill in document.bills for line in bill.lines)
         - sum(document.account_payments_micros)
@@ -86,13 +86,13 @@ def increment_field(name):
 @pytest.mark.parametrize(
     ("change_document", "text"),
     [
-        (add_lines(bills.TRADE, 1), "sum to 1"),
-        (add_lines(bills.TRADE, 1, -1), "in line 0"),
-        (add_lines(bills.DEVIATION, 1, -1), "in line 1"),
-        (add_lines(bills.DEVIATION_ADDER, 1, -1), "in line 2"),
-        (add_lines(bills.PENALTY, 1, -1), "the site is honest"),
-        (add_lines(bills.MISSED_ROW, 1, -1), "in line 13"),
-        (add_lines(bills.RENT, 1, -1), "congestion rent"),
+        (add_lines(lines.TRADE, 1), "sum to 1"),
+        (add_lines(lines.TRADE, 1, -1), "in line 0"),
+        (add_lines(lines.DEVIATION, 1, -1), "in line 1"),
+        (add_lines(lines.DEVIATION_ADDER, 1, -1), "in line 2"),
+        (add_lines(lines.PENALTY, 1, -1), "the site is honest"),
+        (add_lines(lines.MISSED_ROW, 1, -1), "in line 13"),
+        (add_lines(lines.RENT, 1, -1), "congestion rent"),
         (pay_negative_rent, "has -1 in line 10"),
         (lambda document: document.summary.caps.__setitem__(0, 10**9), "the caps"),
         # Within the range of the caps, but no declared tariff.
@@ -129,7 +129,7 @@ def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, 
 def test_false_deposit(deposit, account, text):
     summary, failures = bills.Summary([], [], [], False, 0, [], []), []
     old = bills.Bill(0, 0, [], [], [], False, [], 0, 100, b"", [0, [], 100, 0, 0, 0])
-    new = bills.Bill(0, 1, [], [], [], False, [[bills.TRADE, 0, 7]], 0, deposit, b"", account)
+    new = bills.Bill(0, 1, [], [], [], False, [[lines.TRADE, 0, 7]], 0, deposit, b"", account)
     documents = [bills.BillsDocument(bill.interval, 1, [], [bill], summary) for bill in (old, new)]
     bills.check_deposits(documents, SimpleNamespace(fail=lambda _, message: failures.append(message)))
     assert [text in message for message in failures] == [True] * (text is not None)

@@ -7,12 +7,23 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
-from tests.promises.checker.late_readings import iterate_charges
+from tests.promises.checker.lines import (
+    CORRECTION,
+    DEFAULT,
+    DEVIATION,
+    DEVIATION_ADDER,
+    MISSED_ROW,
+    PEAK_CHARGE,
+    PENALTY,
+    RENT,
+    RESTITUTION,
+    TRADE,
+    check_lines,
+    compute_premiums,
+    get_amount,
+)
 from tests.promises.checker.positions import Position
 from tests.promises.checker.wire import QWH_PER_KWH
-
-TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY, RENT, DEFAULT, MISSED_ROW = 0, 1, 2, 8, 9, 10, 11, 13
-PEAK_CHARGE = 17
 
 Bill = namedtuple(
     "Bill",
@@ -25,8 +36,9 @@ Account = namedtuple(
 )
 Summary = namedtuple(
     "Summary",
-    "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps is_fee_waived",
-    defaults=(False,),
+    "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps is_fee_waived "
+    "loss_rates balancing_rate rent_rate",
+    defaults=(False, (), 0, 0),
 )
 BillsDocument = namedtuple(
     "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)
@@ -50,11 +62,15 @@ def collect_bills(district, history, ledger, verdict):
         if wire.compute_merkle_root(list(map(wire.hash_leaf, leaves))) != root:
             verdict.fail("identical", f"the bills that were served for height {height} are not the header's")
             continue
-        fields = decode(leaves[0])
-        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19)))
-        bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
-        documents.append(BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary))
+        documents.append(decode_document(interval, height, leaves))
     return documents
+
+
+def decode_document(interval, height, leaves):
+    fields = decode(leaves[0])
+    summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19, 9, 10, 14)))
+    bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
+    return BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary)
 
 
 def check_waivers(ledger, documents, verdict):
@@ -96,28 +112,20 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
                 errors.append("a penalty or restitution, although the site is honest")
             for error in errors:
                 verdict.fail("billed", f"site {site}'s bill for interval {document.interval} has {error}")
-    check_fees_and_rents(district, signed, positions, documents, verdict)
 
 
-def check_fees_and_rents(district, signed, positions, documents, verdict):
-    """Both are those of the readings up to each bill, less what earlier bills have charged."""
-    for site in range(len(district.sites)):
-        site_charges = iterate_charges(district, signed, positions, documents, site)
-        for document, charges in zip(documents, site_charges, strict=True):
+def check_reading_lines(documents, charges, verdict):
+    """Fees, rents and corrections are those of the readings up to each bill, less what was charged before."""
+    for document, document_charges in zip(documents, charges, strict=True):
+        missed_micros = sum(get_amount(bill, MISSED_ROW, 0) for bill in document.bills)
+        for bill, item in zip(document.bills, document_charges, strict=True):
             # Only the premiums on missed rows cover a negative rent, as a fraction of 31 bits.
-            deficit_micros = max(-charges.rent_micros, 0)
-            missed_micros = sum(_sum_lines(bill, MISSED_ROW, 0) for bill in document.bills)
+            deficit_micros = max(-item.rent_micros, 0)
             fraction = min((missed_micros << 31) // max(deficit_micros, 1), 1 << 31)
-            rent_micros = max(charges.rent_micros, 0) - (deficit_micros * fraction >> 31)
-            expected = {(DEVIATION_ADDER, market): fee for market, fee in enumerate(charges.fees_micros)}
-            expected[RENT, 0] = rent_micros + charges.corrected_rent_micros
-            for (kind, market), expected_micros in expected.items():
-                if (billed_micros := _sum_lines(document.bills[site], kind, market)) != expected_micros:
-                    verdict.fail(
-                        "billed",
-                        f"site {site}'s bill for interval {document.interval} has {billed_micros} "
-                        f"in line {kind} of market {market}, expected {expected_micros}",
-                    )
+            rent_micros = max(item.rent_micros, 0) - (deficit_micros * fraction >> 31)
+            expected = {(DEVIATION_ADDER, market): fee for market, fee in enumerate(item.fees_micros)}
+            expected |= {(CORRECTION, market): value for market, value in enumerate(item.corrections_micros)}
+            check_lines(bill, expected | {(RENT, 0): rent_micros + item.corrected_rent_micros}, verdict)
 
 
 def check_deposits(documents, verdict):
@@ -148,10 +156,6 @@ def check_settlement_order(district, ledger, verdict):
     intervals = [interval for interval, *_ in dict.fromkeys(map(tuple, filter(None, references)))]
     if intervals != list(range(district.first_interval, district.first_interval + len(intervals))):
         verdict.fail("billed", f"the billed intervals are {intervals}")
-
-
-def _sum_lines(bill, kind, market):
-    return sum(line[2] for line in bill.lines if (line[0], line[1]) == (kind, market))
 
 
 def _compute_debt(bill):
@@ -190,7 +194,7 @@ def _list_errors(district, signed, position, summary, bill):
         amounts_micros[kind, market] += amount_micros
     is_grid = district.sites[bill.site].is_grid_connection
     has_row = not (is_grid or summary.is_unplanned or summary.is_fee_waived)
-    adder = has_row * district.deviation_adder_micros_per_kwh
+    premiums = (has_row * compute_premiums(district, summary, bill)).tolist()
     if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
         errors.append("congestion rent that does not go from the grid connection to the members")
     if amounts_micros[PEAK_CHARGE, None] > 0 or (amounts_micros[PEAK_CHARGE, None] and not is_grid):
@@ -202,11 +206,8 @@ def _list_errors(district, signed, position, summary, bill):
         deviation_qwh = 4 * bill.metered_wh[market] - bill.scheduled_w[market]
         row_w = bill.scheduled_w[market]
         missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
-        reference = summary.reference_prices[market]
-        is_unusual = abs(price - reference) > abs(reference) // 2 + adder
-        premium = (has_row and is_unusual) * (price - reference)
         expected_micros = {
-            MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
+            MISSED_ROW: max(missed_qwh * premiums[market] // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],
             DEVIATION: deviation_qwh * price // QWH_PER_KWH,
         }

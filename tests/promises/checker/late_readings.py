@@ -1,14 +1,22 @@
-"""Each bill's fee and rent, including what late readings change in those of earlier intervals."""
+"""What follows for each bill from its site's readings, including what they change in earlier intervals."""
 
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass
 
 import numpy as np
 
+from tests.promises.checker.lines import compute_premiums, get_prices
 from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 
-# `fees_micros` is by market. `rent_micros` is negative before the missed rows' cover limits it.
-Charges = namedtuple("Charges", "fees_micros rent_micros corrected_rent_micros")
+# The first three are by market. `rent_micros` is negative before the missed rows' cover limits it.
+# `imports` has the peak charge and the mean import of each interval that the bill's readings complete.
+Charges = namedtuple(
+    "Charges",
+    "fees_micros corrections_micros gross_wh corrected_energy_micros rent_micros corrected_rent_micros "
+    "imports is_measured",
+)
+# The rows of `BilledInterval.compute_costs`.
+ENERGY, FEE, MISSED = range(3)
 MAX_REVISABLE_TRADE_COUNT = 8
 
 
@@ -18,6 +26,8 @@ class BilledInterval:
 
     document: tuple
     row_w: np.ndarray
+    prices: np.ndarray
+    premiums: np.ndarray
     adder: int
     # Power beyond a cut row, in the row's direction, costs no fee.
     is_cut: np.ndarray
@@ -27,16 +37,29 @@ class BilledInterval:
     estimated_wh: np.ndarray
     uncovered_ms: int
 
-    def compute_charges(self):
-        """Return the fees by market, and the rent."""
-        power_w, rent_micros = 4 * (self.measured_wh + self.estimated_wh), 0
-        if self.traded_rent:
-            (rent_micros, terms), price = self.traded_rent, self.document.summary.prices[0]
-            rent_micros += _compute_rent(terms, price, power_w[0]) - _compute_rent(
-                terms, price, self.row_w[0]
-            )
-        is_free = self.is_cut & (np.sign(power_w - self.row_w) != -np.sign(self.row_w))
-        return abs(power_w - self.row_w) * ~is_free * self.adder // QWH_PER_KWH, rent_micros
+    @property
+    def power_w(self):
+        return 4 * (self.measured_wh + self.estimated_wh)
+
+    @property
+    def peak_charge(self):
+        return self.traded_rent and self.traded_rent[1][4]
+
+    def compute_costs(self):
+        deviation_qwh = self.power_w - self.row_w
+        is_free = self.is_cut & (np.sign(deviation_qwh) != -np.sign(self.row_w))
+        missed_qwh = (-deviation_qwh).clip(self.row_w.clip(max=0), self.row_w.clip(0))
+        fees = abs(deviation_qwh) * ~is_free * self.adder
+        return (
+            np.array((deviation_qwh * self.prices, fees, (missed_qwh * self.premiums).clip(0))) // QWH_PER_KWH
+        )
+
+    def compute_rent(self):
+        if not self.traded_rent:
+            return 0
+        (rent_micros, terms), price = self.traded_rent, self.document.summary.prices[0]
+        rent_micros -= _compute_rent(terms, price, self.row_w[0])
+        return rent_micros + _compute_rent(terms, price, self.power_w[0])
 
     def apply_readings(self, measured_wh, covered_ms):
         """The readings replace the estimate in proportion to the time that they add."""
@@ -45,41 +68,61 @@ class BilledInterval:
         self.measured_wh, self.uncovered_ms = measured_wh, INTERVAL_MS - covered_ms
 
 
-def iterate_charges(district, signed, positions, documents, site):
-    """Yield the site's `Charges` for each of `documents`."""
-    is_grid, estimated = district.sites[site].is_grid_connection, []
-    # By interval: its net energy beyond that of an even spread.
-    shifts_wh, known_ends_ms = defaultdict(int), set()
+def compute_charges(district, signed, positions, documents):
+    """Return the `Charges` by document and site."""
+    sites = range(len(district.sites))
+    return list(
+        zip(*(_iterate_charges(district, signed, positions, documents, site) for site in sites), strict=True)
+    )
+
+
+def _iterate_charges(district, signed, positions, documents, site):
+    is_grid, key, estimated = district.sites[site].is_grid_connection, district.sites[site].meter_key, []
+    # By interval and register: the energy beyond that of an even spread.
+    shifts_wh, known_ends_ms = defaultdict(lambda: np.zeros(4, np.int64)), set()
     for document in documents:
-        row_w, position = np.array(document.bills[site].scheduled_w), positions.get(document.interval)
+        bill, summary, position = document.bills[site], document.summary, positions.get(document.interval)
+        row_w = np.array(bill.scheduled_w)
         expected = {item.document.interval: (item.estimated_wh, item.uncovered_ms) for item in estimated}
         expected[document.interval] = row_w // 4, INTERVAL_MS
-        for span in signed.list_spans(site, document):
+        for span in signed.list_spans(key, document):
             if span.end_ms not in known_ends_ms and span.is_long:
                 _add_shifts(shifts_wh, span, expected)
             known_ends_ms.add(span.end_ms)
-        fees_micros, corrected_rent_micros = np.zeros(2, np.int64), 0
+        changes_micros, corrected_rent_micros = np.zeros((3, 2), np.int64), 0
         for earlier in estimated:
-            old_fees_micros, old_rent_micros = earlier.compute_charges()
-            measured_wh, covered_ms = signed.measure_interval(site, earlier.document.interval, document)
-            earlier.apply_readings(measured_wh + shifts_wh[earlier.document.interval], covered_ms)
-            new_fees_micros, new_rent_micros = earlier.compute_charges()
-            fees_micros += new_fees_micros - old_fees_micros
-            corrected_rent_micros += max(new_rent_micros, 0) - max(old_rent_micros, 0)
-        measured_wh, covered_ms = signed.measure_interval(site, document.interval, document)
+            old_micros, old_rent_micros = earlier.compute_costs(), earlier.compute_rent()
+            steps_wh, covered_ms = signed.measure_interval(key, earlier.document.interval, document)
+            steps_wh = steps_wh + shifts_wh[earlier.document.interval]
+            earlier.apply_readings(steps_wh[::2] - steps_wh[1::2], covered_ms)
+            changes_micros += earlier.compute_costs() - old_micros
+            corrected_rent_micros += max(earlier.compute_rent(), 0) - max(old_rent_micros, 0)
+        steps_wh, covered_ms = signed.measure_interval(key, document.interval, document)
+        steps_wh = steps_wh + shifts_wh[document.interval]
+        has_row = not (is_grid or summary.is_unplanned or summary.is_fee_waived)
         current = BilledInterval(
             document,
             row_w,
-            district.deviation_adder_micros_per_kwh
-            * (not (is_grid or document.summary.is_unplanned or document.summary.is_fee_waived)),
+            get_prices(summary, bill),
+            compute_premiums(district, summary, bill) * has_row,
+            district.deviation_adder_micros_per_kwh * has_row,
             position.is_cut[site] if position else np.zeros(2, bool),
             _compute_traded_rent(signed, position.trades, document, site) if is_grid and position else None,
-            measured_wh + shifts_wh[document.interval],
+            steps_wh[::2] - steps_wh[1::2],
             row_w * (INTERVAL_MS - covered_ms) // (4 * INTERVAL_MS),
             INTERVAL_MS - covered_ms,
         )
-        own_fees_micros, rent_micros = current.compute_charges()
-        yield Charges((fees_micros + own_fees_micros).tolist(), rent_micros, corrected_rent_micros)
+        completed = [item for item in (*estimated, current) if not item.uncovered_ms]
+        yield Charges(
+            (changes_micros + current.compute_costs())[FEE].tolist(),
+            (changes_micros[ENERGY] + changes_micros[MISSED]).tolist(),
+            steps_wh[::2] + steps_wh[1::2] + abs(current.estimated_wh),
+            int(changes_micros[ENERGY].sum()),
+            current.compute_rent(),
+            corrected_rent_micros,
+            [(item.peak_charge, -int(item.power_w[0])) for item in completed if item.peak_charge],
+            signed.is_measured(key, document),
+        )
         estimated = [item for item in (*estimated, current) if item.uncovered_ms]
 
 
@@ -103,7 +146,7 @@ def _add_shifts(shifts_wh, span, expected):
             elapsed_ms += overlap_ms
             sum_wh = filled_wh * sum(weights_wh[:count]) // max(sum(weights_wh), 1)
             sum_wh += (total_wh - filled_wh) * elapsed_ms // total_ms
-            shifts_wh[interval] += sign * (sum_wh - earlier_wh - even_wh[register]) * (np.arange(2) == market)
+            shifts_wh[interval][register] += sum_wh - earlier_wh - even_wh[register]
             earlier_wh = sum_wh
 
 
@@ -134,7 +177,7 @@ def _compute_traded_rent(signed, trades, document, site):
 
 
 def _compute_rent(terms, price, power_w):
-    import_price, export_price, max_import_w, max_export_w = terms
+    import_price, export_price, max_import_w, max_export_w, _ = terms
     if power_w < 0:
         tariff_price, margin, energy_qwh = import_price, price - import_price, min(-power_w, max_import_w)
     else:

@@ -15,7 +15,7 @@ Position = namedtuple(
     defaults=((), None),
 )
 # `height` published the schedule, and `price` is the district's for electricity.
-Trade = namedtuple("Trade", "solve height price power_w")
+Trade = namedtuple("Trade", "solve height price power_w site_prices")
 
 
 def list_traded_intervals(ledger, solve):
@@ -62,7 +62,9 @@ def compute_positions(district, ledger, documents):
                 )
                 trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
                 district_prices = prices[:, column].clip(-cap, cap).tolist()
-                trade = Trade(solve.number, solve.last_height, district_prices[0], power_w[..., column])
+                trade = Trade(
+                    solve.number, solve.last_height, district_prices[0], power_w[..., column], billed_prices
+                )
                 positions[interval] = Position(
                     power_w[..., column],
                     old.traded_micros + trade_micros,

@@ -1,5 +1,6 @@
 """The bids, bounds and fallbacks that sites signed, and their meters' readings."""
 
+import math
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -9,6 +10,15 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 
 MAX_OVERHANG_MS, MAX_EVEN_SPAN_MS = 3 * 60_000, 18 * 60_000
+
+
+class PeakCharge(NamedTuple):
+    """A tariff's terms for one interval. `month` is the first interval of its month."""
+
+    micros_per_kw: int
+    base_w: int
+    month: int
+    masked_base_w: int
 
 
 class Span(NamedTuple):
@@ -60,8 +70,10 @@ class SignedEntries:
         self._registers_wh = {}
         # By meter key: each reading's height, time and registers.
         self._readings = {}
+        # The last result of `list_spans`, by its arguments.
+        self._spans = {}
         self._times_ms = {height: block.header.time_ms for height, block in ledger.blocks.items()}
-        latest_ms = {}
+        self.first_ruling_height, latest_ms = math.inf, {}
         for height, block in ledger.blocks.items():
             # A reading that one of an earlier block has overtaken has no effect.
             earlier_ms = dict(latest_ms)
@@ -71,6 +83,8 @@ class SignedEntries:
                     self._bids[site, *fields[:2]] = entry
                 elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG, wire.TARIFF_TAG):
                     self._declarations.setdefault((tag, site), []).append((height, entry))
+                elif tag == wire.RULING_TAG:
+                    self.first_ruling_height = min(self.first_ruling_height, height)
                 elif tag == wire.RESTRICTION_TAG and district.is_entry_signed_by(
                     entry, district.feeder_keys[site]
                 ):
@@ -82,6 +96,12 @@ class SignedEntries:
                     self._readings.setdefault(entry[:32], []).append((height, fields[0], np.array(fields[1])))
                     if fields[0] % wire.INTERVAL_MS == 0:
                         self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])
+
+    def select_unruled(self, documents):
+        return [document for document in documents if document.height < self.first_ruling_height]
+
+    def list_reading_times_ms(self, key, max_height):
+        return [time_ms for height, time_ms, _ in self._readings.get(key, ()) if height <= max_height]
 
     def get_bid_w(self, site, solve, round_number):
         entry = self._bids.get((site, solve.number, round_number))
@@ -140,11 +160,26 @@ class SignedEntries:
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
-    def list_spans(self, site, document):
-        """Return the spans between adjacent readings that the bills up to `document` have used."""
-        samples, is_confirmed, start_ms = {}, False, document.interval * wire.INTERVAL_MS
-        for height, time_ms, registers_wh in self._readings.get(self._district.sites[site].meter_key, ()):
-            if height <= document.height:
+    def compute_checked_wh(self, key, document):
+        """Return a meter's net energy in the interval of `document`; None unless that is measured."""
+        steps_wh, _ = self.measure_interval(key, document.interval, document)
+        return steps_wh[::2] - steps_wh[1::2] if self.is_measured(key, document) else None
+
+    def is_measured(self, key, document):
+        """Whether short spans cover the interval of `document` when it is billed."""
+        spans = [span for span in self.list_spans(key, document) if not span.is_long]
+        return sum(span.cut_interval(document.interval)[1] for span in spans) == wire.INTERVAL_MS
+
+    def list_spans(self, key, document):
+        if (arguments := (key, document.interval, document.height)) not in self._spans:
+            self._spans = {arguments: self._list_spans(*arguments)}
+        return self._spans[arguments]
+
+    def _list_spans(self, key, interval, max_height):
+        """Return the spans between adjacent readings that the bills up to `interval` have used."""
+        samples, is_confirmed, start_ms = {}, False, interval * wire.INTERVAL_MS
+        for height, time_ms, registers_wh in self._readings.get(key, ()):
+            if height <= max_height:
                 samples.setdefault(time_ms, registers_wh)
                 is_confirmed |= self._times_ms[height] - time_ms <= wire.INTERVAL_MS
         spans = [
@@ -156,22 +191,26 @@ class SignedEntries:
         latest_ms = start_ms + wire.INTERVAL_MS
         return [span for span in spans if not span.is_long or span.end_ms <= latest_ms]
 
-    def measure_interval(self, site, interval, document):
-        """Return the net energy by market in the spans up to `document`, and their covered time."""
+    def measure_interval(self, key, interval, document):
+        """Return the energy by register in the spans up to `document`, and their covered time."""
         energy_wh, covered_ms = np.zeros(4, np.int64), 0
-        for span in self.list_spans(site, document):
+        for span in self.list_spans(key, document):
             steps_wh, overlap_ms = span.cut_interval(interval)
             energy_wh, covered_ms = energy_wh + steps_wh, covered_ms + overlap_ms
-        return energy_wh[::2] - energy_wh[1::2], covered_ms
+        return energy_wh, covered_ms
 
     def list_grid_terms(self, site, interval, max_height):
-        """Return each tariff's height, its first solve, and the interval's two prices and two limits."""
+        """Return each tariff's height, its first solve, and the interval's prices, limits and peak charge."""
         tariffs = []
         for height, entry in self._declarations.get((wire.TARIFF_TAG, site), []):
             if height <= max_height:
                 tariff = decode(entry[96:])
                 rows = np.vstack(list(map(wire.decode_vector, tariff[4:6])))
-                tariffs.append((height, tariff[7], rows[:, (interval - tariff[3]) % wire.HORIZON].tolist()))
+                column, charge = (interval - tariff[3]) % wire.HORIZON, None
+                if tariff[8]:
+                    rate, bases_w, months, masked_base_w = tariff[8]
+                    charge = PeakCharge(rate, bases_w[column], months[interval >= months[1]], masked_base_w)
+                tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge]))
         return tariffs
 
     def project_mean_w(self, key, solve):

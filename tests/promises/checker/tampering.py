@@ -10,6 +10,7 @@ from tests.promises.checker.timeline import HONEST_SITE_MODES, METER_MODES
 
 MINUTE_MS, HOUR_MS = 60_000, 3_600_000
 ROUNDING_ALLOWANCE_WH = 2
+MAX_STALE_ROUND_COUNT = 12
 # The attacks that a site's own entries prove, and the block time within which each gets its flag.
 RULE_AND_MINUTES_BY_MODE = {
     "out_of_bounds": ("out_of_bounds", 20),
@@ -125,6 +126,42 @@ def check_flagged_attacks(ledger, timeline, verdict):
             verdict.fail(
                 "caught", f"sites {sorted(missed_sites)} have no `{rule}` after {minute_count} minutes"
             )
+
+
+def check_forged_bids(district, ledger, verdict):
+    """A published solve flags each site whose last accepted bid is forged, and only sites that forged one."""
+    for solve in ledger.solves.values():
+        heights = range(solve.first_height + 1, (solve.last_height or len(ledger.blocks)) + 1)
+        blocks = [ledger.blocks[height] for height in heights]
+        flags = [flag for block in blocks for flag in block.header.flags]
+        flagged_sites = {flag.site for flag in flags if flag.rule == "bad_signature"}
+        last_entries = dict(list_accepted_bids(ledger, solve)) if solve.is_published else {}
+        for site, entry in last_entries.items():
+            if not district.is_entry_signed_by(entry, district.sites[site].key):
+                verdict.count("caught")
+                verdict.count("unflagged forgeries", site not in flagged_sites)
+                # A violation, or a shortage that a stale bid adds to, discards the bid before it is checked.
+                is_stale = decode(entry[96:])[3] < solve.round_count - MAX_STALE_ROUND_COUNT
+                if not is_stale and all(flag.site != site for flag in flags):
+                    text = f"site {site}'s last bid of solve {solve.number} is forged, without a flag"
+                    verdict.fail("caught", text)
+        for site in flagged_sites:
+            key = district.sites[site].key
+            entries = (entry for block in blocks for entry in block.entries if entry[:32] == key)
+            if all(district.is_entry_signed_by(entry, key) for entry in entries):
+                verdict.fail(
+                    "blameless", f"site {site} has `bad_signature` in solve {solve.number}, but forged no bid"
+                )
+
+
+def list_accepted_bids(ledger, solve):
+    """Return the site and the entry of each bid of the ended `solve`, in the ledger's order."""
+    heights = range(solve.first_height + 1, solve.last_height + 1)
+    return [
+        (fields[0], entry)
+        for height in heights
+        for entry, fields in _list_accepted(ledger, height, wire.BID_TAG)
+    ]
 
 
 def _list_accepted(ledger, height, tag):

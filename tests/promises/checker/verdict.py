@@ -5,18 +5,23 @@ from collections import Counter, defaultdict
 from tests.promises.checker import (
     bills,
     corrections,
+    cuts,
     drift,
     entries,
+    peaks,
+    penalties,
     progress,
     reads,
     schedules,
+    shares,
     tampering,
     wire,
 )
+from tests.promises.checker.late_readings import compute_charges
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.positions import compute_positions
 from tests.promises.checker.signed_entries import SignedEntries
-from tests.promises.checker.timeline import Timeline
+from tests.promises.checker.timeline import METER_MODES, Timeline
 
 PROMISES = {
     "saved": "an entry with a receipt is at that position of the final ledger",
@@ -87,6 +92,32 @@ class Verdict:
                 yield f"    {text[:MAX_PRINTED_VIOLATION_LENGTH]}"
 
 
+def check_metered_lines(district, signed, positions, documents, has_false_meter, verdict):
+    charges = compute_charges(district, signed, positions, documents)
+    bills.check_reading_lines(documents, charges, verdict)
+    shares.check_shares(district, documents, charges, verdict)
+    shares.check_silent_premiums(district, documents, charges, verdict)
+    shares.check_feeder_gaps(district, signed, signed.select_unruled(documents), charges, verdict)
+    peaks.check_peak_charges(district, documents, charges, has_false_meter, verdict)
+
+
+def check_accounts(district, ledger, signed, documents, timeline, verdict):
+    positions = compute_positions(district, ledger, documents)
+    bills.check_waivers(ledger, documents, verdict)
+    bills.check_bills(district, signed, positions, documents, timeline, verdict)
+    has_false_meter = any(fault.mode in METER_MODES for fault in timeline.faults)
+    check_metered_lines(district, signed, positions, documents, has_false_meter, verdict)
+    penalties.check_penalties(ledger, signed.select_unruled(documents), verdict)
+    penalties.check_holds(documents, verdict)
+    penalties.check_withdrawn_supply(district, positions, documents, verdict)
+    cuts.check_cuts(district, ledger, signed, documents, verdict)
+    bills.check_deposits(documents, verdict)
+    bills.check_settlement_order(district, ledger, verdict)
+    drift.check_shifts(ledger, verdict)
+    drift.check_accounts(ledger, positions, verdict)
+    drift.check_metered_drift(district, ledger, signed, documents, verdict)
+
+
 def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_intervals=()):
     """Solves may fail only in `infeasible_intervals`, which count from the district's first interval.
 
@@ -107,18 +138,13 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_inter
     signed = SignedEntries(district, ledger)
     documents = bills.collect_bills(district, history, ledger, verdict)
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
-    positions = compute_positions(district, ledger, documents)
-    bills.check_waivers(ledger, documents, verdict)
-    bills.check_bills(district, signed, positions, documents, timeline, verdict)
-    bills.check_deposits(documents, verdict)
-    bills.check_settlement_order(district, ledger, verdict)
+    check_accounts(district, ledger, signed, documents, timeline, verdict)
     corrections.check_corrections(district, ledger, signed, timeline, verdict)
-    drift.check_shifts(ledger, verdict)
-    drift.check_accounts(ledger, positions, verdict)
     tampering.check_accepted_bids(district, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)
     tampering.check_flagged_members(ledger, timeline, verdict)
     tampering.check_flagged_attacks(ledger, timeline, verdict)
+    tampering.check_forged_bids(district, ledger, verdict)
     progress.check_rolls(ledger, timeline, verdict)
     progress.check_failures(
         ledger, {district.first_interval + offset for offset in infeasible_intervals}, verdict

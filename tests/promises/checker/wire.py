@@ -13,7 +13,7 @@ from msgspec.msgpack import decode, encode
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
 READ_FAILURE_TAG, BLOCK_TAG = 4, 3
 BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG, RESTRICTION_TAG = 1, 2, 3, 5, 8
-TARIFF_TAG = 31
+RULING_TAG, TARIFF_TAG = 22, 31
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED, WITHDRAWN, SUPERSEDED = range(6)
 CORRECTION = 3
@@ -164,6 +164,7 @@ class District:
         self.price_cap_micros_per_kwh = named.get("billing.price_cap_micros_per_kwh", 4_000_000)
         scarcity_cap_ppm = named.get("billing.scarcity_cap_ppm", 250_000)
         self.scarcity_cap_micros_per_kwh = self.price_cap_micros_per_kwh * scarcity_cap_ppm // 1_000_000
+        self.peak_micros_per_kw = named.get("billing.peak_charge_micros_per_kw", 0)
         # By feeder and market: the draw and the supply limit.
         self.feeder_limits_w = {
             (feeder, market): named[key]

@@ -1,0 +1,65 @@
+"""A penalty or a hold needs its cause on the ledger. The amounts depend on state that no block shows."""
+
+import numpy as np
+
+from tests.promises.checker.lines import (
+    FAILED_SOLVE,
+    HELD,
+    PENALTY,
+    RESTITUTION,
+    WITHDRAWN_SUPPLY,
+    check_lines,
+    sum_lines,
+)
+from tests.promises.checker.wire import HORIZON, INFEASIBLE, QWH_PER_KWH, UNCONVERGED
+
+
+def check_penalties(ledger, documents, verdict):
+    """`documents` must precede every ruling, which can charge any site."""
+    flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
+    failed = [solve for solve in ledger.solves.values() if solve.failure_cause in (INFEASIBLE, UNCONVERGED)]
+    failed_intervals = {solve.first_interval + offset for solve in failed for offset in range(HORIZON)}
+    for document in documents:
+        flagged_sites = {flag.site for height, flag in flags if height <= document.height}
+        for bill in document.bills:
+            has_cause = {
+                PENALTY: bill.site in flagged_sites,
+                RESTITUTION: False,
+                FAILED_SOLVE: document.interval in failed_intervals,
+            }
+            for kind, is_allowed in has_cause.items():
+                if (amount_micros := sum_lines(bill, kind)) < 0 or (amount_micros and not is_allowed):
+                    text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
+                    verdict.fail("billed", f"{text} in line {kind} without a cause")
+
+
+def check_holds(documents, verdict):
+    held_micros = {}
+    for document in documents:
+        for bill in document.bills:
+            check_lines(bill, {(HELD, None): bill.held - held_micros.get(bill.site, 0)}, verdict)
+            held_micros[bill.site] = bill.held
+
+
+def check_withdrawn_supply(district, positions, documents, verdict):
+    """Sites that bought back supply at a scarce price pay at most the buyers' gain, and suppliers get it."""
+    for document in documents:
+        amounts_micros = np.array([sum_lines(bill, WITHDRAWN_SUPPLY) for bill in document.bills])
+        has_withdrawn, gain_micros = np.zeros(len(amounts_micros), bool), 0
+        if position := positions.get(document.interval):
+            old_w = np.zeros_like(position.power_w)
+            for trade in position.trades:
+                is_scarce = trade.site_prices >= district.scarcity_cap_micros_per_kwh
+                has_withdrawn |= (is_scarce & (old_w < 0) & (trade.power_w > old_w)).any(1)
+                old_w = trade.power_w
+            values_micros = position.power_w * position.site_prices // QWH_PER_KWH
+            gain_micros = (values_micros - position.traded_micros).clip(0).sum()
+        has_supplied = np.array([min(bill.metered_wh) < 0 for bill in document.bills])
+        errors = {
+            "charges a site that withdrew no supply": (amounts_micros[~has_withdrawn] > 0).any(),
+            "compensates a site that supplied nothing": (amounts_micros[~has_supplied] < 0).any(),
+            "charges more than the buyers gained": amounts_micros.clip(0).sum() > gain_micros,
+            "compensates more than it charges": amounts_micros.sum() < 0,
+        }
+        for error in filter(errors.get, errors):
+            verdict.fail("billed", f"line {WITHDRAWN_SUPPLY} of interval {document.interval} {error}")
