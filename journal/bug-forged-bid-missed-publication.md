@@ -10,6 +10,9 @@
 **Fix:** Each colluder forges in every round. On overloaded cores, 1 of 24 runs still had no flag, probably because the sites had left those relays
 in the cold first solve. So the test repeats the step at its end; its other steps and its assertions remain.
 
-**Test:** The same one. In the two runs that were inspected, both steps raised the flag.
+That let the second step excuse the first. So the test now requires a flag for every forged last bid, and repeats the first step until it has one.
+With four districts on three cores, 5 of 15 runs of that step had none: valid bids had replaced all forged ones.
+
+**Test:** The same one.
 
 **Cost:** One more solve in that test.

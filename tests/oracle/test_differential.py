@@ -84,6 +84,11 @@ def test_every_price_of_a_drift_solve_is_accurate():
     assert [verdict for verdict in run_district(7017, 8, 40) if verdict.list_violations()] == []
 
 
+@mark_known_bug("a real draw beyond the metered range needs credit, as a phantom one does")
+def test_losses_do_not_cut_a_real_draw():
+    assert [verdict for verdict in run_district(7020, 6, 40) if verdict.list_violations()] == []
+
+
 def test_comparison_detects_a_harmless_shift_that_is_dropped(monkeypatch):
     monkeypatch.setattr(solve_lifecycle, "find_harmful_shifts", lambda _, solve: solve.task.shift_w != 0)
     driver = StressedDistrict(1, max_site_count=12).driver

@@ -10,6 +10,8 @@ from tests.promises.checker.verdict import PROMISES, judge_history
 
 pytestmark = pytest.mark.district
 
+MAX_FORGERY_ATTEMPT_COUNT = 6
+
 
 def run_and_judge(directory, size, *names, **options):
     report, problems = run_campaigns(names, directory, *size, **options)
@@ -46,20 +48,34 @@ def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
     assert report.simulated_minutes > 180
 
 
+def check_first_solve_flags_a_forgery(directory, report, verdict):
+    """On a slow machine the colluding sites can leave their relays, and so replace their forged bids.
+
+    The attack is repeated only if the ledger shows that, since no last bid was then forged.
+    """
+    for attempt in range(MAX_FORGERY_ATTEMPT_COUNT):
+        if attempt:
+            report, problems = run_campaigns(["corrupt_tags"], directory / str(attempt), 16, 7)
+            verdict = judge_history(read_history(directory / str(attempt) / HISTORY_FILE_NAME))
+            assert (problems, verdict.violations) == ([], {})
+        assert verdict.counts["unflagged forgeries"] == 0
+        last_height = verdict.solves[0][0].last_height
+        if any(flag.rule == "bad_signature" and flag.height <= last_height for flag in report.flags):
+            return
+    pytest.fail(f"no forged bid reached the publication check in {MAX_FORGERY_ATTEMPT_COUNT} attempts")
+
+
 def test_byzantine_validators_alone_and_mixed(tmp_path):
-    # In the slow first solve, the colluding sites may leave their relays and replace their forged bids.
     report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed", "corrupt_tags")
     check_solve_counts(verdict, 13)
     full_submission_count = 16 * sum(solve.round_count for solve in report.solves)
     assert sum(solve.submission_count for solve in report.solves) < 0.7 * full_submission_count
     assert verdict.counts["false replies refused"] > 0
-    assert ("bad_signature", None) in list_flags(report)
-    # A flag in one solve excuses no forged last bid in another.
-    assert verdict.counts["unflagged forgeries"] == 0
     modes = ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate")
     equivocators = report.events[modes.index("equivocate")].validators + report.events[-3].validators
     accused = {validator for rule, validator in list_flags(report) if rule == "vote_equivocation"}
     assert accused <= set(equivocators)
+    check_first_solve_flags_a_forgery(tmp_path, report, verdict)
 
 
 def test_floods_are_refused_while_solves_go_on(tmp_path):

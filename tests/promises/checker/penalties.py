@@ -18,7 +18,9 @@ def check_penalties(ledger, documents, verdict):
     """`documents` must precede every ruling, which can charge any site."""
     flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
     failed = [solve for solve in ledger.solves.values() if solve.failure_cause in (INFEASIBLE, UNCONVERGED)]
-    failed_intervals = {solve.first_interval + offset for solve in failed for offset in range(HORIZON)}
+    failed_intervals = {
+        solve.first_interval + offset for solve in failed if not solve.is_retried for offset in range(HORIZON)
+    }
     for document in documents:
         flagged_sites = {flag.site for height, flag in flags if height <= document.height}
         for bill in document.bills:

@@ -1,0 +1,15 @@
+# A site's trading losses cut its real draw, and lower the price
+
+**Found by** the comparison with the central solver, once its driver stopped resetting credit. **Open.**
+
+**How it showed.** In 3 of 100 random districts, a standby plant that had not shown mainly supply got a large load of its own. Its losses on earlier trades had used up all or most of its credit, so its row was cut, in one to 15 kW of a connection of 1,507.
+Six of 1,200 solves missed the bounds. In the worst, the price was 0.16 instead of 3.00, and the cost was 22% off. The rows were marked as cut, so the site would pay no fee.
+
+**Cause.** Draw beyond the metered range needs credit. A retry widens only a range that raises the price or fails the solve.
+
+**Attempt.** With every equipped site's draw exempt from its losses, as its supply is, none of the three districts had a cut in the solve that first missed. The tests of the attacks' gains passed, and three tests of the credit rule failed.
+It was not kept: every new site counts as equipped, and one that has lost all its collateral could then go on buying what its meter has never shown, at the other members' risk.
+
+**Why it stays open.** Until the interval is metered, that need has the same bids as a phantom one. The site can restore its credit with more collateral.
+
+**Test.** `test_losses_do_not_cut_a_real_draw` in `tests/oracle/test_differential.py`, which is expected to fail.
