@@ -13,9 +13,12 @@ It verifies a certificate only after a conflict, so replays stay cheap. An obser
 
 A conflict stops a client only if over `f` of its signers still hold their seats. Otherwise the leaked keys of replaced validators could stop every service.
 
-**Limits:** A service that is cut off until the new branch has passed its height may get no conflicting header. One that has followed more than `f` lost replacements
+An agent that was paused until the new branch had passed its height got no conflicting header, and bid on that branch. So a client that reconnects sends a `BranchCheck` with its height
+before the disconnect, and each validator answers with its header of that height. Sending the verifier's current height failed on real processes, probably because the agent's reader had reached the new branch first.
+
+**Limits:** A validator that has moved that block, or has yet to backfill it, gives no answer. A service that was stopped has no header to compare. One that has followed more than `f` lost replacements
 may take the new branch for a forgery. So every service is restarted after a loss.
 
-**Tests:** `tests/client/test_forks.py` and `tests/health/test_fork_exit.py`.
+**Tests:** `tests/client/test_forks.py`, `tests/simulator/test_branch_checks.py` and `tests/health/test_fork_exit.py`.
 
-**Cost:** A few comparisons per update; not measured.
+**Cost:** A few comparisons per update, and one header per reconnection; not measured.

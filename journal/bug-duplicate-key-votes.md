@@ -9,6 +9,8 @@ It rejoins with a new nonce once the address leads to it, or the reports end. A 
 
 **Limits.** A copy that cannot reach the card's address votes until `f + 1` peers have noticed it. It dials only lower seats, so for the first `f + 1` seats only those peers' statuses name it.
 
+No complete fix is possible. Two processes that reach different peers each look like the only one, until reports arrive. A failed probe and `f` reports also occur without a copy, behind a router and beside liars, who could then stop every such validator. A [copied data directory](bug-backups-fork-beside-slow-peer.md) only delays the first vote until the copy has rejoined.
+
 **Cost.** The first vote after a start waits for one handshake, or for 3 s where a router drops a machine's packets to its own address.
 
 **Test.** `test_unreachable_port_and_duplicate_key_are_reported` checks that the copy does not vote.

@@ -23,6 +23,7 @@ These were worked through on paper:
 | --- | --- |
 | Each validator applies the quotas by signer | A relay can replay every member's entries. At 400 sites their quotas add up to more than its pool allows today. |
 | Charging a block's rejections to the relay that each batch names | Batches are not signed, so a faulty leader could exhaust every honest relay's budget. |
+| Charging a fetched batch to the peer that served it, which needs no signature | A faulty relay can have an honest leader serve its batches, and so use up that leader's budget. |
 | A limit on a block's rejected bytes | A leader learns of rejections only by executing, and must include reported batches. |
 
 A fix needs signed batches and budgets in the replicated state, which also end a leader's duty to include a batch. That would bound [reported spam](bug-padded-and-reported-batches.md) too. Until then, a quorum can replace the validator.

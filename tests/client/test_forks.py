@@ -2,13 +2,14 @@
 
 import asyncio
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
 
 from gridquorum.client import Observer, SiteClient, Verifier
 from gridquorum.protocol.changes import SeatReplacement
-from gridquorum.protocol.client_messages import ReadResult, Update
+from gridquorum.protocol.client_messages import BranchCheck, ReadResult, Update
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.proofs import Proof
@@ -93,3 +94,21 @@ async def test_observer_does_not_extend_a_page_with_another_branch():
     with closing(Observer(Verifier(cluster.genesis), KEY, headers.append, first_height=1)):
         await wait_until(lambda: errors or len(headers) == 3)
     assert headers == expected and isinstance(errors[0], SafetyError)
+
+
+@run_in_loop
+async def test_reconnected_client_asks_each_validator_for_its_height_before_the_outage():
+    verifier = Verifier(GENESIS)
+    client = SiteClient(verifier, KEY, 0, lambda: None)
+    client.close()
+    client.handle_message(0, Update(create_proof(5, 50), None, None, ()))
+    client.handle_disconnect(0)
+    # As a reader does that shares `verifier`.
+    verifier.verify_proof(create_proof(20, 2000))
+    for validator in (1, 2):
+        connection = client.links.connections[validator] = Mock()
+        client.handle_connect(validator)
+        connection.send.assert_any_call(encode(BranchCheck(5)))
+        client.handle_message(validator, Update(create_proof(30, 3000), None, None, ()))
+    with pytest.raises(SafetyError):
+        client.handle_message(2, Update(create_proof(5, 1500), None, None, ()))

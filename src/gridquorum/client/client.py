@@ -8,7 +8,8 @@ from gridquorum.client.links import Links, create_validator_order
 from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
 from gridquorum.network import Connection
-from gridquorum.protocol.client_messages import Refusal, ServerMessage, Update
+from gridquorum.protocol.client_messages import BranchCheck, Refusal, ServerMessage, Update
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -36,6 +37,9 @@ class Client:
         )
         # The validators that have let a site's entry time out, from the earliest on.
         self._late_validators: list[int] = []
+        # The verifier's height at the latest update, and at the last one before the latest disconnect.
+        # A reader that shares the verifier may follow a new branch before this client has reconnected.
+        self._update_height = self._disconnect_height = 0
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -60,9 +64,12 @@ class Client:
         self.links.set_width(0)
 
     def handle_connect(self, validator: int) -> None:
+        if self._disconnect_height:
+            self.links.connections[validator].send(encode(BranchCheck(self._disconnect_height)))
         self.outbox.resend_entries()
 
     def handle_disconnect(self, validator: int) -> None:
+        self._disconnect_height = self._update_height
         self._schedule_maintenance()
         self.outbox.resend_entries()
 
@@ -80,6 +87,7 @@ class Client:
             # Subscribers skip updates below their height, which is where another branch begins.
             self.verifier.check_branch(message.proof)
             self.handle_update(validator, message)
+            self._update_height = self.verifier.highest_height
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
             _logger.debug("validator %d refused an entry: %r", validator, message.cause)

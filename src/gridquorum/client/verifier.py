@@ -43,6 +43,11 @@ class Verifier:
         """Of the latest known epoch."""
         return self._epochs.committee
 
+    @property
+    def highest_height(self) -> int:
+        """Of a verified header; 0 without one."""
+        return self._highest_header.context.height if self._highest_header else 0
+
     def follow_handovers(self, handovers: Handovers) -> None:
         for proof in handovers:
             self.check_branch(proof)

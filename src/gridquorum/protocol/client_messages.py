@@ -83,7 +83,16 @@ class RowRequest(Record, frozen=True, tag=5):
     solve: Counter
 
 
-ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest
+class BranchCheck(Record, frozen=True, tag=6):
+    """Asks for an update of the client's highest height, which shows whether a loss has discarded that block.
+
+    A validator below `height` answers before its first later update.
+    """
+
+    height: Counter
+
+
+ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest | BranchCheck
 
 
 class Receipt(Record, frozen=True):

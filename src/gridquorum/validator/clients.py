@@ -7,6 +7,7 @@ from typing import Final
 from gridquorum import market
 from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.client_messages import (
+    BranchCheck,
     ClientMessage,
     Read,
     Receipt,
@@ -105,6 +106,9 @@ class ClientService:
                 session.requested_solve, schedule = message.solve, self._chain.tip.header.outcome.schedule
                 if schedule and schedule.solve >= message.solve and session.lacks_schedule(schedule):
                     self._push_tip([client])
+            case BranchCheck():
+                session.unchecked_height = message.height
+                self._answer_branch_check(client)
             case Read():
                 self._outbox.send_to_client(
                     client,
@@ -229,7 +233,12 @@ class ClientService:
     ) -> None:
         if client in self._sessions.suspended and not receipts:
             return
+        self._answer_branch_check(client)
         if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
+            self._outbox.send_to_client(client, update)
+
+    def _answer_branch_check(self, client: Client) -> None:
+        if update := self._updates.answer_branch_check(self._sessions[client]):
             self._outbox.send_to_client(client, update)
 
     def _set_subscription(self, client: Client, subscription: Subscribe | None) -> None:

@@ -28,6 +28,8 @@ class Session:
     binding_schedule_height: int = 0
     # Of this client's latest RowRequest.
     requested_solve: int | None = None
+    # Of this client's unanswered BranchCheck.
+    unchecked_height: int | None = None
     # The epoch up to which this client was sent the handovers.
     epoch: int = 0
     awaited_digests: BoundedMap[Digest, None] = field(default_factory=lambda: BoundedMap(MAX_RECEIPT_COUNT))
@@ -80,6 +82,14 @@ class UpdateBuilder:
             if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
                 session.binding_schedule_height = session.schedule_height
         return Update(proof, request, row, receipts, handovers, session.is_acting_relay, tags)
+
+    def answer_branch_check(self, session: Session) -> Update | None:
+        """Return None unless one is due. A block that was moved or is missing gets no answer."""
+        if (height := session.unchecked_height) is None or height > self._chain.height:
+            return None
+        session.unchecked_height = None
+        proof = self._store.read_proof(height)
+        return Update(proof, None, None, (), self._take_handovers(session)) if proof else None
 
     def _take_handovers(self, session: Session) -> tuple[Proof, ...]:
         epochs = self._chain.epochs

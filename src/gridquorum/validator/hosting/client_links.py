@@ -12,6 +12,7 @@ from gridquorum.network.buffer_limit import BufferLimit
 from gridquorum.network.listener import MAX_CONNECTIONS_PER_KEY, divide_descriptors
 from gridquorum.protocol.client_messages import (
     MAX_CLIENT_MESSAGE_SIZE,
+    BranchCheck,
     RowRequest,
     ServerMessage,
     StatusRequest,
@@ -43,7 +44,7 @@ RESERVED_DESCRIPTOR_COUNT: Final = 128
 # How the messages of bounded cost begin: a short MessagePack array, and their tag. Any other may be a read.
 _CHEAP_FRAME_STARTS: Final = frozenset(
     encode((message_type.__struct_config__.tag, *[None] * field_count))[:2]
-    for message_type in (Submit, Subscribe, RowRequest, StatusRequest)
+    for message_type in (Submit, Subscribe, RowRequest, StatusRequest, BranchCheck)
     for field_count in range(len(message_type.__struct_fields__) + 1)
 )
 
