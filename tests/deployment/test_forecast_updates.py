@@ -187,6 +187,10 @@ def test_row_that_would_end_before_its_stated_end_is_refused(grid, text):
         ("start,end,base\n27.03.2027 23:00,28.03.2027 00:00,400", 4),
         ("date,from,to,base\n27.03.2027,23:00,23:30,400", 2),
         ("date,from,to,valid_to,base\n27.03.2027,23:00,23:30,31.12.2027,400", 2),
+        ("time,date,base\n23:00,27.03.2027,400", 1),
+        ("date,weekday,to,from,base\n27.03.2027,Sat,23:30,23:00,400", 2),
+        ("UTCTime,base\n27.03.2027 22:00,400", 1),
+        *((f"time,zone,base\n27.03.2027 23:00,{zone},400", 1) for zone in ("CET", "+01:00", "DE-LU")),
         ("end,base,start\n28.03.2027,400,27.03.2027 23:00", 4),
         ("start_date,start_time,end_date,end_time,base\n27.03.2027,23:00,28.03.2027,00:00,400", 4),
         ("start,end,base\n2027-03-28T00:00+02:00,2027-03-27T22:30Z,400", 2),
@@ -201,6 +205,14 @@ def test_row_holds_until_its_stated_end(grid, text, interval_count):
     forecasts.accept("test", text.encode(), START)
     expected = [2000, *[400] * interval_count, 2000]
     assert list(forecasts.forecast.get_series("base", START + 91, interval_count + 2)) == expected
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/London", "+02:00", "BST"])
+def test_row_whose_zone_cell_contradicts_the_default_is_refused(grid, zone):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    with pytest.raises(InputError, match="not Europe/Berlin time; declare the file's `timezone`"):
+        forecasts.accept("test", f"Datum;von;Zeitzone;base\n27.03.2027;23:00;{zone};400".encode(), START)
 
 
 def test_patch_keeps_each_column_to_its_own_end(root):

@@ -72,6 +72,24 @@ def test_backlog_survives_a_crash_while_it_is_being_stored(root, broker, agent):
         wait_until(lambda: equipment.outputs["status"] is None)
 
 
+def test_refused_set_points_are_a_problem_until_the_broker_accepts_them(root, broker, agent):
+    (root / "acl").write_text("topic gridquorum/in/#\ntopic gridquorum/out/+\ntopic read gridquorum/out/#\n")
+    broker.config.write_text(
+        f"{'' if os.geteuid() else 'user root'}\n{broker.config.read_text()}acl_file {root}/acl\n"
+    )
+    broker.start()
+    with closing(Equipment(broker.port)) as equipment:
+        agent.start()
+        wait_until(lambda: equipment.get_status("site"))
+        assert equipment.send_input("forecast", create_forecast(int(time.time() // INTERVAL_S), 0.5)) is None
+        cause = "refused the publication on gridquorum/out/set-points/"
+        wait_until(lambda: cause in str(equipment.get_status("problems")))
+        (root / "acl").write_text("topic gridquorum/#\n")
+        broker.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: cause not in str(equipment.get_status("problems")))
+        wait_until(lambda: any(name.startswith("set-points/") for name in list(equipment.outputs)))
+
+
 def write_certificate(directory, address):
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
     name, day = x509.Name.from_rfc4514_string("CN=broker"), datetime.timedelta(days=1)

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing
+from itertools import pairwise
 
 import pytest
 
@@ -119,6 +120,11 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
             solves = (item for item in report["solves"] if item["start_ms"] >= start_ms)
             results = [(item["trigger"], item["site_count"] - item["held_site_count"]) for item in solves]
             causes = {cause for cause, count in results if count == SITE_COUNT}
+            # A site's withdrawal ends the open solve without a schedule, and its restart keeps the trigger.
+            if any(
+                first == (cause, 0) and count == SITE_COUNT for first, (cause, count) in pairwise(results)
+            ):
+                causes.add("restart")
             return causes.intersection(triggers or causes) and report
 
         return wait_until(read_report)
@@ -154,7 +160,8 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         set_minute(3)
         asyncio.run(wait_until_idle(trial.district.genesis, read_key_file(directory / "auditor.key")))
         set_minute(5)
-        wait_for_set_points(5, "request")
+        # That still happens if the clock's step makes a drift solve due.
+        wait_for_set_points(5, "request", "restart")
         state_directory = tmp_path / "b" / "site-0003" / "state"
         wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
         for share in shares:

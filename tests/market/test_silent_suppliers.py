@@ -8,7 +8,7 @@ from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
-from gridquorum.site.specification import CurtailableLoad, Generator
+from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator
 from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import create_limited_scenario
 from tests.market.metered_district import create_scenario
@@ -58,6 +58,23 @@ def test_fallback_after_an_outage_and_its_shift_balances_the_next_day(market, su
     )
     district = start_district(sites, events)
     district.run_until(95)
+    assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize("load_kw", [30, 200])
+def test_boilers_fallback_follows_a_load_change(load_kw):
+    office, laundry = (
+        create_site(site_id, FixedLoad("heat", 1.0, scale_kw), heat=(400, 0))
+        for site_id, scale_kw in (("office", 300), ("laundry", load_kw))
+    )
+    events = (
+        DeviceOutage(("laundry",), "fixed_load", at_minute=2),
+        SiteSilent(sites=("boiler",), at_minute=20),
+    )
+    district = start_district(
+        (create_grid_site(2000, 1000), create_boiler_site(2000), office, laundry), events
+    )
+    district.run_until(50)
     assert list_final_failures(district) == []
 
 

@@ -36,7 +36,8 @@ class Site:
         commitment = Commitment(interval, interval, interval, interval, encode_vector32(plan.power_w))
         self.controller.adopt_commitment(commitment, plan)
 
-    def restart(self):
+    def restart(self, *added_devices):
+        self._devices += added_devices
         data = msgspec.json.encode(self.controller.update_record())
         self._start_controller(msgspec.json.decode(data, type=SiteRecord))
 
@@ -61,7 +62,11 @@ class Site:
     def _start_controller(self, record):
         names = [device.type_name for device in self._devices]
         self.controller = Controller(
-            create_planner(*self._devices), names, record, self.time_ms // INTERVAL_MS
+            create_planner(*self._devices),
+            names,
+            record,
+            self.time_ms // INTERVAL_MS,
+            elapsed_ms=self.time_ms % INTERVAL_MS,
         )
 
 

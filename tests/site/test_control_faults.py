@@ -407,6 +407,37 @@ def test_outage_counts_also_if_it_is_reported_after_its_expected_return(report_m
     assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 60 / 0.95], abs=0.01)
 
 
+def test_later_booking_keeps_the_energy_since_an_arrival_within_the_interval():
+    site = Site(spec.EvCharger(150, (session := create_session(1, 90, 40),)))
+    site.set_minute(1)
+    override = Override("ev_charger", {"power_kw": 150}, create_session(0, 13, 1).departure)
+    site.controller.apply_override("test", override, site.time_ms)
+    site.set_minute(14)
+    site.measure("ev_charger", sessions=(session, create_session(105, 200, 60)))
+    assert plan_charge_kwh(site) == pytest.approx(10 + 60, abs=0.01)
+
+
+def test_lowered_session_energy_counts_the_elapsed_part_of_the_interval():
+    site = Site(spec.EvCharger(150, (create_session(0, 60, 150),)))
+    site.set_minute(10)
+    site.measure("ev_charger", sessions=(create_session(0, 60, 25),))
+    assert site.list_set_points("ev_charger")[:4] == pytest.approx([0] * 4, abs=0.01)
+
+
+@pytest.mark.parametrize("restart_minute", [13, 16])
+def test_restart_with_an_added_device_keeps_the_effect_of_earlier_set_points(restart_minute):
+    site = Site(BATTERY)
+    site.set_minute(12)
+    site.time_ms = START * INTERVAL_MS + restart_minute * 60_000
+    site.restart(spec.FixedLoad("electricity", 1.0, 0.001), spec.Generator("electricity", 200, 0.0))
+    interval = site.controller.interval
+    assert site.controller.planner.timelines[0].get_elapsed_fraction(interval) == pytest.approx(
+        restart_minute % 15 / 15
+    )
+    stored_kwh = site.controller.planner.project_states(interval)[0]
+    assert stored_kwh == pytest.approx(200 - 200 / 0.95 * restart_minute / 60, abs=0.01)
+
+
 def test_brief_step_back_does_not_move_a_trip():
     site = Site(BATTERY)
     site.set_minute(18)

@@ -27,6 +27,7 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 
 RECONNECT_DELAY_S: Final = 1
+REPUBLISH_DELAY_S: Final = 3
 MAX_UNACKNOWLEDGED_COUNT: Final = 64
 # It applies only to QoS 0, since a broker limits its unacknowledged messages.
 MAX_QUEUED_MESSAGE_COUNT: Final = 4096
@@ -86,6 +87,11 @@ class MqttSession:
         self._reported_errors: set[str] = set()
         # Why inputs cannot arrive: the first error since the latest subscription.
         self._error: str | None = None
+        # By packet identifier, the outputs that await their acknowledgement; by name, those that it refused.
+        self._pending_names: dict[int, str] = {}
+        self._refusals: dict[str, str] = {}
+        self._retry: asyncio.TimerHandle | None = None
+        self.on_refusal_change: Callable[[], object] = lambda: None
         self._client = client = _create_client(config, config_path, public_key, is_persistent)
         client.will_set(self._get_output_topic("status"), _ABSENT_STATUS, AT_LEAST_ONCE, retain=True)
         loop = asyncio.get_running_loop()
@@ -96,6 +102,7 @@ class MqttSession:
         client.on_connect = lambda *arguments: call_soon(self._handle_connack, arguments[2:4])
         client.on_unsubscribe = lambda *_: call_soon(self._messages.put_nowait, _Event.ROUND_TRIP)
         client.on_subscribe = lambda *arguments: call_soon(self._handle_suback, arguments[3])
+        client.on_publish = lambda *arguments: call_soon(self._handle_puback, arguments[2:4])
         client.on_message = lambda *arguments: call_soon(self._queue_message, arguments[2])
         client.on_disconnect = lambda *_: call_soon(self._handle_error, "the connection was closed")
         # The client passes no cause, but calls this while it handles the exception.
@@ -117,16 +124,16 @@ class MqttSession:
         try:
             await self._accept_inputs()
         finally:
-            client.on_disconnect = None
+            client.on_disconnect = client.on_publish = None
             # The broker discards the will after a DISCONNECT.
             client.publish(self._get_output_topic("status"), _ABSENT_STATUS, retain=True)
             client.disconnect()
             await asyncio.to_thread(client.loop_stop)
 
     def list_problems(self) -> list[Problem]:
-        if self._error is None:
+        if (error := self._error or min(self._refusals.values(), default=None)) is None:
             return []
-        return [Problem(ProblemCode.NO_BROKER, f"MQTT broker {self._config.host}: {self._error}")]
+        return [Problem(ProblemCode.NO_BROKER, f"MQTT broker {self._config.host}: {error}")]
 
     def set_outputs(self, outputs: Mapping[str, object]) -> None:
         """Publish the values that have changed, and all of them after each reconnection."""
@@ -168,8 +175,26 @@ class MqttSession:
                 self._error = f"it refused the subscription to {topic}"
                 _logger.warning("the broker refused the subscription to %s; check its access control", topic)
         # By now the client has resent its unacknowledged outputs, so none can replace a newer one.
-        self._published, self._reported_errors = {}, set()
+        self._published, self._reported_errors, self._refusals = {}, set(), {}
         self.set_outputs(self._outputs)
+
+    def _handle_puback(self, puback: tuple[int, ReasonCode]) -> None:
+        identifier, reason = puback
+        if (name := self._pending_names.pop(identifier, None)) is None:
+            return
+        was_refused = self._refusals.pop(name, None) is not None
+        if reason.is_failure:
+            self._refusals[name] = f"it refused the publication on {self._get_output_topic(name)}: {reason}"
+            loop = asyncio.get_running_loop()
+            self._retry = self._retry or loop.call_later(REPUBLISH_DELAY_S, self._publish_refused_outputs)
+        if was_refused != reason.is_failure:
+            self.on_refusal_change()
+
+    def _publish_refused_outputs(self) -> None:
+        """The broker may have reloaded its access control."""
+        self._retry = None
+        for name in self._refusals.keys() & self._outputs.keys() if self._published is not None else ():
+            self._publish(name, self._outputs[name], is_retained=True)
 
     def _handle_error(self, cause: str) -> None:
         self._published, self._error = None, self._error or cause
@@ -239,9 +264,10 @@ class MqttSession:
         self._has_message_since_round_trip = False
 
     def _publish(self, name: str, value: object, is_retained: bool) -> None:
-        self._client.publish(
+        message = self._client.publish(
             self._get_output_topic(name), msgspec.json.encode(value), AT_LEAST_ONCE, is_retained
         )
+        self._pending_names[message.mid] = name
 
     def _get_output_topic(self, name: str) -> str:
         return f"{self._config.topic_prefix}/out/{name}"

@@ -19,7 +19,7 @@ from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, S
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
@@ -220,7 +220,7 @@ class AgentCore:
             return False
         self.advance_time()
         # The first prices that the site has answered improve the fallback most.
-        if self.row is None or (self.row.is_held and not row.is_held) or self.planner.has_grid:
+        if self.row is None or (self.row.is_held and not row.is_held) or self._is_balancing:
             self._fallback_review_interval = 0
         self._schedule_solve, self.row = schedule.solve, row
         plan = None
@@ -238,6 +238,11 @@ class AgentCore:
         if plan is not None and plan.problem.remainder is None and prices is not None:
             self.planner.record_own_row(row.first_interval, power_w, prices, self._shift_w)
         return True
+
+    @property
+    def _is_balancing(self) -> bool:
+        """Whether the site may be the only one that follows a market's loads, so its fallback must too."""
+        return self.planner.has_grid or self.planner.specification.limits[HEAT].lower_w < 0
 
     def advance_time(self) -> None:
         self.controller.set_time(self.clock.get_time_ms())
@@ -271,7 +276,7 @@ class AgentCore:
             change_w = np.abs(power_w.astype(np.int64) - standing_w)
             widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
             has_changed = (change_w.mean(axis=1) > FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).any()
-            if not (has_changed or (self.planner.has_grid and change_w.max() > GRID_FALLBACK_CHANGE_W)):
+            if not (has_changed or (self._is_balancing and change_w.max() > GRID_FALLBACK_CHANGE_W)):
                 return None
         self._fallback = Fallback(
             self.site, self.take_sequence(), first_interval, encode_power_vector(power_w)

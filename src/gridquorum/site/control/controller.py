@@ -5,7 +5,7 @@ It has no clock, socket or file. A real site stores its record after each change
 
 import logging
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Final
 
@@ -54,8 +54,9 @@ class Controller:
         record: SiteRecord,
         interval: int,
         min_interval: int = 0,
+        elapsed_ms: int = 0,
     ) -> None:
-        """It plans no interval before `min_interval`, whatever time it is told."""
+        """It starts `elapsed_ms` into `interval`, and plans none before `min_interval`, whatever the time."""
         self.planner, self.record = planner, record
         self.on_change: Callable[[], object] = lambda: None
         self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
@@ -63,7 +64,7 @@ class Controller:
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
         planner.has_left = record.exit_interval is not None
-        self._time_ms = self._rewound_ms = interval * INTERVAL_MS
+        self._time_ms = self._rewound_ms = interval * INTERVAL_MS + elapsed_ms
         # By device: its state and elapsed fraction at `_rewound_ms`, from where the clock has stepped back.
         self._rewound_states: dict[int, tuple[float, float]] = {}
         self._load_devices(device_names, interval)
@@ -280,7 +281,7 @@ class Controller:
         stored = {(name, item.type_name): item for name, item in record.devices.items()}
         for name in device_names:
             if (item := record.pending_devices.pop(name, None)) is not None:
-                item.elapsed_fraction = 0.0
+                item.elapsed_fraction, item.planned_kw = 0.0, []
                 _end_expired_outage(item, interval)
                 stored.setdefault((name, item.type_name), item)
         record.devices = {}
@@ -324,17 +325,45 @@ class Controller:
                 timeline.record_state(self.interval, device.state, is_continued * device.elapsed_fraction)
         if is_continued and record.devices and record.devices_digest == self._devices_digest:
             planner.restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
+        elif (
+            is_continued
+            and record.devices_digest
+            and any(item.planned_kw for item in record.devices.values())
+        ):
+            self._replan_edited_devices(interval)
         else:
             self._plan_commitments()
         if interval > self.interval:
             self._advance_interval(interval)
 
+    def _replan_edited_devices(self, interval: int) -> None:
+        """The devices that remain have followed their stored plans until now. New ones start now."""
+        planner, devices = self.planner, list(self.record.devices.values())
+        length = max(len(item.planned_kw[0]) for item in devices if item.planned_kw)
+        plans_kw = [np.zeros((len(timeline.model.control_names), length)) for timeline in planner.timelines]
+        new_states = dict(enumerate(planner.project_states(self.interval)))
+        for index, device in enumerate(devices):
+            if np.shape(device.planned_kw) == plans_kw[index].shape:
+                plans_kw[index][:] = device.planned_kw
+                del new_states[index]
+        planner.restore_plan(plans_kw)
+        if interval > self.interval:
+            self._advance_interval(interval)
+        with self._keep_present_states(interval, excluded_indexes=new_states):
+            for index, state in new_states.items():
+                if state is not None:
+                    planner.timelines[index].record_state(interval, state, self._get_elapsed_fraction())
+            planner.discard_plan(interval)
+            self._plan_commitments()
+
     @contextmanager
-    def _keep_present_states(self, binding_interval: int) -> Iterator[None]:
+    def _keep_present_states(
+        self, binding_interval: int, excluded_indexes: Collection[int] = ()
+    ) -> Iterator[None]:
         """A row that is adopted within its interval has had no effect until now."""
         is_late = binding_interval <= self.interval and self._get_elapsed_fraction()
         states = {}
-        for index in range(len(self.record.devices) if is_late else 0):
+        for index in set(range(len(self.record.devices) if is_late else 0)).difference(excluded_indexes):
             states[index] = self._exceptions.project_state(index, self.interval, self._time_ms)
             self._exceptions.record_issued(index, self.interval, self._time_ms)
         yield
@@ -415,6 +444,7 @@ class Controller:
             return
         for problem in filter(None, (describe_unreachable_session(charger, item) for item in sessions)):
             _logger.warning("%s: %s", location, problem)
+        self._exceptions.record_elapsed_part(index, self._time_ms)
         delivered_kwh = require_state(self.planner.project_states(self.interval)[index])
         timeline.model = model = EvChargerModel(charger, previous.start_interval)
         old, new = previous.find_stay(self._time_ms), model.find_stay(self._time_ms)
@@ -422,9 +452,11 @@ class Controller:
         is_continued = old and new and old.intervals and old.intervals.start == new.intervals.start
         fraction = self._get_elapsed_fraction()
         if old is None or not is_continued or self.interval < old.intervals.start:
-            # Only a measurement since its arrival shows that this vehicle has received the energy.
+            # Only a measurement since its arrival shows that a new vehicle has received the energy.
             is_measured = new is not None and new.arrival_ms <= measured_ms
             delivered_kwh = is_measured * (measured_kwh + record.sum_issued_kwh(measured_ms))
+            if not is_measured and old and new and old.arrival_ms == new.arrival_ms:
+                delivered_kwh = record.sum_issued_kwh(new.arrival_ms)
         elif self.interval >= old.intervals.stop:
             # The model's state was reset after the last whole interval of the stay, which now goes on.
             delivered_kwh = record.session_kwh

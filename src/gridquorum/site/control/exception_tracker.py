@@ -140,7 +140,7 @@ class ExceptionTracker:
     def record_trip(self, index: int, trip_ms: int, time_ms: int) -> None:
         """Record the state at `time_ms`, less the effect of the set-points after `trip_ms`."""
         record = self._get_record(index)
-        self._record_elapsed_part(index, time_ms)
+        self.record_elapsed_part(index, time_ms)
         record.missed = _slice_issued(record.issued, trip_ms)
         idle = [replace(item, controls_kw=[0.0] * len(item.controls_kw)) for item in record.missed]
         self._replace_issued(index, idle)
@@ -168,14 +168,14 @@ class ExceptionTracker:
     def record_return(self, index: int, return_ms: int, time_ms: int) -> None:
         """A device that returned before its trip was reported has found its set-points unchanged."""
         record, timeline = self._get_record(index), self._planner.timelines[index]
-        self._record_elapsed_part(index, time_ms)
+        self.record_elapsed_part(index, time_ms)
         self._replace_issued(index, _slice_issued(record.missed, return_ms))
         record.missed = []
         if isinstance(timeline.model, GeneratorModel):
             # However short the outage was, the ramp begins at 0.
             timeline.record_state(self._planner.present_interval, 0.0)
 
-    def _record_elapsed_part(self, index: int, time_ms: int) -> None:
+    def record_elapsed_part(self, index: int, time_ms: int) -> None:
         """The timeline has outages in whole intervals, so the state at a change is recorded."""
         interval = self._planner.present_interval
         if time_ms > (interval + self._planner.timelines[index].get_elapsed_fraction(interval)) * INTERVAL_MS:

@@ -104,6 +104,7 @@ def read_profile_table(
     line_numbers: list[int] = []
     time_cells: list[str] = []
     end_cells: list[str] = []
+    zone_cells: list[str] = []
     rows: list[str] = []  # One string per row takes an eighth of the memory of one per cell.
     # Of each row: its number of fields, and whether any field beyond the header's has content.
     shapes: list[tuple[int, bool]] = []
@@ -115,9 +116,9 @@ def read_profile_table(
             if named_index is None and not any(map(is_date, cells[: len(header)])):
                 raise InputError(f"{location}: the row has no timestamp; remove a row of units")
             time_column = choose_time_column(path, header, cells, named_index, layout)
-        time_cell, end_cell = (
+        time_cell, end_cell, zone_cell = (
             " ".join(cells[index].strip() for index in column_indexes if index < len(cells))
-            for column_indexes in (time_column.indexes, time_column.end_indexes)
+            for column_indexes in (time_column.indexes, time_column.end_indexes, time_column.zone_indexes)
         )
         if _LABEL.match(time_cell):
             # A row such as "Total" is an error only if data follows it.
@@ -133,11 +134,12 @@ def read_profile_table(
         line_numbers.append(line_number)
         time_cells.append(time_cell)
         end_cells.append(end_cell)
+        zone_cells.append(zone_cell)
         rows.append(_CELL_SEPARATOR.join(["".join(cells[index : index + 1]) for index in indexes.values()]))
     if time_column is None or not rows:
         raise footer_error or InputError(f"{path}: there are no rows below the header")
 
-    parser = TimeParser(path, line_numbers, time_cells, end_cells, time_column, timezone)
+    parser = TimeParser(path, line_numbers, time_cells, end_cells, zone_cells, time_column, timezone)
     unix_seconds = parser.compute_unix_seconds(layout.date_order, timezone, plan_seconds)
     current_seconds = plan_seconds - INTERVAL_SECONDS
     for index, problem in _find_shape_errors(shapes, len(header)):

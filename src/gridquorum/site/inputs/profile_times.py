@@ -36,6 +36,8 @@ _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "ein
 _END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", "finish", "expires", "expiry"}
 # These distinguish a date's column from that of its time of day.
 _PART_WORDS = {"date", "time", "day", "datum", "zeit", "uhrzeit", "tijd", "enddate", "endtime"}
+_WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])")
+_ZONE_COLUMN_WORDS = {"zone", "timezone", "tz", "offset", "zeitzone", "tijdzone"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
@@ -65,6 +67,8 @@ class TimeColumn(NamedTuple):
     timezone: ZoneInfo | ZoneHint | None
     # Likewise of the rows' ends, if the others have their starts.
     end_indexes: tuple[int, ...]
+    # The first column that may name each row's zone, unless `timezone` is known.
+    zone_indexes: tuple[int, ...]
 
 
 def is_date(cell: str) -> bool:
@@ -75,7 +79,7 @@ def choose_time_column(
     path: Path, header: Sequence[str], row: Sequence[str], named_index: int | None, layout: ProfileFormat
 ) -> TimeColumn:
     """Without `named_index`, take the first date of `row`, but prefer a start to an end, and a named zone."""
-    words = [set(re.findall(r"[a-z]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).lower())) for name in header]
+    words = [set(re.findall(r"[a-z]+", _WORD_BOUNDARY.sub(" ", name).lower())) for name in header]
     index = named_index
     if index is None:
         index = min(
@@ -89,11 +93,20 @@ def choose_time_column(
         and _TIME_OF_DAY.match(row[index + 1])
     ):
         indexes += (index + 1,)
+    elif index < len(row) and _DATE.fullmatch(row[index].strip()) and not _CLOCK_TIME.search(row[index]):
+        times = [
+            other
+            for other, cell in enumerate(row[: len(header)])
+            if _TIME_OF_DAY.match(cell) and words[other].isdisjoint(_ZONE_COLUMN_WORDS)
+        ]
+        indexes += tuple(sorted(times, key=lambda other: bool(words[other] & _END_WORDS))[:1])
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
-    return TimeColumn(indexes, is_end, timezone, () if is_end else _find_end_indexes(row, words, indexes))
+    end_indexes = () if is_end else _find_end_indexes(row, words, indexes)
+    zone_indexes = tuple(index for index, item in enumerate(words) if item & _ZONE_COLUMN_WORDS and not zone)
+    return TimeColumn(indexes, is_end, timezone, end_indexes, zone_indexes[:1])
 
 
 def _find_end_indexes(
@@ -204,12 +217,13 @@ class TimeParser:
         line_numbers: Sequence[int],
         cells: Sequence[str],
         end_cells: Sequence[str],
+        zone_cells: Sequence[str],
         column: TimeColumn,
         local_zone: ZoneInfo,
     ) -> None:
         self._path = path
         self._line_numbers = line_numbers
-        self._timezone = column.timezone
+        self._timezone, self._zone_cells = column.timezone, zone_cells
         ranges = _split_ranges([cell.strip().upper() for cell in cells], local_zone)
         self._cells = [start for start, _ in ranges]
         # Of a range, the start is kept, whatever the column's name says.
@@ -234,6 +248,7 @@ class TimeParser:
             try:
                 times = self._resolve_midnights(self._parse_cells(order))
                 zone = self._choose_zone(times, local_zone, is_year_last)
+                self._check_zone_cells(times, zone)
             except InputError as error:
                 errors.append(error)
                 continue
@@ -284,6 +299,23 @@ class TimeParser:
                     "then; declare the file's `timezone`, such as Etc/GMT-1 for UTC+1 all year",
                 )
         return local_zone
+
+    def _check_zone_cells(self, times: Sequence[datetime.datetime], zone: datetime.tzinfo) -> None:
+        """Refuse a row whose own zone contradicts the default one."""
+        stated_zones = {
+            cell: _find_zone(f"UTC{cell}" if cell[0] in "+-" else cell, {cell.lower()})
+            for cell in set(self._zone_cells) - {""}
+        }
+        for index, (time, cell) in enumerate(zip(times, self._zone_cells, strict=True)):
+            if time.tzinfo is not None or (stated := stated_zones.get(cell)) is None:
+                continue
+            if isinstance(stated, str):
+                stated = ZoneHint(cell, set(), load_timezone(self._path, stated).utcoffset(time))
+            # A row that ends at a clock change may have the zone of either side.
+            candidates = (time, time.replace(fold=1), time - _SECOND)
+            if not any(stated.matches(item.replace(tzinfo=zone)) for item in candidates):
+                problem = f"is in {quote_cell(cell)}, which is not {zone} time; declare the file's `timezone`"
+                raise self._build_error(index, problem)
 
     def _require_utc(self, times: Sequence[datetime.datetime], local_zone: ZoneInfo) -> datetime.tzinfo:
         for index, time in enumerate(times):

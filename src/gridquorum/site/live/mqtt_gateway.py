@@ -39,6 +39,7 @@ class MqttGateway:
         self._session = MqttSession(
             config, setup.config_path, setup.key.public_key, inputs, is_persistent=True, deliveries=deliveries
         )
+        self._session.on_refusal_change = self._changed.set
         site.problem_sources.append(self._session.list_problems)
 
     async def run(self) -> None:

@@ -265,7 +265,8 @@ class LiveSite:
             self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
 
     def _start_planning(self) -> None:
-        setup, record, interval = self.setup, self._record, self._clock.get_time_ms() // INTERVAL_MS
+        setup, record = self.setup, self._record
+        interval, elapsed_ms = divmod(self._clock.get_time_ms(), INTERVAL_MS)
         if self._forecasts.forecast is None and record.interval is None:
             return
         forecast = self._forecasts.forecast or Forecast(interval, {}, setup.timezone)
@@ -277,7 +278,9 @@ class LiveSite:
         if self._optimizer is not None:
             planner = OptimizerPlanner(specification, forecast, interval, self._optimizer)
         planner.account_unit_value = setup.genesis.parameters.account_unit.value
-        self._controller = controller = Controller(planner, device_names, record, interval)
+        self._controller = controller = Controller(
+            planner, device_names, record, interval, elapsed_ms=elapsed_ms
+        )
         controller.on_change = self._save_change
         core = AgentCore(
             setup.genesis,
