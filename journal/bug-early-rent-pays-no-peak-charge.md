@@ -4,6 +4,6 @@
 
 **How it showed.** The grid's first readings were late. The holder had paid 404 of rent when its peak was billed, and received only 203. With timely readings it receives both. Later rent makes up for that, if there is any.
 
-**Cause.** `bill_peak_charges` records a connection's rent only once an import of it has been billed.
+**Cause.** `bill_peak_charges` records a connection's rent only once an import of it has been billed. From reading the code, late readings across a month's start likewise drop the new month's first rent.
 
 **Test.** `tests/market/test_early_rent.py`, which is expected to fail.

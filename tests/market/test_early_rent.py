@@ -9,5 +9,5 @@ from tests.market.test_peak_charges import run_intervals, start_district
 @mark_known_bug("rent is recorded only from the first billed import on")
 def test_rent_before_the_first_complete_interval_pays_for_the_peak():
     district = start_district(0, 0, 1 << 40, is_congested=True)
-    run_intervals(district, late_count=9)
+    run_intervals(district, late_count=3)
     assert district.sum_lines(GRID, LineKind.RENT) == -district.sum_lines(GRID, LineKind.PEAK_CHARGE) > 0

@@ -98,7 +98,7 @@ def check_metered_lines(district, signed, positions, documents, has_false_meter,
     shares.check_shares(district, documents, charges, verdict)
     shares.check_silent_premiums(district, documents, charges, verdict)
     shares.check_feeder_gaps(district, signed, signed.select_unruled(documents), charges, verdict)
-    peaks.check_peak_charges(district, documents, charges, has_false_meter, verdict)
+    peaks.check_peak_charges(district, signed, documents, charges, has_false_meter, verdict)
 
 
 def check_accounts(district, ledger, signed, documents, timeline, verdict):
