@@ -7,7 +7,6 @@ import pytest
 from gridquorum.market.metering.meter_table import RATINGS_W
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HEAT, HOUR_MS, INTERVAL_MS, MINUTE_MS
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 SEEDS = range(12)
@@ -136,12 +135,24 @@ def test_rollback_is_flagged(seed):
     assert district.list_rules() == ["meter_rollback"]
 
 
-@mark_known_bug("low values that pass the base before they end have the readings of a small rollback")
 def test_small_low_value_in_several_readings_has_no_lasting_effect():
     samples = [
         (minute * MINUTE_MS, 5_000_001 + 500 * minute - 1024 * (20 <= minute < 23), 0) for minute in range(41)
     ]
     check_honest(SingleMeter(30), samples, 20_000)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_low_values_have_no_lasting_effect_under_any_changes_of_load(seed):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 240, generator.choice([30_000, MINUTE_MS]))
+    start, low_wh = generator.randrange(1, 20), 1 << generator.randrange(8, 17)
+    for sample in samples[start : start + generator.randrange(1, generator.choice([8, 30, 85]))]:
+        sample[1] -= low_wh
+    expected_wh = samples[-1][1] - samples[0][1]
+    if seed % 2:
+        samples, expected_wh = [(ms, idle_wh, value_wh) for ms, value_wh, idle_wh in samples], -expected_wh
+    check_honest(district, samples, expected_wh)
 
 
 def test_high_value_in_several_believed_readings_has_no_lasting_effect():
@@ -167,7 +178,7 @@ def test_high_values_for_up_to_an_hour_have_no_lasting_effect(seed, column):
 )
 def test_spike_excuses_only_one_recent_fall_of_its_size(falls_wh):
     district, samples, register_wh = SingleMeter(), [], 5_000_001
-    for index in range(130):
+    for index in range(200):
         register_wh += 500 + 2_000 * (index == 5) - falls_wh.get(index, 0)
         samples.append((MINUTE_MS * index, register_wh, 0))
     district.submit(samples)

@@ -167,29 +167,34 @@ def test_resend_is_a_duplicate():
     assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [], [])
 
 
+def list_rollback_wh(first_wh):
+    """Return the values from `first_wh` up to the first one that is beyond MAX_GLITCH_MS."""
+    return [first_wh + 60_000 * index for index in range(8)]
+
+
 def test_rollback_is_estimated_until_a_rebase():
     bench = Bench()
-    reasons = bench.read_all([*CLEAN_WH[:5], 5_100_000, 5_160_000, 5_220_000, 5_280_000])
-    assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 4
+    reasons = bench.read_all([*CLEAN_WH[:5], *list_rollback_wh(5_100_000)])
+    assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 8
     (flag,) = bench.list_site_flags()
     assert (flag.rule, flag.clearance, flag.case) == ("meter_rollback", Clearance.RULING, 1)
     assert dict(flag.numbers) == {
         "register": 0,
         "base_wh": 5_240_000,
-        "refused_wh": 5_220_000,
-        "next_wh": 5_280_000,
+        "refused_wh": 5_100_000,
+        "next_wh": 5_520_000,
     }
-    # The check meter shows 10 kWh more than each of the four estimates, at 0.2 per kWh.
-    assert bench.bills[-1][0].held_micros == 8_000_000
-    assert bench.read(8, 5_280_001) == [Reason.METER_SUSPENDED]
-    bench.service(8, bench.keys.sites[0].meter, bench.owners)
-    assert bench.read_all([5_280_000, 5_340_000], 8) == [[], []]
-    assert bench.get_billed_wh() == 5 * 60_000 + 4 * 50_000
+    # The check meter shows 10 kWh more than each of the eight estimates, at 0.2 per kWh.
+    assert bench.bills[-1][0].held_micros == 16_000_000
+    assert bench.read(12, 5_520_001) == [Reason.METER_SUSPENDED]
+    bench.service(12, bench.keys.sites[0].meter, bench.owners)
+    assert bench.read_all([5_520_000, 5_580_000], 12) == [[], []]
+    assert bench.get_billed_wh() == 5 * 60_000 + 8 * 50_000
 
 
 def test_small_rollback_is_not_taken_for_a_glitch():
     bench = Bench()
-    bench.read_all([*CLEAN_WH[:3], CLEAN_WH[2] - 10_000, CLEAN_WH[2] + 50_000])
+    bench.read_all([*CLEAN_WH[:3], *list_rollback_wh(CLEAN_WH[2] - 10_000)])
     assert [flag.rule for flag in bench.list_site_flags()] == ["meter_rollback"]
 
 
@@ -367,9 +372,9 @@ def test_first_queue_that_ends_with_an_idle_gap_is_billed_once():
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():
     bench = Bench()
-    bench.read_all([*CLEAN_WH[:3], CLEAN_WH[2] - 10_000, CLEAN_WH[2] + 50_000])
-    bench.service(4, bench.keys.sites[0].meter, bench.owners)
-    bench.read_all([*CLEAN_WH[5:8], CLEAN_WH[7] - 10_000, CLEAN_WH[7] + 50_000], 5)
+    bench.read_all([*CLEAN_WH[:3], *list_rollback_wh(CLEAN_WH[2] - 10_000)])
+    bench.service(10, bench.keys.sites[0].meter, bench.owners)
+    bench.read_all([*CLEAN_WH[5:8], *list_rollback_wh(CLEAN_WH[7] - 10_000)], 11)
     flags = [case.flag for case in bench.accounts.cases.open_cases.values()]
     bases_wh = [dict(flag.numbers)["base_wh"] for flag in flags if flag.rule == "meter_rollback"]
     assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]

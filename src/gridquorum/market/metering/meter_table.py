@@ -40,8 +40,14 @@ RISES_WH: Final = EXCESSES_WH + REGISTER_COUNT
 # By register, a ring with a slot for each recent period: its largest spike, and the time of that.
 SPIKES_WH: Final = RISES_WH + REGISTER_COUNT
 SPIKE_TIMES_MS: Final = SPIKES_WH + REGISTER_COUNT * SPIKE_SLOT_COUNT
+# Of a glitch: a refused register, its fall below the base, and that plus the advance that was expected.
+GLITCH_REGISTER: Final = SPIKE_TIMES_MS + REGISTER_COUNT * SPIKE_SLOT_COUNT
+GLITCH_FALL_WH, GLITCH_DEFICIT_WH = GLITCH_REGISTER + 1, GLITCH_REGISTER + 2
+# Of that register's latest span: its power, the change from the previous one's, and its length if the glitch
+# may have ended in it.
+GLITCH_POWER_W, GLITCH_CHANGE_W, GLITCH_SPAN_MS = range(GLITCH_DEFICIT_WH + 1, GLITCH_DEFICIT_WH + 4)
 # The span that ends at the base, or zeros.
-LAST_SPAN: Final = SPIKE_TIMES_MS + REGISTER_COUNT * SPIKE_SLOT_COUNT
+LAST_SPAN: Final = GLITCH_SPAN_MS + 1
 # For `overtaken_readings.py`. Bit i is set if the i-th number before the latest is unused. Then a sample.
 SKIPPED_NUMBERS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
 RUN_START: Final = SKIPPED_NUMBERS + 1

@@ -51,7 +51,7 @@ from gridquorum.market.metering.overtaken_readings import (
 from gridquorum.market.metering.register_checks import (
     BELIEVED,
     ROLLED_BACK,
-    find_refused_register,
+    find_refused_value,
     write_span,
 )
 from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT
@@ -289,11 +289,11 @@ def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
 
 
 def _suspend_meter(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> None:
-    register = find_refused_register(meter)
+    register, refused_wh = find_refused_value(meter)
     column = REGISTERS_WH + register
     meter[IS_SUSPENDED], verdict[_HAS_VIOLATION], verdict[_FIRST_HEIGHT] = 1, 1, meter[BASE + HEIGHT]
     verdict[_NUMBERS], verdict[_NUMBERS + 1] = register, meter[BASE + column]
-    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = meter[LAST_REFUSED + column], sample[column]
+    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = refused_wh, sample[column]
 
 
 def _are_digests_equal(first: Int64Array, second: Int64Array) -> bool:

@@ -6,13 +6,12 @@ by no more than the meter's rating and resolution allow. Otherwise the reading i
 - A register that reads 0 is a known fault of meters, and has no further consequence, unless it only undoes
   a spike. Nor has an advance that a clock which was set back explains.
 - Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
-  base.
+  base. Low values that pass the base are refused until a change of power can have undone their fall.
 - The base itself was the glitch if two readings continue the one before it, if their fall only undoes a
   recent spike, or if it only read 0. A spike is a step's excess over the power on either side of it. It is at
   most that step and excuses one fall, so no register is believed below its value before the spike.
-- They were a rollback if a later reading continues them instead, if they keep falling, or if they last. The
-  meter is then suspended until a signed service record, because its registers pass the base again without
-  having counted the energy between.
+- They were a rollback if they keep falling, or if they last. The meter is then suspended until a signed
+  service record, because its registers pass the base again without having counted the energy between.
 """
 
 from typing import Final
@@ -22,7 +21,13 @@ import numpy as np
 from gridquorum.market.metering.meter_table import (
     BASE,
     EXCESSES_WH,
+    GLITCH_CHANGE_W,
+    GLITCH_DEFICIT_WH,
     GLITCH_FALL_COUNT,
+    GLITCH_FALL_WH,
+    GLITCH_POWER_W,
+    GLITCH_REGISTER,
+    GLITCH_SPAN_MS,
     GLITCH_START_MS,
     LAST_REFUSED,
     NO_SAMPLE_MS,
@@ -111,7 +116,7 @@ def judge_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) -> 
             return _extend_glitch(meter, sample)
         return REFUSED
     elif is_continued and _continues_glitch(meter, sample):
-        return ROLLED_BACK
+        return _extend_glitch(meter, sample)
     elif sample[TIME_MS] == base[TIME_MS]:  # The next span will include this step.
         return BELIEVED
     else:
@@ -220,7 +225,7 @@ def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
         return True
     if not (is_first and has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
         return False
-    register = find_refused_register(meter)
+    register = _find_refused_register(meter)
     if _compute_step_wh(meter, meter[BASE:], refused, register) >= 0 or not _can_follow(
         meter, previous, sample
     ):
@@ -311,19 +316,66 @@ def _extend_glitch(meter: Int64Array, sample: Int64Array) -> int:
     if not has_glitch:
         meter[GLITCH_START_MS] = sample[TIME_MS]
     is_falling = fall_count > MAX_GLITCH_FALL_COUNT and not _is_spike_undone(meter, sample)
-    if is_falling or sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS:
+    if is_falling or _has_glitch_expired(meter, sample):
         return ROLLED_BACK
     meter[GLITCH_FALL_COUNT] = fall_count
+    _record_glitch_step(meter, sample)
     copy_columns(sample, meter[LAST_REFUSED:], SAMPLE_SIZE)
     return REFUSED
+
+
+def _record_glitch_step(meter: Int64Array, sample: Int64Array) -> None:
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    is_continued = has_sample(meter, LAST_REFUSED) and _can_follow(meter, refused, sample)
+    register, meter[GLITCH_SPAN_MS] = _find_implausible_register(meter, base, sample), 0
+    if register == _NO_REGISTER:
+        register, meter[GLITCH_SPAN_MS] = meter[GLITCH_REGISTER], sample[TIME_MS] - refused[TIME_MS]
+    elif not is_continued or register != meter[GLITCH_REGISTER]:
+        fall_wh, last_w = -_compute_step_wh(meter, base, sample, register), 0
+        if has_sample(meter, PREVIOUS_BASE):
+            last_w = min(_compute_power_w(meter, meter[PREVIOUS_BASE:], base, register), MAX_RATING_W)
+        elapsed_ms = min(sample[TIME_MS] - base[TIME_MS], MAX_GLITCH_MS)
+        meter[GLITCH_REGISTER], meter[GLITCH_FALL_WH], meter[GLITCH_POWER_W] = register, fall_wh, last_w
+        meter[GLITCH_DEFICIT_WH] = fall_wh + last_w * elapsed_ms // HOUR_MS
+    if is_continued:
+        power_w = _compute_power_w(meter, refused, sample, register)
+        meter[GLITCH_POWER_W], meter[GLITCH_CHANGE_W] = power_w, abs(power_w - meter[GLITCH_POWER_W])
+
+
+def _may_undo_fall(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether the last refused span may include the end of a low value, by the powers on both its sides."""
+    refused, fall_wh, deficit_wh = meter[LAST_REFUSED:], meter[GLITCH_FALL_WH], meter[GLITCH_DEFICIT_WH]
+    if fall_wh <= 0:
+        return False
+    min_rise_wh, length_ms = fall_wh - fall_wh // SPIKE_TOLERANCE_DIVISOR, meter[GLITCH_SPAN_MS]
+    change_w = abs(_compute_power_w(meter, refused, sample, meter[GLITCH_REGISTER]) - meter[GLITCH_POWER_W])
+    # No later span will be judged, so one side has to suffice for the span up to `sample`.
+    if _has_glitch_expired(meter, sample) and is_within_rating(
+        min_rise_wh, change_w, sample[TIME_MS] - refused[TIME_MS]
+    ):
+        return True
+    smaller_w, larger_w = min(change_w, meter[GLITCH_CHANGE_W]), max(change_w, meter[GLITCH_CHANGE_W])
+    tolerance_wh = fall_wh // ROLLBACK_FIT_MARGIN
+    if is_within_rating(tolerance_wh, smaller_w, length_ms):
+        return is_within_rating(min_rise_wh, larger_w, length_ms)
+    # A span with the power of one side is a step of the load, unless that step has the deficit's size.
+    return is_within_rating(deficit_wh - tolerance_wh, larger_w, length_ms) and not is_within_rating(
+        deficit_wh + tolerance_wh, larger_w, length_ms
+    )
+
+
+def _has_glitch_expired(meter: Int64Array, sample: Int64Array) -> bool:
+    return bool(sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS)
 
 
 def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     """`sample` is plausible after both the base and the last refused one, so the power decides."""
     base, refused = meter[BASE:], meter[LAST_REFUSED:]
-    if not has_sample(meter, PREVIOUS_BASE):
+    if _may_undo_fall(meter, sample):
+        return False
+    if not has_sample(meter, PREVIOUS_BASE) or _can_follow(meter, base, refused):
         return True
-    register = find_refused_register(meter)
+    register = _find_refused_register(meter)
     if not refused[REGISTERS_WH + register] and _is_true_zero(meter, refused, register):
         return False
     last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], base, register)
@@ -331,7 +383,16 @@ def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
     return abs(from_refused_w - last_w) < abs(_compute_power_w(meter, base, sample, register) - last_w)
 
 
-def find_refused_register(meter: Int64Array) -> int:
+def find_refused_value(meter: Int64Array) -> tuple[int, int]:
+    """Return a register, and a value of it in the glitch that cannot follow the base."""
+    register = _find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:])
+    if register != _NO_REGISTER:
+        return register, meter[LAST_REFUSED + REGISTERS_WH + register]
+    register = meter[GLITCH_REGISTER]
+    return register, meter[BASE + REGISTERS_WH + register] - meter[GLITCH_FALL_WH]
+
+
+def _find_refused_register(meter: Int64Array) -> int:
     return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:]), 0)
 
 
