@@ -10,8 +10,10 @@
 
 **Failed attempt.** Two stricter conditions for a step [dropped a corrected clock's energy](bug-corrected-clock-loses-energy.md), and were undone.
 
-**Cost.** A clock that is corrected in the middle of a first queue passes for an idle gap. The registers' advance is then billed once, at the signed times.
+**Second fix.** An idle gap that ends less than 15 minutes before the queue arrives has the readings and arrivals of a slow clock that was just corrected. Only the signer can tell them apart. Its chain file now keeps the clock's offset from monotonic time, and the first reading after a gap is a `ReadingAfterGap`, which states the step. The ledger uses that only before the clock is confirmed, when a meter can sign any times anyway, and only if the rating allows the energy in the remaining time.
 
-**Still open.** An idle gap that ends less than 15 minutes before the queue arrives, or after that, has the readings and arrivals of a slow clock that was just corrected. So does a gap after a single late reading, at a low load. Any rule bills one of the two wrongly.
+**Cost.** A new type of entry, which the scanner leaves to msgspec and the archive stores whole.
 
-**Tests.** `tests/market/test_metering.py`: `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the two tests after it, whose cases with a gap at the end are expected to fail.
+**Still open.** No monotonic clock spans a reboot, and the gateway cannot measure the clock that dates old samples. The ledger then still infers the step, and any rule bills one of the two cases wrongly. A false step forward that is undone within a first queue still moves the readings before it.
+
+**Tests.** `tests/meter/test_first_queue.py`, whose case with a reboot is expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.

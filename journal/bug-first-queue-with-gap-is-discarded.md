@@ -12,4 +12,4 @@
 
 **Tests.** `tests/market/test_metering.py`: `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and `test_slow_clock_does_not_pass_as_a_first_queue`; `tests/audit/test_statement_faulty_meters.py`.
 
-What remains is shown by `test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate`, which is expected to fail.
+Neither cost arises if the gateway [signs its clock's step](bug-first-queue-billed-twice.md): `test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate` in `tests/meter/test_first_queue.py`.

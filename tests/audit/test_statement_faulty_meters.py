@@ -10,7 +10,7 @@ from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import ZERO_DIGEST
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import Reading, ReadingAfterGap
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.audit.ledgers import write_copy
 from tests.market.district import create_key
@@ -58,6 +58,10 @@ READINGS_BY_FAULT = {
         for item in list_readings(0, delay_until(0, 61), extra_wh=lambda minute: -16_000 * (minute > 16))
         if not 16 < item[1] < 43
     ],
+    "signed step of the clock": [
+        (*item, 30 * MINUTE_MS) if item[1] == 43 else item
+        for item in list_readings(30, delay_until(30, 76), lambda minute: 30 * (minute < 43))
+    ],
     "undone high values": list_readings(extra_wh=lambda minute: 9_000 * (22 <= minute < 44)),
     "first heat value": list_readings(heat_wh=lambda minute: (70_000_123 + minute) * (minute >= 37)),
     "high boundary reading": list_readings(extra_wh=lambda minute: 9_000 * (minute == 45)),
@@ -88,9 +92,10 @@ def run_district(readings, service_minute):
         if minute == service_minute:
             service = MeterService(1, SITE, 0, create_meter_card(SITE), start_ms + 40 * MINUTE_MS)
             entries += [district.sign_with(service, "owner", SITE), district.sign_with(service, "feeder", 0)]
-        for sequence, (arrival_minute, own_minute, registers_wh) in enumerate(readings):
+        for sequence, (arrival_minute, own_minute, registers_wh, *step_ms) in enumerate(readings):
             if arrival_minute == minute:
-                reading = Reading(sequence, start_ms + own_minute * MINUTE_MS, registers_wh, digest)
+                fields = sequence, start_ms + own_minute * MINUTE_MS, registers_wh, digest
+                reading = ReadingAfterGap(*fields, *step_ms) if step_ms else Reading(*fields)
                 entries.append(district.sign_with(reading, "meter", SITE))
                 digest = entries[-1].digest
         district.commit(entries, elapsed_ms=time_ms - district.time_ms)

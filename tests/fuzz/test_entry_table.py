@@ -12,7 +12,14 @@ from gridquorum.protocol.entry_scanner import scan_entries
 from gridquorum.protocol.entry_table import EntryTable, check_signatures
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Bid, Payload, Reading, SolveRequest
+from gridquorum.protocol.payloads import (
+    UNKNOWN_CLOCK_STEP_MS,
+    Bid,
+    Payload,
+    Reading,
+    ReadingAfterGap,
+    SolveRequest,
+)
 from gridquorum.protocol.units import VECTOR_SHAPE
 from tests.fuzz.strategies import build_values, create_settings, mutate, mutate_bytes
 
@@ -49,7 +56,9 @@ def check_table(entry_bytes):
         assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])
-        assert entries[index].payload == Reading(*numbers, bytes(readings.previous_digests[row]))
+        fields, step_ms = (*numbers, bytes(readings.previous_digests[row])), readings.clock_steps_ms[row]
+        expected = Reading(*fields) if step_ms == UNKNOWN_CLOCK_STEP_MS else ReadingAfterGap(*fields, step_ms)
+        assert entries[index].payload == expected
         assert entries[index].digest == bytes(readings.digests[row])
     for columns in (bids, readings):
         for index, key in zip(columns.indexes, columns.public_keys, strict=True):

@@ -22,9 +22,6 @@ from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
 NEW_KEY = SigningKey(bytes(32))
-IDLE_GAP_BUG = mark_known_bug(
-    "an idle gap at the end of a first queue has the readings and arrivals of a corrected clock"
-)
 
 
 class Bench(MeteredDistrict):
@@ -354,20 +351,10 @@ def test_first_queue_with_a_gap_is_billed_in_full_at_any_load(seed):
 
 
 @pytest.mark.parametrize("period_minutes", [1, 15])
-@pytest.mark.parametrize(
-    "second_minute",
-    [*range(30, 105, 15), *(pytest.param(minute, marks=IDLE_GAP_BUG) for minute in (105, 120))],
-)
+@pytest.mark.parametrize("second_minute", range(30, 105, 15))
 def test_first_queue_with_a_gap_after_its_first_reading_is_billed_once(period_minutes, second_minute):
     steps_wh = np.random.default_rng(second_minute).integers(0, 200, 8 * 15)
     check_first_queue(steps_wh, [0, *range(second_minute, 8 * 15 + 1, period_minutes)])
-
-
-@IDLE_GAP_BUG
-def test_first_queue_that_ends_with_an_idle_gap_is_billed_once():
-    steps_wh = np.full(8 * 15, 6_000)
-    steps_wh[70:115] = 0
-    check_first_queue(steps_wh, [*range(71), *range(115, 8 * 15 + 1)])
 
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():
@@ -551,20 +538,3 @@ def test_suspension_is_no_silence_after_the_service_record():
     district.run(3)
     assert [flag.rule for flag in district.flags] == ["meter_equivocation"]
     assert not district.bills[-1][0].is_estimated
-
-
-@mark_known_bug("a clock that is corrected within a first queue has the readings and arrivals of an idle gap")
-def test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate():
-    """The meter starts at minute 30, and its first 15 readings are 30 minutes behind."""
-    billed_wh = []
-    for offset_ms in (0, -2 * INTERVAL_MS):
-        bench = Bench()
-        entries = [
-            bench.meter.sign_reading(
-                bench.start_ms + MINUTE_MS * minute + offset_ms * (minute < 45),
-                (CLEAN_WH[0] + 4000 * minute, 0, 0, 0),
-            )
-            for minute in range(30, 8 * 15 + 1)
-        ]
-        billed_wh.append(bill_first_queue(bench, entries))
-    assert billed_wh[1] == pytest.approx(billed_wh[0], abs=2)

@@ -7,18 +7,21 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.durable_files import PRIVATE_MODE, create_directory, lock_directory, replace_file
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.network import Clock, SystemClock
+from gridquorum.health.clock import BootClock, read_boot_id
+from gridquorum.network import Clock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading, ReadingAfterGap
 from gridquorum.protocol.registers import REGISTER_MODULUS
+from gridquorum.protocol.units import MINUTE_MS
 
 _KIND: Final = "meter chain"
 # Another copy of the meter may count on from the ledger's number, and two readings with one are tampering.
@@ -27,6 +30,10 @@ RENUMBERING_GAP: Final = 1_000_000
 RENUMBERING_RANGE: Final = 1 << 32
 # Copies may also start in one millisecond, so each takes one of this many numbers.
 START_COUNT_PER_MS: Final = 1 << 12
+# An older sample may have its time from another clock, whose steps this machine cannot measure.
+MAX_SAMPLE_AGE_MS: Final = 2 * MINUTE_MS
+# A longer time between two readings is a gap.
+MAX_SPACING_MS: Final = 2 * MINUTE_MS
 
 
 class _ChainTip(msgspec.Struct, frozen=True):
@@ -35,13 +42,16 @@ class _ChainTip(msgspec.Struct, frozen=True):
     digest: Digest
     # Readings with lower numbers precede the latest renumbering.
     min_sequence: int = 0
+    # The boot in which a sample last had the clock's time, and the clock's highest lead on monotonic time.
+    boot_id: str = ""
+    clock_offset_ms: int = 0
 
 
 class ReadingChain:
     """The chain's file is named after `base_path`. The caller must hold the lock of its directory."""
 
     def __init__(self, credentials: Credentials, base_path: Path, clock: Clock | None = None) -> None:
-        self._clock = clock or SystemClock()
+        self._clock, self._boot_id = clock or BootClock(), read_boot_id()
         self._key, self._district = credentials.key, credentials.genesis.fingerprint
         self._path = base_path.with_name(f"{base_path.name}.{self._district[:8].hex()}.chain")
         self._tip = _read_tip(self._path) if self._path.exists() else None
@@ -56,7 +66,12 @@ class ReadingChain:
 
     def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
         """The new tip is durable before the reading is returned."""
-        return self._extend_chain(self._tip or self._create_tip(time_ms), [(time_ms, registers_wh)])[0].entry
+        drawn, supplied, heat_drawn, heat_supplied = (value % REGISTER_MODULUS for value in registers_wh)
+        reading = Reading(0, time_ms, (drawn, supplied, heat_drawn, heat_supplied), ZERO_DIGEST)
+        tip, step_ms = self._measure_clock_step(self._tip or self._create_tip(time_ms), time_ms)
+        if step_ms is not None and time_ms - tip.time_ms > MAX_SPACING_MS:
+            reading = ReadingAfterGap(0, time_ms, reading.registers_wh, ZERO_DIGEST, step_ms)
+        return self._extend_chain(tip, [reading])[0].entry
 
     def is_overtaken(self, next_sequence: int) -> bool:
         """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
@@ -70,23 +85,35 @@ class ReadingChain:
         """Continue beyond the ledger's `next_sequence` and the tip, and sign each distinct sample again."""
         sequence = max(next_sequence, self._tip.sequence if self._tip else 0)
         sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
-        samples = dict.fromkeys((reading.time_ms, reading.registers_wh) for reading in readings)
-        return self._extend_chain(_ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence), list(samples))
+        distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
+        tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence)
+        return self._extend_chain(tip, distinct.values())
+
+    def _measure_clock_step(self, tip: _ChainTip, time_ms: int) -> tuple[_ChainTip, int | None]:
+        """Return `tip` with the clock's offset, and the clock's step forward since `tip`; None if unknown."""
+        now_ms = self._clock.get_time_ms()
+        if abs(now_ms - time_ms) > MAX_SAMPLE_AGE_MS:
+            return tip, None
+        offset_ms = round(now_ms - self._clock.get_monotonic_ms())
+        if tip.boot_id != self._boot_id:
+            return replace(tip, boot_id=self._boot_id, clock_offset_ms=offset_ms), None
+        # A step that only undoes a step back does not move the readings before both.
+        step_ms = max(offset_ms - tip.clock_offset_ms, 0)
+        return replace(tip, clock_offset_ms=tip.clock_offset_ms + step_ms), step_ms
 
     def _create_tip(self, time_ms: int) -> _ChainTip:
         """Starting from the clock puts a meter that lost its file beyond every number that it has used."""
         sequence = max(time_ms, self._clock.get_time_ms()) * START_COUNT_PER_MS
         return _ChainTip(sequence + secrets.randbelow(START_COUNT_PER_MS), 0, ZERO_DIGEST)
 
-    def _extend_chain(self, tip: _ChainTip, samples: list[tuple[int, Sequence[int]]]) -> list[SignedReading]:
+    def _extend_chain(self, tip: _ChainTip, readings: Iterable[Reading]) -> list[SignedReading]:
+        """Sign `readings` with the numbers and the digests that follow `tip`."""
         signed = []
-        for time_ms, registers_wh in samples:
-            drawn, supplied, heat_drawn, heat_supplied = (value % REGISTER_MODULUS for value in registers_wh)
-            reading = Reading(
-                tip.sequence + 1, time_ms, (drawn, supplied, heat_drawn, heat_supplied), tip.digest
-            )
-            signed.append(SignedReading(sign_entry(reading, self._key, self._district), reading))
-            tip = _ChainTip(reading.sequence, time_ms, signed[-1].entry.digest, tip.min_sequence)
+        for unlinked in readings:
+            reading = replace(unlinked, sequence=tip.sequence + 1, previous_digest=tip.digest)
+            entry = sign_entry(reading, self._key, self._district)
+            signed.append(SignedReading(entry, reading))
+            tip = replace(tip, sequence=reading.sequence, time_ms=reading.time_ms, digest=entry.digest)
         self._tip = tip
         replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
         return signed

@@ -35,6 +35,11 @@ CLOCK_FILE_NAME: Final = "clock.json"
 _BOOT_ID_PATH: Final = Path("/proc/sys/kernel/random/boot_id")
 
 
+def read_boot_id() -> str:
+    """Monotonic times are comparable only under one such ID."""
+    return _BOOT_ID_PATH.read_text().strip()
+
+
 class BootClock(SystemClock):
     """Its monotonic time includes suspends, which would otherwise look like steps of the wall clock."""
 
@@ -56,7 +61,7 @@ class GuardedClock:
         self._source, self._path = source, path
         # A time that is known to have passed.
         self._min_time_ms = start_ms - MAX_FOUNDING_LEAD_MS
-        self._boot_id = _BOOT_ID_PATH.read_text().strip()
+        self._boot_id = read_boot_id()
         # The sum of the steps that are not followed, and the monotonic time of the latest.
         self._held_step_ms, self._hold_start_ms = 0, source.get_monotonic_ms()
         # The wall clock minus the monotonic clock, which only a step changes.

@@ -13,6 +13,7 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, MAX_POWER_VECTOR_SIZE, VEC
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.native_functions import SHA256_CONTEXT_SIZE, get_sha256_addresses
+from gridquorum.protocol.payloads import UNKNOWN_CLOCK_STEP_MS
 from gridquorum.protocol.units import Int64Array
 
 ByteArray = NDArray[np.uint8]
@@ -20,9 +21,10 @@ ByteArray = NDArray[np.uint8]
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
 SITE, SOLVE, ROUND, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 4)
-# A reading has six numbers.
-COLUMN_COUNT: Final = FIRST_NUMBER + 6
-# An entry's KIND is its payload's tag.
+# A reading has six numbers before this one.
+CLOCK_STEP_MS: Final = FIRST_NUMBER + 6
+COLUMN_COUNT: Final = CLOCK_STEP_MS + 1
+# An entry's KIND is its payload's tag, except that a `ReadingAfterGap` is a READING too.
 UNKNOWN, BID, READING = 0, 1, 5
 
 # MessagePack's type bytes.
@@ -99,8 +101,9 @@ def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> boo
     if offset >= end or data[offset] != _FIXARRAY + 4:
         return False
     offset += 1
-    for column in range(FIRST_NUMBER + 2, COLUMN_COUNT):
+    for column in range(FIRST_NUMBER + 2, CLOCK_STEP_MS):
         row[column], offset = _read_number(data, offset, end, 60)
+    row[CLOCK_STEP_MS] = UNKNOWN_CLOCK_STEP_MS
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 2 - start, DIGEST_SIZE
     is_last = offset + 2 + DIGEST_SIZE == end
     return bool(is_last and data[offset] == _BIN8 and data[offset + 1] == DIGEST_SIZE)

@@ -18,6 +18,7 @@ from gridquorum.protocol.entries import (
 )
 from gridquorum.protocol.entry_scanner import (
     BID,
+    CLOCK_STEP_MS,
     COLUMN_COUNT,
     FIELD_OFFSET,
     FIELD_SIZE,
@@ -35,7 +36,7 @@ from gridquorum.protocol.entry_scanner import (
 )
 from gridquorum.protocol.keys import Purpose
 from gridquorum.protocol.native_functions import get_sodium_address
-from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.payloads import Bid, Reading, get_clock_step_ms
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 _DIGEST_TYPE: Final = np.dtype(f"V{DIGEST_SIZE}")
@@ -65,6 +66,7 @@ class ReadingColumns(NamedTuple):
     public_keys: ByteArray
     previous_digests: ByteArray
     digests: ByteArray
+    clock_steps_ms: Int64Array
 
     def select(self, rows: BoolArray) -> "ReadingColumns":
         columns: list[Any] = [column[rows] for column in self]
@@ -156,10 +158,11 @@ class EntryTable(Sequence[Entry]):
             indexes,
             rows[:, FIRST_NUMBER].copy(),
             rows[:, FIRST_NUMBER + 1].copy(),
-            rows[:, FIRST_NUMBER + 2 :].copy(),
+            rows[:, FIRST_NUMBER + 2 : CLOCK_STEP_MS].copy(),
             self._gather_bytes(rows[:, START], SIGNATURE_OFFSET),
             self._gather_bytes(rows[:, START] + rows[:, FIELD_OFFSET], DIGEST_SIZE),
             np.frombuffer(self.digests, np.uint8).reshape(-1, DIGEST_SIZE)[indexes],
+            rows[:, CLOCK_STEP_MS].copy(),
         )
 
     def _gather_bytes(self, starts: Int64Array, size: int) -> ByteArray:
@@ -200,6 +203,7 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
         numbers = [payload.site, payload.solve, payload.round, payload.has_notice]
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
+        row[KIND], row[CLOCK_STEP_MS] = READING, get_clock_step_ms(payload)
     else:
         return
     row[FIELD_OFFSET : FIRST_NUMBER + len(numbers)] = entry.data.rindex(field), len(field), *numbers

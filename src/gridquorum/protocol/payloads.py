@@ -16,6 +16,7 @@ from gridquorum.protocol.votes import Vote
 MAX_CLOCK_SKEW_MS = 10_000
 # The ledger answers a copy of one of a meter's latest readings with the first verdict.
 REMEMBERED_READING_COUNT = 64
+UNKNOWN_CLOCK_STEP_MS = -1
 # In intervals: how many fit one FeederRestriction, and how far ahead it may end.
 MAX_RESTRICTION_LENGTH = 2 * HORIZON
 MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
@@ -72,6 +73,17 @@ class Reading(Record, frozen=True, tag=5):
     previous_digest: Digest
 
 
+class ReadingAfterGap(Reading, frozen=True, tag=9):
+    """A reading whose signer has measured the time since its previous one on a monotonic clock."""
+
+    # The part of the difference between their `time_ms` by which the signer's clock was set forward.
+    clock_step_ms: Counter
+
+
+def get_clock_step_ms(reading: Reading) -> int:
+    return reading.clock_step_ms if isinstance(reading, ReadingAfterGap) else UNKNOWN_CLOCK_STEP_MS
+
+
 class Rejoin(Record, frozen=True, tag=6):
     """A fresh nonce of a validator that lost its votes. Its finalization bounds the views of those votes."""
 
@@ -116,6 +128,7 @@ Payload = (
     | BoundsChange
     | SolveRequest
     | Reading
+    | ReadingAfterGap
     | Rejoin
     | VoteEvidence
     | MeterService

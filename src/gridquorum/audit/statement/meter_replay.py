@@ -24,6 +24,7 @@ from gridquorum.market.metering.usage import NO_SPANS
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import get_clock_step_ms
 from gridquorum.protocol.units import Int64Array
 
 
@@ -67,7 +68,14 @@ class MeterReplay:
             advance_suspended_meter(row, reading.time_ms, judged.arrival_ms, advances[0])
         else:
             sample, new_row = np.array([reading.time_ms, 0, *reading.registers_wh], np.int64), row.copy()
-            result = advance_meter(new_row, sample, judged.arrival_ms, judged.is_believed, advances[0])
+            result = advance_meter(
+                new_row,
+                sample,
+                get_clock_step_ms(reading),
+                judged.arrival_ms,
+                judged.is_believed,
+                advances[0],
+            )
             if (result == BELIEVED) == judged.is_believed:
                 row[:] = new_row
             else:

@@ -43,13 +43,18 @@ MIN_JUMP_MS: Final = INTERVAL_MS // 50
 
 
 def advance_meter(
-    meter: Int64Array, sample: Int64Array, block_ms: int, is_believed: bool, advance: Int64Array
+    meter: Int64Array,
+    sample: Int64Array,
+    signed_step_ms: int,
+    block_ms: int,
+    is_believed: bool,
+    advance: Int64Array,
 ) -> int:
     """Return the result of `judge_registers`, and write `advance` if that is BELIEVED.
 
     `is_believed` imposes the ledger's verdict on a `meter` that lacks earlier readings.
     """
-    clock_step_ms = estimate_clock_step_ms(meter, sample, block_ms)
+    clock_step_ms = estimate_clock_step_ms(meter, sample, signed_step_ms, block_ms)
     if clock_step_ms:
         meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     if has_sample(meter, LAST_REFUSED):

@@ -2,6 +2,7 @@
 
 Both deliver old readings, but only a queue catches up. A meter's spans therefore wait until a timely reading
 *confirms* its clock. Before that, a constant delay is refused, and a step of the clock shifts the spans.
+A `ReadingAfterGap` states that step. For any other reading it is inferred from the energy and the arrivals.
 """
 
 from typing import Final
@@ -24,6 +25,7 @@ from gridquorum.market.metering.meter_table import (
 )
 from gridquorum.market.metering.register_checks import get_rating_w
 from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, START_MS
+from gridquorum.protocol.payloads import UNKNOWN_CLOCK_STEP_MS
 from gridquorum.protocol.registers import (
     is_within_rating,
 )
@@ -65,10 +67,17 @@ def record_stale_delay(meter: Int64Array, delay_ms: int) -> None:
     meter[LAST_DELAY_MS] = min(meter[LAST_DELAY_MS], delay_ms)
 
 
-def estimate_clock_step_ms(meter: Int64Array, sample: Int64Array, block_ms: int) -> int:
+def estimate_clock_step_ms(meter: Int64Array, sample: Int64Array, signed_step_ms: int, block_ms: int) -> int:
     """Return by how much the clock was set forward between the base and `sample`, or 0."""
     fall_ms = meter[LAST_DELAY_MS] - (block_ms - sample[TIME_MS])
     meter[LAST_DELAY_MS] -= fall_ms
+    if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE):
+        return 0
+    if signed_step_ms != UNKNOWN_CLOCK_STEP_MS:
+        # A false step must not compress a long span's energy beyond the rating.
+        elapsed_ms = sample[TIME_MS] - meter[BASE + TIME_MS] - signed_step_ms
+        is_possible = elapsed_ms > 0 and _can_advance(meter, sample, elapsed_ms + MAX_QUEUED_SPACING_MS)
+        return signed_step_ms if is_possible else 0
     if fall_ms <= MAX_EVEN_SPAN_MS or not _detect_clock_step(meter, sample, block_ms):
         return 0
     # Readings of a queue arrive together, so the last span's length stands in for their spacing.
@@ -80,18 +89,16 @@ def estimate_clock_step_ms(meter: Int64Array, sample: Int64Array, block_ms: int)
 
 def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> bool:
     """Whether a sudden fall of the delay has come without the energy of an outage."""
-    if meter[IS_CLOCK_CONFIRMED] or not has_sample(meter, BASE):
-        return False
     # If `sample` was already late when the base arrived, both were queued, which explains the base's delay.
     queued_ms = meter[BASE_ARRIVAL_MS] - sample[TIME_MS]
     if queued_ms > MAX_TIMELY_DELAY_MS:
         return False
     elapsed_ms = block_ms - meter[BASE_ARRIVAL_MS] + MAX_QUEUED_SPACING_MS
+    if not _can_advance(meter, sample, elapsed_ms):
+        return False
     last, total_wh, last_total_wh = meter[LAST_SPAN:], 0, 0
     for register in range(REGISTER_COUNT):
         step_wh = sample[REGISTERS_WH + register] - meter[BASE + REGISTERS_WH + register]
-        if step_wh < 0 or not is_within_rating(step_wh, get_rating_w(meter, register), elapsed_ms):
-            return False
         total_wh, last_total_wh = total_wh + step_wh, last_total_wh + last[FIRST_STEP_WH + register]
     # The rating allows both, so the last power decides if the two times differ enough.
     length_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
@@ -99,6 +106,15 @@ def _detect_clock_step(meter: Int64Array, sample: Int64Array, block_ms: int) -> 
         return True
     last_w = max(last_total_wh, 0) * HOUR_MS // (last[END_MS] - last[START_MS])
     return is_within_rating(total_wh, last_w, min(2 * elapsed_ms, (elapsed_ms + length_ms) // 2))
+
+
+def _can_advance(meter: Int64Array, sample: Int64Array, elapsed_ms: int) -> bool:
+    """Whether the rating allows each register's step from the base to `sample` in `elapsed_ms`."""
+    for register in range(REGISTER_COUNT):
+        step_wh = sample[REGISTERS_WH + register] - meter[BASE + REGISTERS_WH + register]
+        if step_wh < 0 or not is_within_rating(step_wh, get_rating_w(meter, register), elapsed_ms):
+            return False
+    return True
 
 
 def confirm_clock(meter: Int64Array, time_ms: int, block_ms: int) -> bool:

@@ -67,9 +67,10 @@ from gridquorum.protocol.units import (
 RULE_ROLLBACK: Final = "meter_rollback"
 RULE_EQUIVOCATION: Final = "meter_equivocation"
 
-# The columns of a reading: a sample, a link and the previous digest.
+# The columns of a reading: a sample, a link, the previous digest and the signed step of the clock.
 _LINK, _PREVIOUS_DIGEST = SAMPLE_SIZE, SAMPLE_SIZE + LINK_SIZE
-_READING_SIZE: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
+_CLOCK_STEP_MS: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
+_READING_SIZE: Final = _CLOCK_STEP_MS + 1
 # The columns of a verdict: an advance, the reason, and a violation.
 _HAS_ADVANCE: Final = ADVANCE_COLUMN_COUNT
 _REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(_HAS_ADVANCE + 1, _HAS_ADVANCE + 5)
@@ -115,7 +116,15 @@ def judge_readings(
     heights = np.full(len(meters), height)
     digests = columns.digests.view("<i8"), columns.previous_digests.view("<i8")
     readings = np.column_stack(
-        (columns.times_ms, heights, columns.registers_wh, columns.sequences, heights, *digests)
+        (
+            columns.times_ms,
+            heights,
+            columns.registers_wh,
+            columns.sequences,
+            heights,
+            *digests,
+            columns.clock_steps_ms,
+        )
     )
     # By sequence number, so that the leader's order of batches cannot make a reading stale.
     order = np.argsort(columns.sequences, kind="stable")
@@ -275,7 +284,7 @@ def _judge_new_reading(
         advance_suspended_meter(meter, time_ms, block_ms, verdict)
         verdict[_HAS_ADVANCE] = 1
         return Reason.METER_SUSPENDED.value
-    result = advance_meter(meter, reading, block_ms, False, verdict)
+    result = advance_meter(meter, reading, reading[_CLOCK_STEP_MS], block_ms, False, verdict)
     verdict[_HAS_ADVANCE] = result == BELIEVED
     if result == ROLLED_BACK:
         _suspend_meter(meter, reading, verdict)

@@ -1,0 +1,121 @@
+"""A new meter's first queue is billed once and at its true times, whatever its gaps and clock steps."""
+
+import numpy as np
+import pytest
+
+from gridquorum.client import meter as chain_module
+from gridquorum.client.meter import ReadingChain
+from gridquorum.config.client_config import Credentials
+from gridquorum.meter.service import MeterService
+from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.payloads import ReadingAfterGap
+from gridquorum.protocol.units import MINUTE_MS
+from tests.known_bugs import mark_known_bug
+from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
+
+END_MINUTE, ESTIMATE_WH_PER_MINUTE = 8 * 15, 50_000 / 15
+
+
+class Gateway:
+    """An offline gateway and its clock. `steps_wh` is by minute. Its queue arrives at END_MINUTE."""
+
+    def __init__(self, directory, steps_wh):
+        self.bench, self.steps_wh, self.entries = Bench(), steps_wh, []
+        self.minute = self.lag_minutes = 0
+        credentials = Credentials(self.bench.genesis, self.bench.keys.sites[0].meter)
+        self.signer_arguments = credentials, directory / "meter", self
+
+    def get_monotonic_ms(self):
+        return self.minute * MINUTE_MS
+
+    def get_time_ms(self):
+        return self.bench.start_ms + round((self.minute - self.lag_minutes) * MINUTE_MS)
+
+    def read_registers_wh(self):
+        energy_wh = np.interp(self.minute, range(END_MINUTE + 1), [0, *self.steps_wh.cumsum()])
+        return CLEAN_WH[0] + round(energy_wh), 0, 0, 0
+
+    def sign_readings(self, minutes, lag_minutes=0, age_minutes=0):
+        """Each opens the chain again, as `meter sign` does."""
+        for minute in minutes:
+            self.minute, self.lag_minutes = minute, lag_minutes
+            chain, time_ms = (
+                ReadingChain(*self.signer_arguments),
+                self.get_time_ms() - age_minutes * MINUTE_MS,
+            )
+            self.entries.append(chain.sign_reading(time_ms, self.read_registers_wh()))
+
+    def check_billed_energy(self, first_minute=0):
+        expected_wh = first_minute * ESTIMATE_WH_PER_MINUTE + self.steps_wh[first_minute:].sum()
+        assert bill_first_queue(self.bench, self.entries) == pytest.approx(expected_wh, abs=2)
+
+
+@pytest.fixture
+def gateway(tmp_path):
+    return Gateway(tmp_path, np.full(END_MINUTE, 6_000))
+
+
+@pytest.mark.parametrize("period_minutes", [1, 15])
+@pytest.mark.parametrize("second_minute", [105, 120])
+def test_gap_from_the_first_reading_to_the_queues_end_is_billed_once(period_minutes, second_minute, gateway):
+    gateway.steps_wh = np.random.default_rng(second_minute).integers(0, 200, END_MINUTE)
+    gateway.sign_readings([0, *range(second_minute, END_MINUTE + 1, period_minutes)])
+    gateway.check_billed_energy()
+
+
+@pytest.mark.parametrize(
+    "is_rebooted", [False, pytest.param(True, marks=mark_known_bug("no monotonic clock spans a reboot"))]
+)
+def test_first_queue_that_ends_with_an_idle_gap_is_billed_once(is_rebooted, gateway, monkeypatch):
+    gateway.steps_wh[70:115] = 0
+    gateway.sign_readings(range(71))
+    if is_rebooted:
+        monkeypatch.setattr(chain_module, "read_boot_id", lambda: "second boot")
+    gateway.sign_readings(range(115, END_MINUTE + 1))
+    gateway.check_billed_energy()
+
+
+def test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate(gateway):
+    gateway.sign_readings(range(30, 45), lag_minutes=30)
+    gateway.sign_readings(range(45, END_MINUTE + 1))
+    gateway.check_billed_energy(30)
+
+
+def test_renumbered_readings_keep_their_clock_step(gateway):
+    gateway.sign_readings([30, 44], lag_minutes=30)
+    gateway.sign_readings([45, END_MINUTE])
+    readings = [entry.payload for entry in gateway.entries]
+    signed = ReadingChain(*gateway.signer_arguments).renumber_readings(readings, 0)
+    gateway.entries = [item.entry for item in signed]
+    gateway.check_billed_energy(30)
+
+
+def test_step_of_the_samples_own_clock_is_still_inferred(gateway):
+    gateway.sign_readings(range(105, 110), age_minutes=45)
+    gateway.sign_readings(range(110, END_MINUTE + 1))
+    gateway.check_billed_energy(105)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, gateway, tmp_path):
+    generator = np.random.default_rng(seed)
+    lag_minutes, step_minute, gap_minute = generator.integers((3, 46, 46), (45, 119, 96)).tolist()
+    gateway.steps_wh[gap_minute : gap_minute + 24] = generator.choice([0, 6_000])
+    service = MeterService(*gateway.signer_arguments)
+    for minute in np.arange(45, END_MINUTE + 0.25, 0.25).tolist():
+        gateway.minute, gateway.lag_minutes = minute, lag_minutes * (minute < step_minute)
+        if not gap_minute < minute < gap_minute + 24:
+            service.add_sample(None, gateway.read_registers_wh())
+    gateway.entries = [parse_entry(path.read_bytes()) for path in sorted((tmp_path / "readings").iterdir())]
+    gateway.check_billed_energy(45)
+
+
+@pytest.mark.parametrize("step_ms", [110 * MINUTE_MS, END_MINUTE * MINUTE_MS, (1 << 60) - 1])
+def test_false_clock_step_compresses_no_energy_beyond_the_rating(step_ms, gateway):
+    gateway.sign_readings([0])
+    (first,), gateway.minute = gateway.entries, END_MINUTE
+    reading = ReadingAfterGap(
+        first.payload.sequence + 1, gateway.get_time_ms(), gateway.read_registers_wh(), first.digest, step_ms
+    )
+    gateway.entries.append(gateway.bench.sign(reading, gateway.bench.keys.sites[0].meter))
+    gateway.check_billed_energy()
