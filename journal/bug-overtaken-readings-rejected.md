@@ -10,7 +10,9 @@
 
 Flights of one reading would take a block per reading after an outage. Both true neighbours of each gap would take 2 kB of state per meter.
 
-**What remains.** An overtaken reading is still a replay if the ledger has refused one of the readings around it, which takes a meter's glitch and a faulty relay at once. Until the next reading, the ledger infers a mean power, as after any delay.
+**Second fix.** A refused reading made the ledger forget the skipped numbers. It now keeps them, and an overtaken reading after the last believed one is saved if the rating allows it.
+
+**Limit.** An overtaken reading is refused if a believed high value contradicts it. Until the next reading, the ledger infers a mean power, as after any delay.
 
 **Cost.** 56 bytes of state per meter.
 

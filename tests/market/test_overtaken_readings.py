@@ -13,7 +13,6 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.client.test_outbox import RecordingConnection
-from tests.known_bugs import mark_known_bug
 from tests.market.test_verdicts import sign_reading
 from tests.membership.changing_district import DRAWN_WH, ChangingDistrict, start_district
 from tests.membership.test_terms import assert_statements_match
@@ -123,11 +122,15 @@ def test_overtaken_reading_must_be_between_its_neighbours(district, drawn_wh):
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_reading_has_one_verdict_in_any_order(district, seed):
+@pytest.mark.parametrize("zero_indexes", [(), range(2, 40, 3)], ids=["true values", "glitches"])
+def test_reading_has_one_verdict_in_any_order(district, seed, zero_indexes):
     """Some are from a clock that was set back."""
     generator, verdicts = random.Random(seed), {}
     offsets_ms = [100 * (index - generator.choice([0, 0, 0, 3])) for index in range(3, 43)]
-    entries = [sign_reading(district, index, ms, ms // 100) for index, ms in enumerate(offsets_ms)]
+    entries = [
+        sign_reading(district, index, ms, ms // 100 * (index not in zero_indexes))
+        for index, ms in enumerate(offsets_ms)
+    ]
     for position in range(120):
         entry = entries[min(max(position // 3 + generator.randint(-4, 3), 0), len(entries) - 1)]
         (reason,) = district.list_reasons([entry]) or [None]
@@ -136,10 +139,18 @@ def test_reading_has_one_verdict_in_any_order(district, seed):
     assert {None, Reason.REPLAY} <= set(verdicts.values())
 
 
-@mark_known_bug("a refused reading ends the run in which skipped numbers can be used")
-def test_reading_that_a_glitch_has_overtaken_is_saved(district):
-    first, second, glitch = (
-        sign_reading(district, index, 1000 * index, value) for index, value in enumerate((10, 20, 0))
-    )
-    district.commit([first, glitch])
-    assert district.list_reasons([second]) == []
+@pytest.mark.parametrize("glitch_wh", [0, 1 << 30])
+@pytest.mark.parametrize(
+    ("glitch_index", "overtaken_index", "count"), [(2, 1, 3), (2, 1, 4), (3, 1, 4), (1, 2, 4), (1, 3, 5)]
+)
+def test_reading_that_a_glitch_has_overtaken_is_saved(
+    district, glitch_wh, glitch_index, overtaken_index, count
+):
+    entries = [
+        sign_reading(district, index, 1000 * index, glitch_wh if index == glitch_index else 10 + 10 * index)
+        for index in range(count)
+    ]
+    overtaken = entries.pop(overtaken_index)
+    assert district.list_reasons(entries) == [Reason.IMPLAUSIBLE_REGISTER]
+    assert district.list_reasons([overtaken]) == []
+    assert district.list_reasons([overtaken]) == [Reason.DUPLICATE]

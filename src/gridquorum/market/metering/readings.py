@@ -42,7 +42,7 @@ from gridquorum.market.metering.meter_table import (
     rebase_meter,
 )
 from gridquorum.market.metering.overtaken_readings import (
-    is_base_latest,
+    NO_BASE,
     is_within_run,
     record_fresh_number,
     record_fresh_replay,
@@ -218,15 +218,17 @@ def _judge_reading(
     if reason != _NO_VERDICT:
         return Reason.DUPLICATE.value if reason == ACCEPTED else reason
     is_overtaken = take_skipped_number(meter, link[SEQUENCE], reading[TIME_MS])
-    is_fresh, was_base_latest = link[SEQUENCE] >= meter[NEXT_SEQUENCE], is_base_latest(meter)
+    is_fresh, old_time_ms = link[SEQUENCE] >= meter[NEXT_SEQUENCE], meter[LAST_TIME_MS]
     reason = _judge_new_reading(meter, reading, founding_ms, block_ms, verdict)
     if is_overtaken and reason == Reason.REPLAY.value:
         reason = ACCEPTED if is_within_run(meter, reading) else Reason.IMPLAUSIBLE_REGISTER.value
     elif is_fresh and reason == Reason.REPLAY.value:
         record_fresh_replay(meter, reading[TIME_MS])
     elif is_fresh:
-        continues_base = was_base_latest and reason == ACCEPTED and verdict[END_MS] > 0
-        record_fresh_number(meter, link[SEQUENCE], continues_base)
+        old_base = BASE if reason == Reason.IMPLAUSIBLE_REGISTER.value else NO_BASE
+        if reason == ACCEPTED and verdict[END_MS] > 0:
+            old_base = PREVIOUS_BASE
+        record_fresh_number(meter, link[SEQUENCE], old_base, old_time_ms)
     # A service record covers whatever happened before its time.
     verdict[_HAS_VIOLATION] *= meter[REBASE_MS] == 0
     # Anyone can repeat a replay, which must not displace the verdicts. It stays one without a record.

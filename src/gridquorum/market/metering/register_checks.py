@@ -396,6 +396,10 @@ def _find_refused_register(meter: Int64Array) -> int:
     return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:]), 0)
 
 
+def can_follow_base(meter: Int64Array, sample: Int64Array) -> bool:
+    return _can_follow(meter, meter[BASE:], sample)
+
+
 def _can_follow(meter: Int64Array, earlier: Int64Array, later: Int64Array) -> bool:
     return _find_implausible_register(meter, earlier, later) == _NO_REGISTER
 
