@@ -14,7 +14,7 @@
 
 **Cost.** After a real jump, the bills wait for the meter's next reading, which the service signs after 4 s. If that takes over 120 s, the span is estimated, and corrected by the next bill.
 
-**Limits.** A meter that signs only at boundaries has no earlier span to compare with. A high value that begins before an interval's last span and lasts beyond the boundary still moves its energy into that interval.
+**Limits.** A meter that signs only at boundaries has no earlier span to compare with. A high value that begins before an interval's last span and lasts beyond the boundary still moves its energy into that interval. Neither [opens a case](bug-high-reading-opens-district-gap.md).
 
 **Tests.** `tests/market/test_late_readings.py`: `test_high_reading_at_a_boundary_has_no_lasting_effect`, `test_high_reading_of_a_gateway_at_a_boundary_changes_no_total` and `test_jump_in_a_meters_last_reading_is_billed`.
 

@@ -11,7 +11,12 @@
 
 **Cost.** A theft that begins as a meter's outage ends may be flagged one interval later.
 
-**Still open.** A high value in an interval's only reading is billed and checked before anything can contradict it, and opens a case. Holding every rise of such a meter would turn most of its bills into estimates.
-The meter service signs once a minute, so it is not affected. A spike in a meter's second reading has no earlier power either, so a register that returns to 0 after it is still refused.
+**Second fix.** A high value in an interval's only reading, or one that lasts beyond the interval, is checked before anything can contradict it. Holding every rise would turn many bills into estimates. Instead, a gap of about the size of a register's spike is withheld from the checks until the balance's next finding, which it offsets or confirms, or for 7 intervals (`deferred_gaps.py`). Its value waits meanwhile.
+
+**Failed attempt.** Deferring for any spike of at least half the gap let ordinary changes of load hide thieves in three tests.
+
+**Cost.** A theft that begins with such a spike is found one interval later, or 7 if it has ended by then.
+
+**Limit.** A spike in a meter's second reading has no earlier power, so a register that returns to 0 after it is still refused.
 
 **Tests.** `tests/market/test_high_readings.py`, and the last two tests of `tests/market/test_honest_meters.py`.

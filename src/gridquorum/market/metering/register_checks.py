@@ -170,11 +170,11 @@ def _is_true_zero(meter: Int64Array, sample: Int64Array, register: int) -> bool:
     for other in range(REGISTER_COUNT):
         has_value |= sample[REGISTERS_WH + other] != 0
     start_ms = meter[GLITCH_START_MS] if has_sample(meter, LAST_REFUSED) else sample[TIME_MS]
-    spike_wh = _get_recent_spike_wh(meter, register, start_ms)
+    spike_wh = get_recent_spike_wh(meter, register, start_ms)
     return has_value and bool(meter[BASE + REGISTERS_WH + register] <= spike_wh)
 
 
-def _get_recent_spike_wh(meter: Int64Array, register: int, time_ms: int) -> int:
+def get_recent_spike_wh(meter: Int64Array, register: int, time_ms: int) -> int:
     spike_wh: int = meter[RISES_WH + register]
     for slot in range(register * SPIKE_SLOT_COUNT, (register + 1) * SPIKE_SLOT_COUNT):
         if time_ms - meter[SPIKE_TIMES_MS + slot] <= MAX_GLITCH_MS:
@@ -244,7 +244,7 @@ def _is_spike_undone(meter: Int64Array, sample: Int64Array) -> bool:
     for register in range(REGISTER_COUNT):
         if not _is_plausible(meter, base, sample, register, 0):
             fall_wh = -_compute_step_wh(meter, base, sample, register)
-            if not 0 < fall_wh <= _get_recent_spike_wh(meter, register, sample[TIME_MS]):
+            if not 0 < fall_wh <= get_recent_spike_wh(meter, register, sample[TIME_MS]):
                 return False
     return not _can_follow(meter, base, sample)
 
