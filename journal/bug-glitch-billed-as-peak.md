@@ -10,6 +10,8 @@
 
 **Cost.** If the other meters read over about 4% low in the peak's interval, the holder is not paid for that part. Nor is it, as before, for a true peak that its own meter misses while it takes a high value back. An estimate has two more columns.
 
-**Still open.** A meter without readings at the interval's bill, or [with a glitch of its own](bug-glitch-refutes-true-peak.md), counts with its whole connection, so that it refutes no true peak. A simultaneous glitch within that allowance is billed. Waiting for its readings would let one dead meter withhold the holder's charge.
+**Second fix.** A meter without readings at the interval's bill counted with its whole connection, so a simultaneous glitch was billed. An import that would raise the peak now waits up to 12 hours for those readings (`peak_imports.py`). Later imports wait behind it, because a declared base follows the earlier peaks.
 
-**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it, of which the first is expected to fail.
+**Still open.** A meter that stays silent, has lost the interval's readings, or has [a glitch of its own](bug-glitch-refutes-true-peak.md) still counts with its whole connection. Its energy in that interval is then unknown, and any lower bound would refute some true peak.
+
+**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it. The case of a glitch beside a dead meter is expected to fail.

@@ -10,9 +10,11 @@ from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement.peak_charges import PeakCharges
+from gridquorum.market.settlement.peak_imports import MAX_WAIT_INTERVAL_COUNT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
-from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
+from gridquorum.protocol.encoding import decode, encode, encode_power_vector, encode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
@@ -108,14 +110,32 @@ def test_import_that_the_other_meters_refute_is_no_peak(seed, late_count):
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
 
 
-@mark_known_bug("a meter without readings at an interval's bill refutes no import within its connection")
-def test_import_that_late_readings_refute_is_no_peak():
+@pytest.mark.parametrize("check_late_count", [1, 4])
+@pytest.mark.parametrize("grid_late_count", [0, 2, 9])
+def test_import_that_late_readings_refute_is_no_peak(check_late_count, grid_late_count):
     district = start_district(0, PRICE_MICROS_PER_KW)
     cost_micros = compute_cost_micros(district)
     district.true_wh[GRID, 0] += 200_000
+    late_counts = {CHECK_METER: check_late_count, 0: check_late_count - 1, GRID: grid_late_count}
     for index in range(INTERVAL_COUNT):
-        district.run_interval({CHECK_METER: 0} if index == 0 else {})
+        district.run_interval({meter: 0 for meter, count in late_counts.items() if index < count})
+        peak_charges = district.accounts.peak_charges
+        assert decode(encode(peak_charges), PeakCharges) == peak_charges
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
+
+
+@pytest.mark.parametrize(
+    "glitch_wh",
+    [0, pytest.param(200_000, marks=mark_known_bug("a dead meter refutes no import within its connection"))],
+)
+def test_true_peak_is_paid_beside_a_dead_meter(glitch_wh):
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    cost_micros, district.true_wh[:, INTERVAL_COUNT:] = compute_cost_micros(district), 0
+    district.true_wh[GRID, 0] += glitch_wh
+    for _ in range(INTERVAL_COUNT + MAX_WAIT_INTERVAL_COUNT):
+        district.run_interval(dead_meters=[CHECK_METER])
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
+    assert district.accounts.peak_charges.imports.queue == ()
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -148,20 +168,22 @@ def test_high_value_of_another_meter_refutes_no_true_peak(seed, first_index):
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
 
 
-@mark_known_bug("a high value is believed until its register falls, which is after the peak's bill")
-def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak():
+@pytest.mark.parametrize("lasting_minutes", [1, 20, 80])
+@pytest.mark.parametrize("late_count", [0, 6])
+def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak(lasting_minutes, late_count):
     district, peak_index = start_district(0, PRICE_MICROS_PER_KW), 4
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     district.true_wh[:, peak_index] = (100_000,) * 3 + (300_000,) * 2
     meter, sign_reading = district.meters[CHECK_METER], district.meters[CHECK_METER].sign_reading
 
     def sign_high_reading(time_ms, registers_wh):
-        is_high = abs(time_ms - district.start_ms - (peak_index + 1) * INTERVAL_MS) <= MINUTE_MS
+        is_high = -1 <= (time_ms - district.start_ms) // MINUTE_MS - 15 * (peak_index + 1) <= lasting_minutes
         return sign_reading(time_ms, (registers_wh[0], registers_wh[1] + 32_768 * is_high, *registers_wh[2:]))
 
     meter.sign_reading = sign_high_reading
-    for _ in range(INTERVAL_COUNT):
-        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS))
+    for index in range(INTERVAL_COUNT):
+        counts = {CHECK_METER: 0} if index < late_count else {}
+        district.run_interval(counts, offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS))
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
 
 

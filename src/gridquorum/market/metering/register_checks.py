@@ -42,6 +42,8 @@ from gridquorum.market.metering.meter_table import (
     SPIKE_TIMES_MS,
     SPIKES_WH,
     TIME_MS,
+    UNDONE_SUPPLY_MS,
+    UNDONE_SUPPLY_WH,
     copy_columns,
     has_sample,
 )
@@ -55,6 +57,7 @@ from gridquorum.protocol.registers import (
     limit_resolution_wh,
 )
 from gridquorum.protocol.units import (
+    ELECTRICITY,
     HOUR_MS,
     MARKET_COUNT,
     MAX_CLOCK_STEP_MS,
@@ -80,6 +83,7 @@ SPIKE_PERIOD_MS: Final = MAX_GLITCH_MS // (SPIKE_SLOT_COUNT - 1)
 # Of a market whose registers have only read 0.
 ASSUMED_RESOLUTION_WH: Final = 1_000
 _NO_REGISTER: Final = -1
+_SUPPLIED_ELECTRICITY: Final = 2 * ELECTRICITY + 1
 # The results of `judge_registers`.
 BELIEVED, REFUSED, ROLLED_BACK = range(3)
 
@@ -142,7 +146,11 @@ def _rebase_on_refused(meter: Int64Array) -> None:
     base, refused = meter[BASE:], meter[LAST_REFUSED:]
     _record_spikes(meter, refused)
     for register in range(REGISTER_COUNT):
-        if _compute_step_wh(meter, base, refused, register) < 0:
+        fall_wh = -_compute_step_wh(meter, base, refused, register)
+        if fall_wh > 0:
+            if register == _SUPPLIED_ELECTRICITY:
+                spike_wh = get_recent_spike_wh(meter, register, refused[TIME_MS])
+                meter[UNDONE_SUPPLY_WH], meter[UNDONE_SUPPLY_MS] = max(spike_wh, fall_wh), refused[TIME_MS]
             meter[RISES_WH + register] = 0
             for slot in range(register * SPIKE_SLOT_COUNT, (register + 1) * SPIKE_SLOT_COUNT):
                 meter[SPIKES_WH + slot] = 0

@@ -18,11 +18,8 @@ from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.deviations import compute_corrected_costs
 from gridquorum.market.settlement.exposure import record_trades
-from gridquorum.market.settlement.peak_charges import (
-    bill_peak_charges,
-    compute_peak_limits,
-    record_peak_limits,
-)
+from gridquorum.market.settlement.peak_charges import bill_peak_charges
+from gridquorum.market.settlement.peak_imports import record_imports, record_peak_limits
 from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
@@ -84,12 +81,11 @@ def bill_interval(
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
-    peak_limits = {
-        site: compute_peak_limits(topology, deliveries, accounts.metering.table, site)
-        for site in position.rents
-    }
+    imports, peak_limits = record_imports(
+        topology, accounts.peak_charges.imports, accounts.metering, position, deliveries
+    )
     peak_charges, peak_micros = bill_peak_charges(
-        accounts.peak_charges, peak_limits, interval, position, deliveries, draft.sum_lines(LineKind.RENT)
+        topology, accounts.peak_charges, imports, accounts.metering, interval, draft.sum_lines(LineKind.RENT)
     )
     draft.add_line(LineKind.PEAK_CHARGE, None, peak_micros)
     draft.collect_feeder_rent()
