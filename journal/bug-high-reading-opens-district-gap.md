@@ -13,7 +13,7 @@
 
 **Second fix.** A high value in an interval's only reading, or one that lasts beyond the interval, is checked before anything can contradict it. Holding every rise would turn many bills into estimates. Instead, a gap of about the size of a register's spike is withheld from the checks until the balance's next finding, which it offsets or confirms, or for 7 intervals (`deferred_gaps.py`). Its value waits meanwhile.
 
-**Failed attempt.** Deferring for any spike of at least half the gap let ordinary changes of load hide thieves in three tests.
+**Failed attempt.** Deferring for any spike of at least half the gap let ordinary changes of load hide thieves in three tests. Withholding the gap from the baselines and the evidence too doubled the honest suspects of the detection study.
 
 **Cost.** A theft that begins with such a spike is found one interval later, or 7 if it has ended by then.
 

@@ -1,10 +1,12 @@
 """Defers a gap that a high register value may explain, since a later interval then shows the opposite gap.
 
-The gap's energy is withheld from the checks. It is added back with the balance's next finding, which it
-offsets or confirms, or once no glitch can last. A lasting theft is therefore found one interval later.
+The gap's energy is withheld from the checks. It is added back if it offsets the balance's next finding,
+or once no glitch can last. A lasting theft is therefore found one interval later.
 """
 
 from typing import Final
+
+from msgspec.structs import replace
 
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import gap_checks
@@ -51,14 +53,18 @@ def check_lasting_gaps(
         return gap_checks.check_gaps(topology, checks, adjusted, scheduled_w, meter_table, height)
 
     deferred = tuple(gap for gap in old if gap.end_interval > deliveries.interval)
-    result = check_without(deferred)
+    result = unrevised = check_without(deferred)
     for finding in result[1]:
         if finding.flag.feeder not in _list_feeders(result):
             continue
         excesses_wh = _compute_excesses_wh(topology, finding.flag)
         if released := [gap for gap in old if _get_meter_index(topology, gap) in excesses_wh]:
             deferred = tuple(gap for gap in deferred if gap not in released)
-            result = check_without(deferred)
+            # A gap that recurs needs no addition, which would not match its thief's readings.
+            if finding.flag.feeder not in _list_feeders(revised := check_without(deferred)):
+                result = revised
+            else:
+                old = tuple(gap for gap in old if gap not in released)
         elif new_gap := _explain_gap(topology, finding.flag, excesses_wh, meter_table, deliveries.interval):
             revised = check_without((*deferred, new_gap))
             # A check meter is in two balances, and the other one may show that it is true.
@@ -71,7 +77,15 @@ def check_lasting_gaps(
     for meter in (_get_meter_index(topology, gap) for gap in deferred if gap.excess_wh):
         feeder = int(topology.meter_feeders[meter])
         result[2].update([feeder] * (feeder >= 0), [None] * (feeder < 0 or meter >= topology.site_count))
-    return deferred, result
+    # The baselines and the suspects' evidence follow the readings as they are.
+    feeders, district = (
+        replace(monitor, excess_wh=other.excess_wh, alarm_wh=other.alarm_wh)
+        for monitor, other in (
+            (unrevised[0].feeders, result[0].feeders),
+            (unrevised[0].district, result[0].district),
+        )
+    )
+    return deferred, (replace(unrevised[0], feeders=feeders, district=district), *result[1:])
 
 
 def _list_feeders(result: CheckResult) -> set[int | None]:
