@@ -171,6 +171,17 @@ def test_bypass_that_exceeds_the_connection_is_secured():
     check_bypass_is_secured(np.full(HORIZON, 200), 900)
 
 
+def test_idle_meter_hides_no_bypass_on_its_feeder():
+    """Site 2's register has not stepped since its first reading, which is no round number."""
+    district = ExactDistrict(0, deviating_sites=())
+    district.true_wh[2] = 0
+    district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
+    district.true_wh[SITE_COUNT:, 8:] += 50_000
+    for _ in range(10):
+        district.run_interval(offsets_ms=())
+    assert [flag.rule for flag in district.flags] == ["feeder_gap"]
+
+
 def test_departed_site_is_no_suspect_of_a_later_bypass():
     """No reading matches the gap, and each connection could carry it. Site 2 has left."""
     evidence, gap_wh = suspects.create_evidence(3, 1), 50_000

@@ -82,6 +82,8 @@ SPIKE_TOLERANCE_DIVISOR: Final = 4
 SPIKE_PERIOD_MS: Final = MAX_GLITCH_MS // (SPIKE_SLOT_COUNT - 1)
 # Of a market whose registers have only read 0.
 ASSUMED_RESOLUTION_WH: Final = 1_000
+# The most that a transformer's ratio adds to a resolution's factors of 2 and 5.
+MAX_RESOLUTION_FACTOR: Final = 1_000
 _NO_REGISTER: Final = -1
 _SUPPLIED_ELECTRICITY: Final = 2 * ELECTRICITY + 1
 # The results of `judge_registers`.
@@ -93,6 +95,9 @@ def compute_rounding_wh(table: Int64Array) -> Int64Array:
     divisors_wh = table[:, RESOLUTIONS_WH:EXCESSES_WH].reshape(-1, MARKET_COUNT, 2)
     resolutions_wh = np.gcd.reduce(divisors_wh, axis=2)
     limits_wh = table[:, RATINGS_W : RATINGS_W + MARKET_COUNT].clip(max=MAX_RESOLUTION_WH)
+    # An idle meter's divisor is its register's value, which is only a multiple of the resolution.
+    idle_limits_wh = MAX_RESOLUTION_FACTOR * np.gcd(resolutions_wh, MAX_RESOLUTION_WH)
+    limits_wh = np.where(resolutions_wh > limits_wh, np.minimum(limits_wh, idle_limits_wh), limits_wh)
     resolutions_wh = np.minimum(np.where(resolutions_wh, resolutions_wh, ASSUMED_RESOLUTION_WH), limits_wh)
     rounding_wh: Int64Array = resolutions_wh * np.count_nonzero(divisors_wh, axis=2).clip(1)
     return rounding_wh
