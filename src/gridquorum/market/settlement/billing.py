@@ -85,7 +85,13 @@ def bill_interval(
         topology, accounts.peak_charges.imports, accounts.metering, position, deliveries
     )
     peak_charges, peak_micros = bill_peak_charges(
-        topology, accounts.peak_charges, imports, accounts.metering, interval, draft.sum_lines(LineKind.RENT)
+        topology,
+        accounts.peak_charges,
+        imports,
+        accounts.metering,
+        interval,
+        position,
+        draft.sum_lines(LineKind.RENT),
     )
     draft.add_line(LineKind.PEAK_CHARGE, None, peak_micros)
     draft.collect_feeder_rent()

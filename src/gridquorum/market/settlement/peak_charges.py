@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.settlement.peak_imports import Imports, confirm_import
+from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.rent import GridTerms
 from gridquorum.protocol.encoding import MAX_COUNTER, Record
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
@@ -51,6 +52,7 @@ def bill_peak_charges(
     imports: Imports,
     metering: Metering,
     interval: int,
+    position: Position,
     rent_lines_micros: Int64Array,
 ) -> tuple[PeakCharges, Int64Array]:
     """Return by site the PEAK_CHARGE line of `interval`, whose RENT lines are `rent_lines_micros`."""
@@ -76,6 +78,10 @@ def bill_peak_charges(
         lines_micros[site] -= approved_micros
         rest_micros = rise_w * terms.peak_price_micros_per_kw // _W_PER_KW - approved_micros
         due_micros[site] = min(due_micros.get(site, 0) + rest_micros, MAX_COUNTER)
+    # Rent counts even while the connection's first readings are late.
+    for site, rent in position.rents.items():
+        if rent.terms.peak_price_micros_per_kw:
+            due_micros.setdefault(site, 0)
     for site, amount_micros in due_micros.items():
         rent_micros = min(rents_micros.get(site, 0) + int(rent_lines_micros[site]), MAX_COUNTER)
         paid_micros = min(amount_micros, max(rent_micros, 0))
