@@ -33,7 +33,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The healthy validators are no more than a quorum. Stop any maintenance.
+          summary: The voting validators are no more than a quorum. Stop any maintenance.
       - alert: ValidatorUnreachable
         expr: gridquorum_validator_up == 0
         for: 5m

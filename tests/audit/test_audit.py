@@ -258,6 +258,19 @@ def test_audit_continues_above_moved_segments(ledger, write_archived_copy, tmp_p
     assert result.exit_code == 2 and f"pass --from-height {height + 1}" in result.output
 
 
+def test_audit_from_a_kept_segment_names_a_height_above_the_moved_ones(ledger, write_archived_copy, tmp_path):
+    directory, height = write_archived_copy(ledger), min(ledger.snapshots)
+    kept_path = min(directory.glob("archive/*.blocks"))
+    kept_bytes = kept_path.read_bytes()
+    with closing(FileDisk(directory, is_owner=False)) as disk, closing(FileDisk(tmp_path / "cold")) as cold:
+        move_segments(disk, cold, ledger.genesis.fingerprint, height + 20)
+    kept_path.write_bytes(kept_bytes)
+    min(directory.glob("archive/*.moved")).unlink()
+    result = run_audit(ledger, directory, "--from-height", 2)
+    assert result.exit_code == 2 and f"pass --from-height {height + 1}" in result.output
+    assert run_audit(ledger, directory, "--from-height", height + 1).exit_code == 0
+
+
 def test_audit_from_a_snapshot_does_not_trust_its_header(ledger, write_archived_copy):
     height = min(ledger.snapshots)
     blocks = alter(ledger.blocks, (height - 1, *HEADER, "context", "time_ms"), change_value)

@@ -81,9 +81,10 @@ class PrunedReader(CopyReader):
         ledger = get_ledger()
         super().__init__(Verifier(ledger.genesis), ledger.district.keys.auditor, {0: directory})
         self.first_height, self.reads = first_height, []
+        self.moved_heights = range(0)
 
     async def _request(self, validator, query, height):
-        if height is not None and height < self.first_height:
+        if height is not None and (height < self.first_height or height in self.moved_heights):
             raise ReadError("moved away")
         self.reads.append((query, height))
         return await super()._request(validator, query, height)

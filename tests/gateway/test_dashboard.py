@@ -85,14 +85,21 @@ def test_chart_cursor_selects_an_interval_and_survives_a_redraw(site_api, device
                 page.keyboard.press(key)
         else:
             (dot.tap if device == "touch" else dot.hover)(force=True)
-        texts = [f"Metered {format_kw(totals['metered_kw'])}", f"Price {totals['price_per_kwh']:.3f} per kWh"]
+        texts = [
+            f"Metered or estimated {format_kw(totals['metered_kw'])}",
+            f"Price {totals['price_per_kwh']:.3f} per kWh",
+        ]
         expect(readout).to_have_text(re.compile("^Mon 11 Jan 00:15\N{EN DASH}00:30.*" + "".join(texts)))
 
         change_answer(
             page, "plan", lambda plan: plan["intervals"][1]["markets"]["electricity"].update(metered_kw=77)
         )
-        expect(readout).to_have_text(re.compile("^Mon 11 Jan 00:15\N{EN DASH}00:30.*Metered 77 kW"))
-        assert "Metered 77 kW" in page.get_attribute("#electricity value-chart", "aria-valuetext")
+        expect(readout).to_have_text(
+            re.compile("^Mon 11 Jan 00:15\N{EN DASH}00:30.*Metered or estimated 77 kW")
+        )
+        assert "Metered or estimated 77 kW" in page.get_attribute(
+            "#electricity value-chart", "aria-valuetext"
+        )
 
 
 @pytest.mark.parametrize("token", ["wrong", f"“{TOKEN}”", f"{TOKEN}\u2019", "two words"])
@@ -128,6 +135,10 @@ def test_data_that_is_not_current_is_dimmed_and_never_called_now(site_api):
         expect_state("Live", is_live=True)
         changes["is_lagging"] = True
         expect_state("Behind", is_live=False)
+        codes = ProblemCode.KEY_REFUSED, ProblemCode.NO_QUORUM
+        changes["problems"] = [to_builtins(describe_problem(Problem.from_code(code))) for code in codes]
+        expect_state("Key refused", is_live=False)
+        assert "firewalls" not in page.inner_text("#notices")
         changes.clear()
         page.evaluate("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
         expect_state("Paused", is_live=False)

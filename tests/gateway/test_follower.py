@@ -64,6 +64,17 @@ async def test_history_that_a_read_error_has_shortened_is_completed(ledger_direc
 
 
 @run_in_loop
+async def test_history_begins_above_a_moved_segment_that_follows_a_kept_one(ledger_directory):
+    reader = ReportingReader(ledger_directory)
+    kept_count = len((await reader.read_headers(1)).value)
+    reader.moved_heights = range(kept_count + 1, kept_count + 9)
+    task = asyncio.create_task((follower := create_follower(reader)).run())
+    await wait_until(lambda: follower.timeline.first_height == reader.moved_heights.stop)
+    await wait_until(lambda: follower.has_history)
+    task.cancel()
+
+
+@run_in_loop
 async def test_skipped_heights_are_served_at_once_and_then_read(ledger_directory, observer_type):
     headers = [stored.block.header for stored in get_ledger().blocks]
     observer_type.side_effect = lambda verifier, key, on_header, **_: on_header(headers[0]) or Mock()

@@ -24,6 +24,7 @@ def create_monitor(*validators):
         ({"height": 68}, Condition.HEALTHY),
         ({"height": 67}, Condition.LAGGING),
         ({"connected_peer_count": 19}, Condition.ISOLATED),
+        ({"problem_codes": ("catching_up",)}, Condition.LACKS_HISTORY),
         ({"is_voting": False}, Condition.NOT_VOTING),
     ],
 )
@@ -40,6 +41,11 @@ def test_only_healthy_validators_count_towards_the_quorum(healthy_count, other, 
     assert (
         create_monitor(*validators, ValidatorHealth(Condition(other))).count_tolerable_failures() == expected
     )
+
+
+def test_vote_of_a_validator_that_lacks_history_counts():
+    monitor = create_monitor(*[ValidatorHealth(Condition.LACKS_HISTORY, REPORT)] * 21)
+    assert monitor.count_tolerable_failures() == 0
 
 
 @pytest.mark.parametrize(("report_count", "expected"), [(0, None), (10, None), (11, 4)])

@@ -127,10 +127,10 @@ def audit_ledger(
 
 
 def _check_start(copy: LedgerCopy, base_height: int, snapshot_heights: Sequence[int]) -> None:
-    """Raises InputError if the audit would begin in a segment that the operator has moved."""
-    is_moved = copy.reader.history.archive.is_moved
-    if is_moved(max(base_height, 1)):
-        later = [height for height in snapshot_heights if height > base_height and not is_moved(height)]
+    """Raises InputError if the audit would read a segment that the operator has moved."""
+    moved_height = copy.reader.history.archive.find_last_moved_height()
+    if moved_height >= max(base_height, 1):
+        later = [height for height in snapshot_heights if height > moved_height]
         remedy = f", or pass --from-height {later[0] + 1}" if later else ""
         raise InputError(
             f"{copy}: the last snapshot below --from-height needs blocks that were moved to other storage; "

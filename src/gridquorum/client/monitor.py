@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from gridquorum.client.reader import Reader
+from gridquorum.client.reader import KeyRefusedError, Reader
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
@@ -52,6 +52,7 @@ class DistrictMonitor:
         # The local clock minus the monotonic clock at the latest poll.
         self._polled_offset_ms = float("inf")
         self._district_problems: list[Problem] = []
+        self._refusing_validators: set[int] = set()
         self._poll_count = 0
 
     @property
@@ -105,12 +106,15 @@ class DistrictMonitor:
         return self._local.get_time_ms() - self.get_monotonic_ms()
 
     async def _read_sample(self, reader: Reader, validator: int) -> _Sample | None:
+        self._refusing_validators.discard(validator)
         try:
             # The handshake's round trips would shift the estimate of the validator's clock.
             await reader.open_connection(validator)
             start_ms = self.get_monotonic_ms()
             report = await reader.read_status(validator)
-        except ReadError:
+        except ReadError as error:
+            if isinstance(error, KeyRefusedError):
+                self._refusing_validators.add(validator)
             return None
         error_ms = (self.get_monotonic_ms() - start_ms) / 2
         return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger)
@@ -124,7 +128,8 @@ class DistrictMonitor:
 
     def _apply_samples(self, samples: list[_Sample]) -> None:
         committee = self.verifier.committee
-        self._district_problems = diagnose_district([sample.ledger for sample in samples], committee)
+        statuses = [sample.ledger for sample in samples]
+        self._district_problems = diagnose_district(statuses, committee, len(self._refusing_validators))
         district_ms, error_ms = self._district_offset_ms, 0.0
         if len(samples) >= committee.quorum:
             district_ms = statistics.median_low(sample.offset_ms for sample in samples)

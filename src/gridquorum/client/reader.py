@@ -54,6 +54,10 @@ class _AnswerStart(Struct, array_like=True):
     request_id: int
 
 
+class KeyRefusedError(ReadError):
+    """The validator runs, and has refused the reader's key in the handshake."""
+
+
 class Reader(VerifyingReader):
     def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
         super().__init__(verifier, key.public_key)
@@ -70,7 +74,9 @@ class Reader(VerifyingReader):
         try:
             async with asyncio.timeout(STATUS_TIMEOUT_S) as timeout:
                 await self._open_session(validator, restart_timeout)
-        except (HandshakeError, OSError) as error:
+        except HandshakeError as error:
+            raise (KeyRefusedError if error.is_key_refused else ReadError)(str(error)) from error
+        except OSError as error:
             raise ReadError(str(error) or "timed out") from error
 
     async def read_status(self, validator: int) -> StatusReport:

@@ -18,7 +18,7 @@ COMMON_FIELDS: Final = {
     "shadow_price_per_kwh": "The price before any cap.",
     "shift_kw": "The demand response: the shift of the balance target. A negative one cuts the draw.",
     "scheduled_kw": "The mean power in the schedule that binds the interval.",
-    "metered_kw": "The mean metered power; null until the interval is settled.",
+    "metered_kw": "The mean metered power, including any estimate; null until the interval is settled.",
     "intervals": "Up to 96 settled intervals and every scheduled one after them, the oldest first.",
     "problems": "The current problems, each with its remedy.",
     "total": "The sum of the billed lines, as an exact decimal.",
@@ -120,7 +120,7 @@ FIELDS_BY_MODEL: Final = {
     },
     "ValidatorsAnswer": {
         "quorum": "The number of votes that a block needs.",
-        "tolerable_failure_count": "The healthy validators minus `quorum`; null if that is unknown.",
+        "tolerable_failure_count": "The voting validators minus `quorum`; null if that is unknown.",
         "validators": "In the order of their seats.",
     },
     "Validator": {

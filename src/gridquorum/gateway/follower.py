@@ -220,8 +220,8 @@ class Follower:
                 if history.height or first_height == oldest_height:
                     _logger.warning("cannot read the headers from height %d: %s", height, error)
                 await asyncio.sleep(RETRY_DELAY_S)
-                if not history.height:  # The validators may have moved their oldest segments away.
-                    first_height = (first_height + end_height + 1) // 2
+                # The validators may have moved this segment and kept earlier ones. A timeline has no gap.
+                history, first_height = Timeline(), (height + end_height + 1) // 2
                 continue
             # A later header is left to the observer, so that `on_header` gets the solve that it ends.
             for header in page.value[: get_last_height() - height + 1]:

@@ -7,6 +7,7 @@ from enum import StrEnum
 from typing import Final, NamedTuple
 
 from gridquorum.client import Reader, ReadError
+from gridquorum.client.reader import KeyRefusedError
 from gridquorum.health.ledger import LEDGER_CODES, diagnose_district, merge_statuses
 from gridquorum.health.problems import Problem, ProblemCode, ProblemLog
 from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
@@ -18,11 +19,14 @@ POLL_INTERVAL_S: Final = 1.0
 
 class Condition(StrEnum):
     HEALTHY = "healthy"
+    # It votes, but lacks blocks that the others hold.
+    LACKS_HISTORY = "lacks_history"
     LAGGING = "lagging"
     # It has too few peers for a quorum.
     ISOLATED = "isolated"
     NOT_VOTING = "not_voting"
     UNREACHABLE = "unreachable"
+    REFUSES_KEY = "refuses_key"
     # It has not been asked yet, or the district is not running.
     UNKNOWN = "unknown"
 
@@ -44,8 +48,9 @@ def assess_report(report: StatusReport, verified_height: int, quorum: int) -> Co
         return Condition.NOT_VOTING
     if report.connected_peer_count + 1 < quorum:
         return Condition.ISOLATED
-    is_lagging = verified_height - report.height > MAX_HEALTHY_LAG_BLOCK_COUNT
-    return Condition.LAGGING if is_lagging else Condition.HEALTHY
+    if verified_height - report.height > MAX_HEALTHY_LAG_BLOCK_COUNT:
+        return Condition.LAGGING
+    return Condition.LACKS_HISTORY if ProblemCode.CATCHING_UP in report.problem_codes else Condition.HEALTHY
 
 
 class HealthMonitor:
@@ -59,7 +64,8 @@ class HealthMonitor:
         conditions = [validator.condition for validator in self.validators]
         if Condition.UNKNOWN in conditions:
             return None
-        return conditions.count(Condition.HEALTHY) - self._committee.quorum
+        voter_count = conditions.count(Condition.HEALTHY) + conditions.count(Condition.LACKS_HISTORY)
+        return voter_count - self._committee.quorum
 
     def get_ledger_status(self) -> LedgerStatus | None:
         """Return what f + 1 validators claim; None if fewer answer."""
@@ -68,7 +74,8 @@ class HealthMonitor:
     def list_problems(self) -> list[Problem]:
         """Return the district's problems, once every validator has been asked."""
         is_known = self.count_tolerable_failures() is not None
-        return diagnose_district(self._list_statuses(), self._committee) if is_known else []
+        refusal_count = sum(item.condition is Condition.REFUSES_KEY for item in self.validators)
+        return diagnose_district(self._list_statuses(), self._committee, refusal_count) if is_known else []
 
     def _list_statuses(self) -> list[LedgerStatus]:
         return [validator.report.ledger for validator in self.validators if validator.report]
@@ -90,7 +97,9 @@ class HealthMonitor:
             except ReadError as error:
                 if has_run_ended():
                     return
-                health = ValidatorHealth(Condition.UNREACHABLE, error=str(error))
+                is_refused = isinstance(error, KeyRefusedError)
+                condition = Condition.REFUSES_KEY if is_refused else Condition.UNREACHABLE
+                health = ValidatorHealth(condition, error=str(error))
             else:
                 health = ValidatorHealth(assess_report(report, height, self._committee.quorum), report)
             self.validators[validator] = health

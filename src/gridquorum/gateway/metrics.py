@@ -88,7 +88,7 @@ class Metrics(Collector):
         )
         if (count := follower.health.count_tolerable_failures()) is not None:
             yield GaugeMetricFamily(
-                "gridquorum_tolerable_failures", "Healthy validators minus the quorum.", count
+                "gridquorum_tolerable_failures", "Voting validators minus the quorum.", count
             )
         if header := timeline.header:
             time_s, solve = header.context.time_ms / 1000, header.outcome.open_solve
@@ -119,7 +119,7 @@ class Metrics(Collector):
         district_codes = {problem.code for problem in health.list_problems()}
         for problem in map(Problem.from_code, ProblemCode):
             values = [problem.code, problem.cause, problem.remedy]
-            if problem.code in (*LEDGER_CODES, ProblemCode.NO_QUORUM):
+            if problem.code in (*LEDGER_CODES, ProblemCode.NO_QUORUM, ProblemCode.KEY_REFUSED):
                 district.add_metric(values, problem.code in district_codes)
             for card, item in zip(self._follower.members.validators, health.validators, strict=True):
                 if item.report and problem.code not in LEDGER_CODES:
@@ -134,7 +134,9 @@ class Metrics(Collector):
         ]
         reports = {name: item.report for name, item in named if item.report}
         up = GaugeMetricFamily("gridquorum_validator_up", "Whether it answers the gateway.", labels=labels)
-        healthy = GaugeMetricFamily("gridquorum_validator_healthy", "Whether it counts.", labels=labels)
+        healthy = GaugeMetricFamily(
+            "gridquorum_validator_healthy", "Whether it votes and lacks no blocks.", labels=labels
+        )
         for name, item in named:
             if item.condition is not Condition.UNKNOWN:
                 up.add_metric([name], item.report is not None)

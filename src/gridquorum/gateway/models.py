@@ -235,7 +235,7 @@ class Validator(Struct):
 
 
 class ValidatorsAnswer(Answer):
-    """`tolerable_failure_count` is the number of healthy validators minus `quorum`; null if unknown."""
+    """`tolerable_failure_count` is the number of voting validators minus `quorum`; null if unknown."""
 
     quorum: int
     tolerable_failure_count: int | None

@@ -39,11 +39,15 @@ def diagnose_ledger(status: LedgerStatus) -> list[Problem]:
     return [_describe_problem(code, status) for code in list_ledger_codes(status)]
 
 
-def diagnose_district(statuses: Collection[LedgerStatus], committee: Committee) -> list[Problem]:
-    """`statuses` are those of all validators that answer a client."""
+def diagnose_district(
+    statuses: Collection[LedgerStatus], committee: Committee, refusal_count: int = 0
+) -> list[Problem]:
+    """`statuses` are those of all validators that answer a client. `refusal_count` others refuse its key."""
     status = merge_statuses(statuses, committee.max_faulty)
     problems = diagnose_ledger(status) if status else []
     if len(statuses) < committee.quorum:
+        if refusal_count > committee.max_faulty:
+            problems.append(Problem.from_code(ProblemCode.KEY_REFUSED))
         cause = f"only {len(statuses)} validators answer, and a quorum is {committee.quorum}"
         problems.append(Problem(ProblemCode.NO_QUORUM, cause))
     return problems

@@ -16,6 +16,7 @@ class ProblemCode(StrEnum):
     LEDGER_TIME_AHEAD = "ledger_time_ahead"
     # Of any service.
     NO_QUORUM = "no_quorum"
+    KEY_REFUSED = "key_refused"
     CLOCK_STEP = "clock_step"
     CLOCK_SKEW = "clock_skew"
     # Of a meter, or of an agent that forwards its readings.
@@ -70,6 +71,11 @@ _DESCRIPTIONS: Final = {
     ProblemCode.NO_QUORUM: (
         "too few validators are reachable",
         "check that they run with the same genesis, and that firewalls pass the ports on their cards",
+    ),
+    ProblemCode.KEY_REFUSED: (
+        "the validators refuse this service's key",
+        "if the key has been revoked, restart the service with its replacement. "
+        "A new key is accepted once its change has been approved",
     ),
     ProblemCode.CLOCK_STEP: ("a large step of the wall clock is being ignored", _CLOCK_REMEDY),
     ProblemCode.CLOCK_SKEW: ("the clock differs from the validators' median", _CLOCK_REMEDY),

@@ -65,7 +65,7 @@ class DialedConnection(TlsConnection):
             except HandshakeError as error:
                 self._reject(error)
         elif (cause := decode(frame, Verdict).refusal_cause) is not None:
-            self._reject(HandshakeError(f"it refused the connection: {cause!r}"))
+            self._reject(HandshakeError(f"it refused the connection: {cause!r}", is_key_refused=True))
         else:
             self.handshake_ended.set()
             self.attach(self._card.tls_key, ReceiveBudget(self._limits), self._final_handler)
@@ -108,8 +108,10 @@ async def connect(
     except asyncio.CancelledError:
         connection.close()
         raise
-    if connection.mismatch:
-        raise HandshakeError(f"{name}: {connection.close_cause}", connection.mismatch.rules_version)
+    if mismatch := connection.mismatch:
+        raise HandshakeError(
+            f"{name}: {connection.close_cause}", mismatch.rules_version, mismatch.is_key_refused
+        )
     if not connection.remote_key:
         raise ConnectionError(f"{name}: {connection.close_cause}")
     return connection

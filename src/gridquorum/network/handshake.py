@@ -21,10 +21,10 @@ _VERSION_SIZE: Final = 2
 class HandshakeError(Exception):
     """The remote end is not the expected validator, or did not accept the dialer."""
 
-    def __init__(self, message: str, rules_version: int | None = None) -> None:
+    def __init__(self, message: str, rules_version: int | None = None, is_key_refused: bool = False) -> None:
         """`rules_version` is the remote end's, if that differs from this process's."""
         super().__init__(message)
-        self.rules_version = rules_version
+        self.rules_version, self.is_key_refused = rules_version, is_key_refused
 
 
 class _Challenge(Record, frozen=True):

@@ -136,6 +136,11 @@ class ArchiveReader:
     def is_moved(self, height: int) -> bool:
         return self._disk.has_file(self._get_name(height) + MOVED_SUFFIX)
 
+    def find_last_moved_height(self) -> int:
+        """Return 0 if no segment has been moved."""
+        heights = (segment[-1] for segment in list_archive_segments(self._disk))
+        return max(filter(self.is_moved, heights), default=0)
+
     def has_segment(self, height: int) -> bool:
         return self._disk.has_file(self._get_name(height))
 

@@ -35,7 +35,7 @@ export function renderMarket(market, intervals, siteIntervals, openPrices, view)
     openPrices?.prices_per_kwh[market][(startMs - Date.parse(openPrices.start)) / INTERVAL_MS];
   const draw = [
     { label: "Planned", tone: market, kind: "area", points: listPoints("scheduled_kw") },
-    { label: "Metered", tone: "ink", kind: "dots", points: listPoints("metered_kw") },
+    { label: "Metered or estimated", tone: "ink", kind: "dots", points: listPoints("metered_kw") },
   ];
   const format = (price) => formatPrice(price, view.currency);
   const prices = [

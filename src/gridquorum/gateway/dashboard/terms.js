@@ -28,6 +28,10 @@ export const FAILURE_CAUSES = {
 
 export const CONDITIONS = {
   healthy: { name: "Healthy", tone: "good", text: "It reports that it votes. Nothing proves that report." },
+  lacks_history: {
+    name: "Fetching history",
+    text: "It votes, but lacks blocks, which must stay on the other validators.",
+  },
   lagging: { name: "Catching up", text: "It answers, but lacks recent blocks." },
   isolated: {
     name: "Up, too few peers",
@@ -35,6 +39,11 @@ export const CONDITIONS = {
   },
   not_voting: { name: "Up, not voting", text: "It runs, and votes again once it has rejoined." },
   unreachable: { name: "Down", tone: "bad", text: "It does not answer this gateway." },
+  refuses_key: {
+    name: "Refuses the key",
+    tone: "bad",
+    text: "It runs, but the gateway's key is not a member's, or the validator has no seat.",
+  },
   unknown: {
     name: "Not asked",
     tone: "neutral",

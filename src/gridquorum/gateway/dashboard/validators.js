@@ -29,7 +29,7 @@ const countCondition = (validators, condition) =>
 export function summarizeValidators({ validators, quorum, tolerable_failure_count: spareCount }, isHalted) {
   const size = validators.length;
   const describeShare = (count, singular, plural) => `${count} of ${size} ${count === 1 ? singular : plural}`;
-  const [downCount, faultCount] = ["unreachable", "simulated_fault"].map((name) =>
+  const [downCount, refusalCount, faultCount] = ["unreachable", "refuses_key", "simulated_fault"].map((name) =>
     countCondition(validators, name),
   );
   const note = `A block needs the votes of ${quorum} of ${size}`;
@@ -38,13 +38,15 @@ export function summarizeValidators({ validators, quorum, tolerable_failure_coun
     return { value: describeShare(faultCount, "has a fault", "have a fault"), note, tone };
   }
   if (spareCount === null && !isHalted) return { value: `${size - quorum} of ${size} may fail`, note, tone: "ink" };
-  if (downCount === size) return { value: "None answers", note, tone: "bad" };
-  if (size - downCount < quorum)
-    return { value: describeShare(downCount, "is down", "are down"), note, tone: "bad" };
+  if (size - refusalCount < quorum) return { value: "Key refused", note, tone: "bad" };
+  const absentCount = downCount + refusalCount;
+  if (absentCount === size) return { value: "None answers", note, tone: "bad" };
+  if (size - absentCount < quorum)
+    return { value: describeShare(absentCount, "is down", "are down"), note, tone: "bad" };
   if (isHalted || spareCount < 0) return { value: "Too few vote", note, tone: "bad" };
   return {
     value: spareCount ? `${spareCount} more may fail` : "None to spare",
-    note: `${describeShare(quorum + spareCount, "is healthy", "are healthy")}; ${quorum} needed`,
+    note: `${describeShare(countCondition(validators, "healthy"), "is healthy", "are healthy")}; ${quorum} needed`,
     tone: spareCount ? "good" : "warning",
   };
 }

@@ -19,7 +19,7 @@ from gridquorum.market.metering.gap_checks import (
 from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
-from gridquorum.protocol.outcome import Clearance
+from gridquorum.protocol.outcome import Clearance, Flag
 
 RULE_SILENT_METER: Final = "meter_silent"
 SUSPENDED_NUMBER: Final = "is_suspended"
@@ -35,23 +35,31 @@ def record_findings(
 def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, height: int) -> Cases:
     counts = metering.usage.silent_counts
     for flag in case_rules.list_flags(cases):
+        if flag.rule != RULE_SILENT_METER:
+            continue
         index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
-        if flag.rule == RULE_SILENT_METER and not counts[index]:
+        if not counts[index]:
             cases = case_rules.close_case(cases, flag.case)
+        elif (marked := _mark_suspension(flag, metering, index)) != flag:
+            cases = case_rules.amend_case(cases, flag.case, flag=marked)
     # If most meters are missing, the ledger or its network failed and not a site.
     if 2 * np.count_nonzero(counts) > len(counts):
         return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
         if topology.get_meter_site(index) not in flagged_sites:
-            numbers: tuple[tuple[str, int], ...]
             numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
-            # Its readings are rejected, so only a service record ends the silence.
-            numbers += ((SUSPENDED_NUMBER, 1),) * int(metering.table[index, IS_SUSPENDED])
             violation = Violation(RULE_SILENT_METER, int(metering.table[index, BASE + HEIGHT]), numbers)
             flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
-            cases = case_rules.open_case(cases, flag)
+            cases = case_rules.open_case(cases, _mark_suspension(flag, metering, index))
     return cases
+
+
+def _mark_suspension(flag: Flag, metering: Metering, index: int) -> Flag:
+    """A suspended meter's readings are rejected, so only a service record ends its silence."""
+    if not metering.table[index, IS_SUSPENDED] or SUSPENDED_NUMBER in dict(flag.numbers):
+        return flag
+    return replace(flag, numbers=(*flag.numbers, (SUSPENDED_NUMBER, 1)))
 
 
 def _record_gap(cases: Cases, finding: Finding) -> Cases:
