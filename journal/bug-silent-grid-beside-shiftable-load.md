@@ -1,7 +1,5 @@
 # A silent grid agent beside a shiftable load fails every roll
 
-**Open.**
-
 **Found by:** the silent-supplier tester, a model.
 
 **Symptom:** A district had a fixed load and a depot that charged early in its window. After the grid's agent fell
@@ -10,7 +8,18 @@ silent, each roll failed as `infeasible`, with a surplus of 10 to 45 kW in its l
 **Cause:** The grid's fallback repeats today's draw, of which the depot took 400 kW. A window that the horizon cuts gets
 exactly its pro rata energy, here 350 kW. No other site can take the difference.
 
-**Why it is open:** No fix has been tried. Letting a cut window take more than its share would change every such load's plans.
+**Fix:** The physical grid is flexible without its agent, so no fixed row can stand for it. The agent marks its tariff as
+an offer, and validators compute a silent connection's local step from it (`solve/grid_offer.py`), with its peak charge
+and margins. In seven generated districts, an hour of silence then changed the mean price by less than 1%.
+
+**Rejected or failed:** Letting a cut window take more than its share would change every such load's plans. Awaiting the
+agent only if prices changed left out a slow one, since the offer keeps the prices.
+
+**Cost:** A field in the tariff. The first solve of a silence always waits 10 s. The offer has no rescheduling cost, so
+the grid takes the shifts while its agent is down.
+
+**Still open:** A tariff cannot express several `grid` devices, or own devices that reverse the grid's flow, without
+showing more of the site. Such a connection is still held. The case `held` of the test is expected to fail.
 
 **Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll`,
-which is expected to fail.
+and `tests/market/test_grid_offer.py`.

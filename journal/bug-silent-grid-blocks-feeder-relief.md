@@ -1,7 +1,5 @@
 # A silent grid agent keeps a feeder from being corrected
 
-**Open.**
-
 **Found by:** a developer, a model, in generated districts with one limited feeder.
 
 **Symptom:** While the grid's agent was silent, the feeder's meter stayed about 1% over its limit. Corrections repeated
@@ -16,7 +14,10 @@ rolls occur under the same conditions, but their cause is not established.
 
 - Attributing the failure to the feeder, which is then given up, left 6 solves, but also removed that relief.
 - Adding the surplus to the current interval's shift relieved the feeder in 5 solves. But the balancing account booked
-  it as a repayment, and carried drift that no meter had shown. A fix needs a separate account for that energy.
+  it as a repayment, and carried drift that no meter had shown.
 
-**Test:** `tests/market/test_corrections.py`, `test_a_feeder_is_corrected_whether_or_not_the_grid_agent_is_silent`. The
-silent case is expected to fail.
+**Fix:** The grid connection's [offer](bug-silent-grid-beside-shiftable-load.md) answers for it, so its row falls with the
+feeder's. The district that had 378 corrections has 3, as without the silence, and no overdue roll.
+
+**Test:** `tests/market/test_corrections.py`, `test_a_feeder_is_corrected_whether_or_not_the_grid_agent_is_silent`, and the
+last test of `tests/market/test_grid_offer.py`.

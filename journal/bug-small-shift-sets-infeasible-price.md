@@ -17,11 +17,11 @@ the price cap is dropped in those intervals by a retry (`find_harmful_shifts`).
 would hide a real jump of the tariff.
 
 **Cost:** A few more rounds in such solves. Drift that only curtailment above the price cap could repay is carried or
-written off. A change beyond the tolerance is still priced at the other sites' costs while the grid's agent is silent.
+written off.
 
-**Why a larger change stays scarce:** If a load rises by 50 kW while its only cheap supplier is down, a schedule must balance with rows that are signed or held. So the load that costs 20 per kWh must give way,
-and it signs that only at a price of 20. The ordinary price would need a row for the silent site that it never signed, which a boiler would not follow, and which can raise a grid connection's peak charge.
-Publishing nothing instead would let one silent site stop all planning. That case of the test is expected to fail.
+**A larger change:** A rise of 50 kW still shed a load that costs 20 per kWh. The grid connection's
+[offer](bug-silent-grid-beside-shiftable-load.md) now supplies it at the tariff. A silent plant stays held, since it would
+not follow another row.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_shift_that_would_set_a_price_beyond_the_cap_is_dropped` and
 `test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price`.

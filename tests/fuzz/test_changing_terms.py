@@ -199,7 +199,7 @@ class ReplicatedDistrict(District):
         proposal = changes.Proposal(self._draw_change(feeder), self.time_ms + HOUR_MS)
         signed = [
             (restriction, create_key("feeder", feeder)),
-            (Tariff(grid_site, sequence, interval, prices, limits_w), self.keys[grid_site]),
+            (Tariff(grid_site, sequence, interval, prices, limits_w, is_offer=True), self.keys[grid_site]),
             (SolveRequest(1, sequence), self.keys[1]),
             *((proposal, create_key("holder", index)) for index in range(VALIDATOR_COUNT)),
         ]

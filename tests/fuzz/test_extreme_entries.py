@@ -157,6 +157,7 @@ class ExtremeDistrict(District):
                 interval,
                 vector[:VECTOR32_SIZE],
                 encode_power_vector(self._draw_vector(random.choice([self.limit_w, MAX_POWER_W]))),
+                is_offer=True,
             ),
         ]
         return [self.sign(random.choice(payloads), site)]

@@ -21,7 +21,6 @@ from gridquorum.simulation.scenario_feeders import FlowLimits
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.live.optimizer import OptimizerPlanner
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
@@ -397,9 +396,7 @@ def test_a_bid_in_a_later_interval_does_not_stop_a_single_interval_correction():
     assert list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
 
 
-@pytest.mark.parametrize(
-    "is_silent", [False, pytest.param(True, marks=mark_known_bug("a held grid row fixes the feeder's flow"))]
-)
+@pytest.mark.parametrize("is_silent", [False, True])
 def test_a_feeder_is_corrected_whether_or_not_the_grid_agent_is_silent(is_silent):
     events = (SiteSilent(sites=("grid",), at_minute=16),) * is_silent
     district = start_district("feeder", events=events)

@@ -63,6 +63,7 @@ def test_shift_in_a_held_row_stays_when_new_drift_cannot_be_repaid():
 
 
 @pytest.mark.parametrize(("delta_kw", "shed_kw"), [(60, 0), (-60, 0), (300, 200)])
+@pytest.mark.usefixtures("vary_grid_offer")
 def test_shift_that_would_set_a_price_beyond_the_cap_is_dropped(delta_kw, shed_kw):
     line = CurtailableLoad(
         market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
@@ -177,16 +178,15 @@ def test_roll_delay_does_not_delay_drift():
     assert district.state.schedule.plan.shift_w[ELECTRICITY, 0] < 0
 
 
-HELD_MARGINAL_SITE = pytest.mark.xfail(
-    strict=True, reason="beyond the tolerance, the others balance around a held site at their own costs"
-)
-
-
 @pytest.mark.parametrize(
-    ("change_kw", "shed_kw"),
-    [*product((-5, 0, 5), (0, 200)), pytest.param(50, 200, marks=HELD_MARGINAL_SITE)],
+    ("change_kw", "shed_kw", "has_offer"),
+    [*product((-5, 0, 5), (0, 200), [False]), *product((-50, 50), (0, 200), [True])],
 )
-def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(change_kw, shed_kw):
+def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(
+    request, change_kw, shed_kw, has_offer
+):
+    if not has_offer:
+        request.getfixturevalue("disable_grid_offer")
     line = CurtailableLoad(
         market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
     )

@@ -46,6 +46,7 @@ def check_grid_covers_outage(district):
     assert district.state.missed_solve is None
 
 
+@pytest.mark.usefixtures("disable_grid_offer")
 def test_solve_that_failed_without_a_site_is_repeated_and_costs_nothing():
     silence = SiteSilent(sites=("grid",), at_minute=1, duration_minutes=2)
     district = start_engine_district(OUTAGE, silence, min_fraction=1.0)
@@ -79,6 +80,7 @@ def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):
     ids=["leaves in round 2", "is absent at first", "is slower than the grace period"],
 )
 @pytest.mark.parametrize("min_fraction", [0.0, 1.0])
+@pytest.mark.usefixtures("vary_grid_offer")
 def test_no_plan_is_published_without_a_large_supplier_that_returns_within_seconds(event, min_fraction):
     district = start_engine_district(OUTAGE, event, min_fraction=min_fraction)
     district.run_until(2)

@@ -29,6 +29,7 @@ def create_consumer(site_id, scale_kw, cost_per_kwh, *devices, market="electrici
 
 
 @pytest.mark.parametrize("at_minute", [10, 70])
+@pytest.mark.usefixtures("vary_grid_offer")
 def test_silent_grid_connection_beside_a_full_feeder_fails_no_solve_and_keeps_its_price(at_minute):
     consumers = create_consumer("factory", 800, 0.5), create_consumer("office", 300, 0.9)
     scenario = replace(
@@ -45,6 +46,7 @@ def test_silent_grid_connection_beside_a_full_feeder_fails_no_solve_and_keeps_it
 
 
 @pytest.mark.parametrize(("market", "supplier"), [("electricity", "grid"), ("heat", "boiler")])
+@pytest.mark.usefixtures("disable_grid_offer")
 def test_fallback_after_an_outage_and_its_shift_balances_the_next_day(market, supplier):
     generator = Generator(market=market, max_kw=200, cost_per_kwh=0.01)
     sites = (
@@ -78,6 +80,7 @@ def test_boilers_fallback_follows_a_load_change(load_kw):
     assert list_final_failures(district) == []
 
 
+@pytest.mark.usefixtures("disable_grid_offer")
 def test_grid_connections_fallback_follows_a_small_load_change():
     office = create_site("office", create_load(30), electricity=(60, 0))
     sites = create_grid_site(2000, 1000), create_consumer("factory", 800, 0.5), office
@@ -87,20 +90,26 @@ def test_grid_connections_fallback_follows_a_small_load_change():
     assert list_final_failures(district) == []
 
 
-@pytest.fixture(scope="module", params=[16, 76])
-def failures_beside_shiftable_load(request):
-    events = (SiteSilent(sites=("grid",), at_minute=request.param),)
+def list_failures_beside_shiftable_load(at_minute):
+    events = (SiteSilent(sites=("grid",), at_minute=at_minute),)
     district = InProcessDistrict(create_limited_scenario("feeder", events=events))
-    district.run_until(request.param + 20)
+    district.run_until(at_minute + 20)
     return list_final_failures(district)
 
 
-def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(
-    failures_beside_shiftable_load,
-):
-    assert FailureCause.UNCONVERGED not in [failure.cause for failure in failures_beside_shiftable_load]
+@pytest.mark.parametrize("at_minute", [16, 76])
+@pytest.mark.usefixtures("disable_grid_offer")
+def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(at_minute):
+    failures = list_failures_beside_shiftable_load(at_minute)
+    assert FailureCause.UNCONVERGED not in [failure.cause for failure in failures]
 
 
-@mark_known_bug("a shiftable load cannot repeat today's draw in a window that the horizon cuts")
-def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(failures_beside_shiftable_load):
-    assert failures_beside_shiftable_load == []
+@pytest.mark.parametrize("at_minute", [16, 76])
+@pytest.mark.parametrize(
+    "vary_grid_offer",
+    ["offer", pytest.param("held", marks=mark_known_bug("a grid connection without an offer is held"))],
+    indirect=True,
+)
+@pytest.mark.usefixtures("vary_grid_offer")
+def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute):
+    assert list_failures_beside_shiftable_load(at_minute) == []

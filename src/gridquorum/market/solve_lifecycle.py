@@ -25,6 +25,7 @@ from gridquorum.market.credit.ranges import (
     measure_range,
 )
 from gridquorum.market.exchange.update import WarmStart, start_exchange
+from gridquorum.market.grid_offers import create_grid_offer
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import (
@@ -201,6 +202,7 @@ def _open_solve(
         terms=encode_terms(limits, [standing.salt for standing in state.standings], margins_w, correction),
         margins=margins,
         correction=correction,
+        grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
         first_prices=exchange.requests.prices,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)

@@ -10,6 +10,8 @@ from gridquorum.protocol.units import HORIZON
 # So that a batch fits one entry.
 MAX_PAYMENT_COUNT: Final = 200
 MAX_PAYMENT_MICROS: Final = 1 << 53
+# Of the maximum price: the most that a peak charge makes an import cost. The search needs room above that.
+MAX_PEAK_PRICE_SIXTEENTHS: Final = 15
 
 
 class Payment(Record, frozen=True):
@@ -67,3 +69,5 @@ class Tariff(Record, frozen=True, tag=31):
     # The first solve whose bids had these terms. They apply to it even if they arrive after its plan.
     solve: Counter | None = None
     peak_charge: PeakCharge | None = None
+    # Whether a solve may plan the site's electricity at these terms while it is silent.
+    is_offer: bool = False

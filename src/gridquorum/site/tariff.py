@@ -67,7 +67,24 @@ def create_tariff(
         encode_power_vector(_convert_limits(limits_kw)),
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
+        is_offer=_is_offer(planner, current_interval, planned_kw, own_use_kw[0], limits_kw),
     )
+
+
+def _is_offer(
+    planner: SitePlanner,
+    current_interval: int,
+    planned_kw: Sequence[FloatArray],
+    own_draw_kw: FloatArray,
+    limits_kw: FloatArray,
+) -> bool:
+    """A tariff cannot express several grids' prices, an outage, a limit below 0, or a site whose own devices
+    reverse the direction of its grid's flow."""
+    index, *others = (i for i, item in enumerate(planner.timelines) if isinstance(item.model.device, Grid))
+    import_kw = planned_kw[index][0] - planned_kw[index][1]
+    is_reversed = np.rint(import_kw) * np.rint(import_kw - own_draw_kw) < 0
+    has_outage = planner.timelines[index].get_outage_length(current_interval) > 0
+    return not (others or has_outage or (np.rint(limits_kw) < 0).any() or is_reversed.any())
 
 
 def _create_peak_charge(

@@ -180,5 +180,8 @@ def _check_held_mean(district, solve, row, in_force_w, signed, verdict):
         return
     verdict.count("held in a correction")
     lowest_w, highest_w = np.sort([in_force_w, metered_w], axis=0)
+    if signed.find_offered_limits_w(row.site, solve) is not None:
+        max_import_w, max_export_w = signed.find_contract_w(row.site, solve)
+        lowest_w[0], highest_w[0] = min(lowest_w[0], -max_import_w), max(highest_w[0], max_export_w)
     if ((row.power_w[:, 0] < lowest_w - TOLERANCE_W) | (row.power_w[:, 0] > highest_w + TOLERANCE_W)).any():
         verdict.fail("corrected", f"solve {solve.number} holds site {row.site} beyond its row and its meter")

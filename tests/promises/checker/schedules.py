@@ -88,6 +88,9 @@ def _check_row(solve, row, previous_row, caps_w, signed, verdict):
         expected_w = signed.get_bid_w(row.site, solve, row.round)
     else:
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
+        if (offered_w := signed.find_offered_limits_w(row.site, solve)) is not None:
+            is_offered = (-offered_w[0] <= row.power_w[0]) & (row.power_w[0] <= offered_w[1])
+            expected_w[0] = np.where(is_offered, row.power_w[0], expected_w[0])
         if solve.is_correction:  # `check_corrections` checks that value.
             expected_w[:, 0] = row.power_w[:, 0]
             expected_w[:, 1:] *= not solve.is_amendment

@@ -93,6 +93,7 @@ def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
     """Return the large suppliers that have just fallen silent, if `solve` is to await them.
 
     That is so once, unless the solve is a correction, is late, or has kept the prices of their markets.
+    Prices that a grid connection's offer has kept do not count, since its own bids may differ.
     """
     task, prices, participation = solve.task, solve.progress.prices, solve.participation
     has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
@@ -101,7 +102,8 @@ def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
         return ()
     limits = (np.abs(solve.first_prices) + PRICE_FLOOR) // CHANGED_PRICE_DIVISOR
     is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
-    is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_changed).any(1)
+    is_needed = is_changed | solve.is_at_offer[:, None]
+    is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_needed).any(1)
     was_present = participation.is_expected | (participation.heard_rounds > 0)
     return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
 

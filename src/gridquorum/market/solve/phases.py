@@ -46,6 +46,8 @@ Each block that closes a round admits its bids, measures the error of the standi
     and awaits that site once more.
 11. Each site that joins the search disturbs it. So after a quarter of its time, a warm solve admits a
     first bid only in a grace period, or from a slow site. Any other is held, and asks for the next solve.
+12. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
+    for it (see `grid_offer.py`). Rule 10 applies to it whatever the prices.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites had signed when the search ended.
@@ -67,6 +69,7 @@ from gridquorum.market.exchange.accuracy import (
     measure_accuracy,
     select_large_supplies,
 )
+from gridquorum.market.exchange.convexity import derive_answers
 from gridquorum.market.exchange.update import (
     Exchange,
     Observation,
@@ -95,7 +98,8 @@ from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.steps import expand_steps
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
 # Closing pushes harder than the search, so this limit on `Accuracy.error_percent` is far above the target.
 # A missing bid doubles it, since the other sites are then pushed harder.
@@ -179,7 +183,7 @@ def close_round(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    """Apply rules 1 to 6, and 8 to 11."""
+    """Apply rules 1 to 6, and 8 to 12."""
     parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
     parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
     if absent_sites := _list_absent_suppliers(solve):
@@ -191,6 +195,7 @@ def close_round(
         solve = _await_large_sites(parent, solve, is_newly_slow, parameters)
         if solve.round > parent.round:
             return solve
+    solve = _answer_for_grid(solve)
     if solve.round == 1 and not solve.is_cold:
         solve = replace(solve, first_imbalance_w=solve.imbalance_w)
     if solve.lacks_slow_site:
@@ -242,6 +247,23 @@ def close_round(
     bids = solve.bids.replace_rows(solve.bids.sites, solve.bids.answers)
     solve = replace(solve, exchange=exchange, bids=bids, participation=participation, round=solve.round + 1)
     return reset_prices(solve, *reset) if reset else solve
+
+
+def _answer_for_grid(solve: Solve) -> Solve:
+    """Apply rule 12. Every round asks a silent site."""
+    offer, bids = solve.grid_offer, solve.bids
+    if offer is None or not (bids.is_silent[offer.site] and _find_held_sites(solve)[offer.site]):
+        return solve
+    is_grid = bids.sites == offer.site
+    request = solve.exchange.requests.select(is_grid)
+    prices = request.zone_prices[solve.exchange.zones.site_zones[is_grid]]
+    terms = request.reference_w, expand_steps(request.step_bits), prices
+    power_w = bids.held_w[[offer.site]]
+    power_w[0, ELECTRICITY] = offer.compute_answer(*(item[0, ELECTRICITY] for item in terms))
+    answer = derive_answers(power_w, request.reference_w, request.step_bits, prices)
+    has_previous = bids.has_previous | solve.is_at_offer[bids.sites]
+    bids = replace(bids, answers=bids.answers.replace_rows(is_grid, answer), has_previous=has_previous)
+    return replace(solve, bids=bids, offer_round=solve.round)
 
 
 def _find_newly_slow_sites(parent: Solve, solve: Solve) -> Mask:
@@ -328,7 +350,8 @@ def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Sol
 
 def _find_late_sites(solve: Solve) -> Mask:
     """One lost bid does not count, since its site will answer the next request."""
-    return solve.participation.punctual_rounds[solve.bids.sites] < max(solve.round - 1, 1)
+    is_late = solve.participation.punctual_rounds < max(solve.round - 1, 1)
+    return (is_late & ~solve.is_at_offer)[solve.bids.sites]
 
 
 def _measure_accuracy(solve: Solve, observation: Observation, is_counted: Mask) -> Accuracy:
@@ -517,27 +540,35 @@ def _find_joinable_sites(solve: Solve, parameters: MarketParameters) -> Mask:
     return solve.is_slow | (is_early or solve.is_cold or solve.grace.is_active(solve.time_ms, solve.round))
 
 
-def _observe_round(solve: Solve) -> Observation:
+def _find_held_sites(solve: Solve) -> Mask:
+    """Before rule 12."""
     bids = solve.bids
-    stale_round_counts = solve.round - bids.accepted_rounds
     is_absent = (bids.accepted_rounds == 0) & ~solve.participation.is_expected
-    is_held = bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT)
-    is_accepted = stale_round_counts[bids.sites] == 0
+    is_held: Mask = (
+        bids.is_contained | is_absent | (solve.round - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
+    )
+    return is_held
+
+
+def _observe_round(solve: Solve) -> Observation:
+    bids, is_at_offer = solve.bids, solve.is_at_offer
+    is_held = _find_held_sites(solve) & ~is_at_offer
+    is_accepted = ((bids.accepted_rounds == solve.round) | is_at_offer)[bids.sites]
     target_w = solve.target_w if solve.slack_w is None else solve.target_w + solve.slack_w
     return observe_round(solve.exchange, target_w, bids.answers, is_accepted, is_held[bids.sites])
 
 
 def _find_counted_sites(solve: Solve) -> Mask:
     bids, rounds = solve.bids, solve.bids.accepted_rounds
-    return ((rounds > 0) & (solve.round - rounds <= MAX_LATE_ROUND_COUNT) & ~bids.is_contained)[bids.sites]
+    is_responsive = (rounds > 0) & (solve.round - rounds <= MAX_LATE_ROUND_COUNT) & ~bids.is_contained
+    return (is_responsive | solve.is_at_offer)[bids.sites]
 
 
 def _is_step(solve: Solve, observation: Observation) -> bool:
     if solve.is_past_closing_deadline:
         return True
-    is_behind = ~observation.is_held & (
-        solve.bids.answered_rounds[solve.bids.sites] <= solve.progress.step_round
-    )
+    has_answered = (solve.bids.answered_rounds > solve.progress.step_round) | solve.is_at_offer
+    is_behind = ~(observation.is_held | has_answered[solve.bids.sites])
     behind_step_w = solve.exchange.zones.sum_steps(solve.exchange.step_bits, is_behind)
     return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
         observation.congestion.count_pool_once(observation.free_step_w).sum()

@@ -24,7 +24,7 @@ from gridquorum.market.exchange.weights import (
     compute_steps,
 )
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import HEAT, Int64Array
 
 # A price has moved if it differs by this fraction of the first one and the floor, and far if by all of that.
 MOVED_PRICE_DIVISOR: Final = 200
@@ -40,7 +40,7 @@ def find_unsupported_prices(solve: Solve, accuracy: Accuracy, tolerance_w: int) 
     first_prices, prices, exchange = solve.first_prices, accuracy.estimate, solve.exchange
     distance, magnitude = np.abs(prices[0] - first_prices), np.abs(first_prices) + PRICE_FLOOR
     has_moved = (distance > magnitude // MOVED_PRICE_DIVISOR) & ~accuracy.congestion.sides.any(0)
-    is_bidding = solve.bids.accepted_rounds[solve.bids.sites] > 0
+    is_bidding = ((solve.bids.accepted_rounds > 0) | solve.is_at_offer)[solve.bids.sites]
     is_rigid = exchange.weights.is_rigid[is_bidding].all(0)
     is_idle = accuracy.sums.volume_w.sum(0) <= MIN_PERSISTENT_IMBALANCE_W
     # A cold solve's first prices are only a guess.
@@ -50,6 +50,8 @@ def find_unsupported_prices(solve: Solve, accuracy: Accuracy, tolerance_w: int) 
     if (imbalance_w := solve.first_imbalance_w) is not None:
         is_scarce = (np.abs(prices[0]) > SCARCITY_PRICE) & is_far
         held_width_w = exchange.width_w[~is_bidding].sum(0)
+        # An offer covers only electricity.
+        held_width_w[HEAT] += exchange.width_w[solve.is_at_offer[solve.bids.sites], HEAT].sum(0)
         is_wide = HELD_WIDTH_DIVISOR * held_width_w >= exchange.width_w.sum(0)
         ordinary_w = (is_rigid & is_wide) * (tolerance_w // ORDINARY_SLACK_DIVISOR)
         max_slack_w = np.where(is_scarce, tolerance_w * SCARCE_SLACK_EIGHTHS // 8, ordinary_w)

@@ -15,8 +15,13 @@ from gridquorum.market.margins import MarginCuts, Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_ERROR_PERCENT, DriftDeadlines
+from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.solve.pacing import MAX_UNPACED_ROUND_COUNT, Pacing
-from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
+from gridquorum.market.solve.participation import (
+    RETURN_ROUND_COUNT,
+    Grace,
+    Participation,
+)
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
@@ -141,11 +146,14 @@ class Solve(Struct, frozen=True, dict=True):
     terms: RequestTerms
     margins: Margins
     correction: Correction | None
+    grid_offer: GridOffer | None
     # The district's prices in round 1, and in a warm solve the imbalance after it.
     first_prices: Int64Array
     first_imbalance_w: Int64Array | None = None
     # The imbalance that the exchange leaves; None until `price_reset.py` has been applied.
     slack_w: Int64Array | None = None
+    # The last round that `grid_offer` has answered; 0 if none.
+    offer_round: int = 0
     # The round that sites are to answer now.
     round: int = 1
     progress: Progress = Progress()
@@ -168,6 +176,14 @@ class Solve(Struct, frozen=True, dict=True):
     @property
     def is_slow(self) -> Mask:
         return self.pacing.is_slow & ~self.bids.is_contained
+
+    @property
+    def is_at_offer(self) -> Mask:
+        """By site: whether its vector is an answer of `grid_offer`, to this round or the one before."""
+        is_at_offer = np.zeros(self.site_count, np.bool_)
+        if (offer := self.grid_offer) is not None and self.offer_round >= max(self.round - 1, 1):
+            is_at_offer[offer.site] = self.bids.is_silent[offer.site]
+        return is_at_offer
 
     @property
     def is_closing(self) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.devices.model import (
     Coupling,
@@ -18,8 +19,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
 from gridquorum.site.specification import Grid
 
-# Of the maximum price. The search needs room above a marginal cost.
-MAX_PEAK_PRICE_SHARE = 15 / 16
+MAX_PEAK_PRICE_SHARE = MAX_PEAK_PRICE_SIXTEENTHS / 16
 
 
 class GridModel(DeviceModel[Grid]):

@@ -1,0 +1,62 @@
+"""The answer that validators give for a silent grid connection, from the tariff that it has signed.
+
+The utility supplies whatever the other sites draw, whether or not the connection's agent runs. A fixed row
+would make those sites balance around a limit that does not exist.
+"""
+
+from bisect import bisect_left
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from gridquorum.protocol.units import MAX_POWER_W, PRICE_SCALE, Int64Array
+
+
+class GridOffer(Struct, frozen=True):
+    """Arrays are by interval, and prices are in the unit of a solve's."""
+
+    site: int
+    import_prices: Int64Array
+    export_prices: Int64Array
+    max_import_w: Int64Array
+    max_export_w: Int64Array
+    # The cost of raising a month's peak, as the price of one interval's energy.
+    peak_price: int
+    # The most of `peak_price` that one interval bears.
+    max_surcharges: Int64Array
+    # The import that raises no peak.
+    paid_peak_w: Int64Array
+    month_start_intervals: Int64Array
+
+    def compute_answer(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> Int64Array:
+        """Return the electricity of the local step, as defined in `exchange/update.py`."""
+        # The product of a step and a price can exceed int64.
+        exact_step_w = step_w.clip(1).astype(object)
+
+        def compute_import(costs: Int64Array) -> NDArray[Any]:
+            change_w = (exact_step_w * (prices - costs) + PRICE_SCALE // 2) // PRICE_SCALE
+            return np.asarray(change_w - reference_w)
+
+        import_w = compute_import(self.import_prices)
+        if self.peak_price:
+            surcharged_w = compute_import(self.import_prices + self.max_surcharges)
+            import_w = self._compute_peaks(import_w, exact_step_w).clip(surcharged_w, import_w)
+        import_w = np.maximum(import_w, np.minimum(compute_import(self.export_prices), 0))
+        return -np.array(import_w.clip(-self.max_export_w, self.max_import_w), np.int64)
+
+    def _compute_peaks(self, import_w: NDArray[Any], step_w: NDArray[Any]) -> Int64Array:
+        """Raise each month's peak until the surcharges that keep `import_w` within it sum to `peak_price`."""
+        peak_w = self.paid_peak_w.copy()
+
+        def is_sufficient(rise_w: int) -> bool:
+            surcharges = ((import_w - peak_w - rise_w) * PRICE_SCALE // step_w).clip(0, self.max_surcharges)
+            return bool(
+                surcharges[is_in_month & (peak_w + rise_w < self.max_import_w)].sum() <= self.peak_price
+            )
+
+        for start_interval in np.unique(self.month_start_intervals):
+            is_in_month = self.month_start_intervals == start_interval
+            peak_w[is_in_month] += bisect_left(range(MAX_POWER_W), True, key=is_sufficient)
+        return peak_w
