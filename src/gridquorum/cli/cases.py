@@ -50,6 +50,8 @@ def run_ruling(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a validator owner's vote on a case. A quorum of equal votes closes it."""
+    from gridquorum.market.members.topology import Topology
+    from gridquorum.market.settlement.bills import MIN_PENALTIES_PER_DEPOSIT
     from gridquorum.protocol.cases import Ruling, Verdict
 
     credentials = load_credentials(district_path, fingerprint, key_path)
@@ -63,7 +65,13 @@ def run_ruling(
         raise InputError("--penalty needs --liable-site")
     site = None
     if liable_site_id is not None:
-        site = find_site(read_members(district_path, credentials).sites, liable_site_id)
+        members = read_members(district_path, credentials)
+        site = find_site(members.sites, liable_site_id)
+        max_micros = Topology(members, quorum=1).required_deposits_micros[site]
+        min_micros = max_micros // MIN_PENALTIES_PER_DEPOSIT
+        if not min_micros <= penalty_micros <= max_micros:
+            limits = map(credentials.genesis.parameters.account_unit.format_micros, (min_micros, max_micros))
+            typer.echo(f"This site's penalty is limited to {' to '.join(limits)}; the nearer limit applies")
     # The clock orders one owner's votes, so that the latest counts.
     sequence = get_time_ms()
     ruling = Ruling(sequence, case, Verdict[verdict.upper().replace("-", "_")], site, penalty_micros)
