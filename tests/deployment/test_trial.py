@@ -10,7 +10,6 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, closing
-from itertools import pairwise
 
 import pytest
 
@@ -113,18 +112,20 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         (tmp_path / "offset.tmp").symlink_to(str(offset_ns))
         (tmp_path / "offset.tmp").replace(tmp_path / "offset")
 
-    def wait_for_set_points(minute, *triggers):
+    def read_timings():
+        return json.loads(run_command("trial", "report", directory, tmp_path, "--json"))
+
+    def wait_for_set_points(minute, *triggers, min_solve=0):
         def read_report():
-            report = json.loads(run_command("trial", "report", directory, tmp_path, "--json"))
+            report = read_timings()
             start_ms = trial.scenario.convert_minute_to_ms(minute)
-            solves = (item for item in report["solves"] if item["start_ms"] >= start_ms)
+            solves = (
+                item
+                for item in report["solves"]
+                if item["start_ms"] >= start_ms and item["solve"] >= min_solve
+            )
             results = [(item["trigger"], item["site_count"] - item["held_site_count"]) for item in solves]
             causes = {cause for cause, count in results if count == SITE_COUNT}
-            # A site's withdrawal ends the open solve without a schedule, and its restart keeps the trigger.
-            if any(
-                first == (cause, 0) and count == SITE_COUNT for first, (cause, count) in pairwise(results)
-            ):
-                causes.add("restart")
             return causes.intersection(triggers or causes) and report
 
         return wait_until(read_report)
@@ -160,10 +161,11 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         set_minute(3)
         asyncio.run(wait_until_idle(trial.district.genesis, read_key_file(directory / "auditor.key")))
         set_minute(5)
-        # That still happens if the clock's step makes a drift solve due.
-        wait_for_set_points(5, "request", "restart")
         state_directory = tmp_path / "b" / "site-0003" / "state"
         wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
+        # If the clock's step makes a drift solve due, that one serves the request under its own trigger.
+        plans = [item["solve"] for item in read_timings()["solves"] if item["trigger"] != "correction"]
+        wait_for_set_points(5, "request", "drift", min_solve=max(plans))
         for share in shares:
             share.terminate()
             assert share.wait(TIMEOUT_S) == 0

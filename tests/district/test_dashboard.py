@@ -36,14 +36,26 @@ READ_STATE_SCRIPT = """() => {
 
 
 def read_halted_state(page, api, labels):
-    """Return the page's texts and the API's answer of one height. Two withholders let some blocks pass."""
+    """Return the page's texts and the API's values of one time. Two withholders let some blocks pass."""
+
+    def read_values():
+        answer, validators = api.get_json("v1/district"), api.get_json("v1/validators")["validators"]
+        is_answered = [item["reported_height"] is not None for item in validators]
+        return answer["height"], answer["time"][11:16], (answer["stalled_since"] or "")[11:16], is_answered
+
     for _ in range(100):
         expect(page.locator("#connection")).to_have_text(re.compile(labels))
-        state, answer = page.evaluate(READ_STATE_SCRIPT), api.get_json("v1/district")
-        if re.match(labels, state["label"]) and f"Block {answer['height']} " in state["clock"]:
-            return state, answer
-        page.wait_for_timeout(500)
-    pytest.fail(f"the page shows {state} at height {answer['height']}")
+        values = height, time, stall_time, is_answered = read_values()
+        page.evaluate("0")  # Dispatches the events of earlier requests.
+        # The page has rendered the answer to the first request when it sends the second.
+        for _ in range(2):
+            page.wait_for_event("request", lambda request: "v1/district" in request.url)
+        state = page.evaluate(READ_STATE_SCRIPT)
+        # The gateway polls each validator separately, and a slow machine lets any poll time out.
+        is_stable = read_values() == values and is_answered == [is_answered[0]] * 2 + [True] * 2
+        if is_stable and re.match(labels, state["label"]) and f"Block {height:,} " in state["clock"]:
+            return state, time, stall_time, is_answered[0]
+    pytest.fail(f"the page shows {state}, and the API has {values}")
 
 
 @pytest.mark.parametrize("mode", ["crash", "split", "withhold"])
@@ -56,9 +68,7 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
         load_dashboard(page, api)
         for _ in range(2):
-            state, answer = read_halted_state(page, api, labels)
-            is_answered = api.get_json("v1/validators")["validators"][0]["reported_height"] is not None
-            time, stall_time = answer["time"][11:16], (answer["stalled_since"] or "")[11:16]
+            state, time, stall_time, is_answered = read_halted_state(page, api, labels)
             expected_labels = {f"Halted since {stall_time}"}
             if mode != "withhold":
                 assert stall_time == "00:06", "the fault begins in minute 6"
