@@ -49,6 +49,8 @@ class Members:
         self.site_signers: list[set[PublicKey]] = []
         # By site that has joined: the height of that change.
         self.join_heights: dict[int, int] = {}
+        # By site that has joined: the time from which its meter's energy is billed.
+        self.metering_starts_ms: dict[int, int] = {}
         # By site that has left: the interval of its final bill, which no plan with its bids covers.
         self.final_intervals: dict[int, int] = {}
         # By site that has left: the first interval in which its meter no longer counts.
@@ -161,6 +163,9 @@ class Members:
                     # The successor's meter measures the same flow.
                     self.unmetered_intervals[site] = next_interval
                     self.takeover_intervals[len(self.sites)] = next_interval
+                is_join = isinstance(change, SiteJoin)
+                start_ms = applied.time_ms if is_join else next_interval * INTERVAL_MS - 1
+                self.metering_starts_ms[len(self.sites)] = start_ms
                 self.join_heights[len(self.sites)] = applied.height
                 self._add_site(change.card)
             case SiteExit(site=site):

@@ -11,6 +11,7 @@ from gridquorum.market.metering.meter_table import (
     IS_CLOCK_CONFIRMED,
     IS_SERVICED,
     LAST_REFUSED,
+    METERING_START_MS,
     NEXT_SEQUENCE,
     RATINGS_W,
     SAMPLE_SIZE,
@@ -31,7 +32,8 @@ from gridquorum.protocol.units import Int64Array
 class MeterReplay:
     """The readings may begin at any time, and may lack those within an interval that was measured exactly."""
 
-    def __init__(self) -> None:
+    def __init__(self, metering_start_ms: int) -> None:
+        self._metering_start_ms = metering_start_ms
         self._rows: dict[PublicKey, Int64Array] = {}
         self._service_counts: dict[PublicKey, int] = {}
         self._holds: Holds = {}
@@ -41,6 +43,7 @@ class MeterReplay:
         key, reading = judged.key, judged.reading
         if key not in self._rows:
             self._rows[key] = create_rows((Meter(card),))[0]
+            self._rows[key][METERING_START_MS] = self._metering_start_ms
         row = self._rows[key]
         # A copy of a rejected reading has the same verdict, and no effect.
         if reading.sequence < row[NEXT_SEQUENCE] and not judged.is_believed:

@@ -49,7 +49,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     positions, is_member = iterate_positions(members, site, topology, records), not topology.grid_sites
     feeder = Topology(members, quorum=1).site_feeders[site]
     usage = create_usage(1, 0)
-    replay = MeterReplay()
+    replay = MeterReplay(members.metering_starts_ms.get(site, 0))
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
         counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
         if change_counts != (change_counts := counts):

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from gridquorum.market.columns import Axis, add_rows
-from gridquorum.market.metering.meter_table import NEXT_SEQUENCE, Meter, create_rows
+from gridquorum.market.metering.meter_table import METERING_START_MS, NEXT_SEQUENCE, Meter, create_rows
 from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.metering.usage import METER
 from gridquorum.market.settlement.accounts import update_clearing
@@ -14,10 +14,12 @@ from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.units import INTERVAL_MS
 
 
-def add_site(state: State, card: SiteCard, metering_start_ms: int) -> State:
-    """`state.roster` has the site already. Only readings after `metering_start_ms` count."""
+def add_site(state: State, card: SiteCard) -> State:
+    """`state.roster` has the site already."""
     site = state.roster.topology.site_count - 1
-    state = _insert_meter(add_rows(state, Axis.SITE, site), site, metering_start_ms)
+    state = _insert_meter(
+        add_rows(state, Axis.SITE, site), site, state.roster.members.metering_starts_ms[site]
+    )
     clearing = post_opening_collateral(state.roster.topology, state.accounts.clearing, site)
     accounts = update_clearing(state.accounts, clearing)
     return replace(state, standings=(*state.standings, SiteDeclarations(card.bounds)), accounts=accounts)
@@ -43,6 +45,7 @@ def _insert_meter(state: State, index: int, start_ms: int) -> State:
     )
     # Both arrays are new.
     metering.table[index] = create_rows((meter,), start_ms)
+    metering.table[index, METERING_START_MS] = start_ms
     metering.table[index, NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
     metering.usage.covered_until_ms[index] = state.accounts.unsettled_interval * INTERVAL_MS
     estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))

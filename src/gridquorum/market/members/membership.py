@@ -33,7 +33,6 @@ from gridquorum.protocol.changes import (
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
-from gridquorum.protocol.units import INTERVAL_MS
 
 
 def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
@@ -110,9 +109,9 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
     state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), change, block)
     match change:
         case SiteJoin():
-            state = add_site(state, change.card, block.time_ms)
+            state = add_site(state, change.card)
         case GridReplacement():
-            state = add_site(state, change.card, (block.time_ms // INTERVAL_MS + 1) * INTERVAL_MS - 1)
+            state = add_site(state, change.card)
             # The successor's agent asks for a solve once it runs.
             for site in previous.topology.grid_sites[-1:]:
                 state = _stop_trading(transfer_connection(state, site, len(previous.sites)), site)

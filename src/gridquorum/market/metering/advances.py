@@ -5,9 +5,11 @@ from typing import Final
 from gridquorum.market.metering.clock_checks import confirm_clock, estimate_clock_step_ms
 from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS
 from gridquorum.market.metering.meter_table import (
+    BASE,
     BASE_ARRIVAL_MS,
     LAST_REFUSED,
     LAST_SPAN,
+    METERING_START_MS,
     NO_SAMPLE_MS,
     PREVIOUS_BASE,
     REGISTER_COUNT,
@@ -54,6 +56,8 @@ def advance_meter(
 
     `is_believed` imposes the ledger's verdict on a `meter` that lacks earlier readings.
     """
+    if sample[TIME_MS] <= meter[METERING_START_MS]:  # The installer may still reset the registers.
+        meter[BASE + TIME_MS] = meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     clock_step_ms = estimate_clock_step_ms(meter, sample, signed_step_ms, block_ms)
     if clock_step_ms:
         meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
@@ -77,7 +81,16 @@ def advance_meter(
     if advance[END_MS]:
         copy_columns(advance, meter[LAST_SPAN:], SPAN_COLUMN_COUNT)
         meter[LAST_SPAN + METER] = 0  # A join changes the indexes.
+        _remove_time_before(advance, meter[METERING_START_MS])
     return BELIEVED
+
+
+def _remove_time_before(span: Int64Array, start_ms: int) -> None:
+    """Interpolate the registers at `start_ms`, if that is within `span`."""
+    if span[START_MS] < start_ms < span[END_MS]:
+        for column in range(FIRST_STEP_WH, SPAN_COLUMN_COUNT):
+            span[column] += span[column] * (span[START_MS] - start_ms) // (span[END_MS] - span[START_MS])
+        span[START_MS] = start_ms
 
 
 def advance_suspended_meter(meter: Int64Array, time_ms: int, block_ms: int, advance: Int64Array) -> None:

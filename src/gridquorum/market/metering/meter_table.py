@@ -59,9 +59,11 @@ REBASE_MS: Final = RUN_START + SAMPLE_SIZE
 IS_CLOCK_CONFIRMED, BASE_ARRIVAL_MS, LAST_DELAY_MS = range(REBASE_MS + 1, REBASE_MS + 4)
 # The time and the delay of the first reading that had about the latest one's delay.
 DELAY_START_MS, DELAY_MS = LAST_DELAY_MS + 1, LAST_DELAY_MS + 2
+# Of a meter that has joined after the founding: the time from which its energy is billed.
+METERING_START_MS: Final = DELAY_MS + 1
 # The lowest sequence number that is not used up, the number of verdicts, and a ring of the latest. Each has
 # 56 bits of a reading's digest, and 8 for the verdict.
-NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(DELAY_MS + 1, DELAY_MS + 4)
+NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(METERING_START_MS + 1, METERING_START_MS + 4)
 COLUMN_COUNT: Final = VERDICTS + REMEMBERED_READING_COUNT
 
 

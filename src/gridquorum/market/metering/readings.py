@@ -27,6 +27,7 @@ from gridquorum.market.metering.meter_table import (
     LINK_HEIGHT,
     LINK_SIZE,
     LINKS,
+    METERING_START_MS,
     NEXT_SEQUENCE,
     PREVIOUS_BASE,
     REBASE_MS,
@@ -275,13 +276,13 @@ def _judge_new_reading(
                 return Reason.EQUIVOCATION.value
     if is_fresh and detect_slow_clock(meter, time_ms, block_ms, founding_ms):
         return Reason.STALE_READING.value
-    if time_ms < meter[LAST_TIME_MS] or not is_fresh:
+    if time_ms < _get_min_time_ms(meter) or not is_fresh:
         return Reason.REPLAY.value
     if link_count == RECENT_READING_COUNT:
         link_count -= 1
         copy_columns(meter[LINKS + LINK_SIZE :], meter[LINKS:], link_count * LINK_SIZE)
     copy_columns(reading[_LINK:], meter[LINKS + max(link_count, 0) * LINK_SIZE :], LINK_SIZE)
-    meter[LINK_COUNT], meter[LAST_TIME_MS] = link_count + 1, time_ms
+    meter[LINK_COUNT], meter[LAST_TIME_MS] = link_count + 1, max(time_ms, meter[LAST_TIME_MS])
     if meter[IS_SUSPENDED]:
         advance_suspended_meter(meter, time_ms, block_ms, verdict)
         verdict[_HAS_ADVANCE] = 1
@@ -291,6 +292,14 @@ def _judge_new_reading(
     if result == ROLLED_BACK:
         _suspend_meter(meter, reading, verdict)
     return ACCEPTED if result == BELIEVED else Reason.IMPLAUSIBLE_REGISTER.value
+
+
+def _get_min_time_ms(meter: Int64Array) -> int:
+    """A reading from up to an interval before the join is the base of the span across the join."""
+    min_time_ms: int = meter[LAST_TIME_MS]
+    if min_time_ms == meter[METERING_START_MS] and not meter[IS_SERVICED]:
+        min_time_ms = max(min_time_ms - INTERVAL_MS, meter[BASE + TIME_MS])
+    return min_time_ms
 
 
 def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
