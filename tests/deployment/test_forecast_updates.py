@@ -163,6 +163,7 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
         "start,end,base\n2027-03-27T11:00+01:00,2027-03-28T11:00Z,400",
         "start,end,base\n27.03.2027 11:00+01:00,28.03.2027 13:00+02:00,400",
         "start,end,base\n2027-03-27T23:00Z,2027-03-29T00:00Z,400",
+        "start,end,base\n2027-03-28T01:00+01:00,2027-03-28T04:00+02:00,400",
         "start,end,base\n27.03.2027 18:00,28.03.2027,400",
         "start,end,base\n27.03.2027,28.03.2027,400",
         "end,base,start\n27.03.2027 12:00,400,27.03.2027 10:00",
@@ -213,6 +214,15 @@ def test_row_whose_zone_cell_contradicts_the_default_is_refused(grid, zone):
     forecasts.accept("test", create_forecast(START, 2000), START)
     with pytest.raises(InputError, match="not Europe/Berlin time; declare the file's `timezone`"):
         forecasts.accept("test", f"Datum;von;Zeitzone;base\n27.03.2027;23:00;{zone};400".encode(), START)
+
+
+@pytest.mark.parametrize("row_count", [12, 40])
+def test_patch_does_not_change_how_long_a_single_row_holds(grid, row_count):
+    forecasts, first = ForecastStore(grid, START), START - START % 4
+    forecasts.accept("test", create_rows(dict.fromkeys(range(first, first + 200, 4), 2000)), START)
+    forecasts.accept("test", create_forecast(START, 1000, row_count=row_count), START)
+    forecasts.accept("test", create_rows({first + 60: 400}), START)
+    assert list(forecasts.forecast.get_series("base", first + 60, 5)) == [400] * 4 + [2000]
 
 
 def test_patch_keeps_each_column_to_its_own_end(root):

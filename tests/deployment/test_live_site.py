@@ -336,6 +336,7 @@ def test_inbox_takes_only_finished_files(root, setup):
         await gateway.scan_inbox()
         (inbox / "Forecast.csv").write_bytes(create_forecast(START, 0.5))
         (inbox / "state-1.json").write_text("{")
+        (root / "exchange" / "refused").rmdir()
         await gateway.scan_inbox()
         assert site.set_points.devices == {}
         await gateway.scan_inbox()

@@ -21,11 +21,14 @@ from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.trial.founding import found_trial, load_trial
+from gridquorum.simulation.trial.parties import prepare_site
 from gridquorum.site.control.records import read_site_record
+from gridquorum.site.inputs.profile_format import UNIT_FACTORS
+from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.planner import SitePlanner
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
-from tests.scenario.builders import NIGHT_LOAD, build_document, build_scenario
+from tests.scenario.builders import NIGHT_LOAD, build_document, build_rows, build_scenario, format_rows
 
 SITE_COUNT = 5
 # Longer than the spacing of the readings that open a drift solve or a correction.
@@ -64,6 +67,17 @@ def test_moved_scenario_has_the_same_plans(tmp_path):
         for item in (scenario, trial.scenario)
     ]
     assert plans[0] == plans[1]
+
+
+def test_agent_does_not_convert_the_units_of_a_column_again(tmp_path):
+    document, name = build_document(), "Price [EUR/MWh]"
+    document["sites"][0]["devices"][0]["import_price"] = name
+    scenario = build_scenario(tmp_path, document, format_rows(build_rows()).replace("import_price", name))
+    trial = found_trial(
+        scenario, tmp_path / "trial", ["127.0.0.1"], 4, 7400, scenario.start_interval * INTERVAL_MS
+    )
+    setup = load_site_setup(prepare_site(trial, 0, tmp_path / "trial"))
+    assert UNIT_FACTORS[setup.config.forecast.get_unit(name)] == 1
 
 
 def test_invalid_arguments_are_explained(tmp_path):

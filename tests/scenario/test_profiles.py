@@ -236,6 +236,7 @@ def test_declared_format(tmp_path):
     [
         ("Preis [€/MWh]", 0.0002),
         *((name, 0.002) for name in ("ct/kWh", "price_ct/kWh", "Eurocent/kWh", "price_p/kWh", "GBp/kWh")),
+        ("Prix (c€/kWh)", 0.002),
         *((name, 0.2) for name in ("EUR/kWh", "GBP/kWh", "EUR contract/kWh", "recent/kWh")),
     ],
 )
@@ -308,7 +309,9 @@ def test_declared_unit_applies_to_every_spelling_of_its_column(tmp_path, header,
     assert list(columns["base_load"] / 4) == EXPECTED_BASE_LOAD
 
 
-@pytest.mark.parametrize("name", ["Load (kWh)", "load_MW", "Load [W]"])
+@pytest.mark.parametrize(
+    "name", ["Load (kWh)", "load_MW", "Load [W]", "consumptionKWh", "kWhImport", "loadMW"]
+)
 def test_load_whose_name_has_another_unit_must_declare_it(tmp_path, name):
     document, rows = build_document([build_load(1, profile=name)]), replace_cell(1, 1, name)
     with pytest.raises(InputError, match="declare its `units`"):

@@ -438,12 +438,15 @@ def test_restart_with_an_added_device_keeps_the_effect_of_earlier_set_points(res
     assert stored_kwh == pytest.approx(200 - 200 / 0.95 * restart_minute / 60, abs=0.01)
 
 
-def test_brief_step_back_does_not_move_a_trip():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_brief_step_back_does_not_move_a_trip(is_restarted):
     site = Site(BATTERY)
     site.set_minute(18)
     site.measure("storage", in_service=False)
     for minute in (8, 18.1):
         site.set_minute(minute)
+        if is_restarted:
+            site.restart()
     assert site.controller.planner.project_states(START + 2) == pytest.approx([200 - 60 / 0.95], abs=0.01)
 
 

@@ -13,6 +13,7 @@ from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.simulation.trial.founding import Trial
+from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.service import initialize_site
 from gridquorum.validator.hosting.config import load_validator_setup
@@ -50,6 +51,10 @@ def prepare_site(trial: Trial, index: int, data_directory: Path) -> Path:
             "timezone": trial.scenario.timezone,
             "state_directory": "state",
             "http": {"port": trial.get_agent_port(index)},
+            # The buildings send converted values, so every column has the factor 1, whatever its name says.
+            "forecast": {
+                "units": dict.fromkeys(sorted(list_column_names([trial.scenario.sites[index]])), "kw")
+            },
         }
         _write_config(trial, path, config)
         initialize_site(load_site_setup(path, Members(trial.district.genesis)))

@@ -67,7 +67,10 @@ class Controller:
         self._time_ms = self._rewound_ms = interval * INTERVAL_MS + elapsed_ms
         # By device: its state and elapsed fraction at `_rewound_ms`, from where the clock has stepped back.
         self._rewound_states: dict[int, tuple[float, float]] = {}
+        rewound, digest = record.rewound, record.devices_digest
         self._load_devices(device_names, interval)
+        if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
+            self._rewound_ms, self._rewound_states = rewound
 
     @property
     def has_schedule(self) -> bool:
@@ -89,7 +92,7 @@ class Controller:
             self._rewound_ms, self._rewound_states = (
                 self._time_ms,
                 {
-                    index: (state, timeline.get_elapsed_fraction(previous_interval))
+                    index: (float(state), timeline.get_elapsed_fraction(previous_interval))
                     for index, (timeline, state) in enumerate(
                         zip(self.planner.timelines, states, strict=True)
                     )
@@ -265,6 +268,7 @@ class Controller:
         """Return the record with all that a restart needs to give the same set-points."""
         planner, record = self.planner, self.record
         record.interval, record.devices_digest = self.interval, self._devices_digest
+        record.rewound = (self._rewound_ms, dict(self._rewound_states)) if self._rewound_states else None
         states = planner.project_states(self.interval)
         for device, timeline, state in zip(record.devices.values(), planner.timelines, states, strict=True):
             device.state = None if state is None else float(state)

@@ -162,6 +162,8 @@ class SiteRecord(msgspec.Struct):
     correction_bid: CorrectionBid | None = None
     # Of the site's meters that the agent has read from the ledger.
     meter_keys: set[PublicKey] = set()
+    # The time from which the clock has stepped back, and by device index the state and elapsed fraction then.
+    rewound: tuple[int, dict[int, tuple[float, float]]] | None = None
 
     @property
     def height(self) -> int:

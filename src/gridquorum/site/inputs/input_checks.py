@@ -23,9 +23,13 @@ from gridquorum.site.inputs.profiles import Profiles, format_interval
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
 MAX_PLAUSIBLE_PV_PROFILE = 1.5
 
-_ENERGY_NAME = re.compile(r"(?<![a-z/])[km]?wh(?![a-z])", re.IGNORECASE)
-_POWER_NAME = re.compile(r"(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])", re.IGNORECASE)
-_PRICE_NAME = re.compile(r"(?<![a-z])(mwh|ct|cents?|pence)(?![a-z])", re.IGNORECASE)
+_ENERGY_NAME = re.compile(r"(?<![a-z/])wh(?![a-z])|(?<!/)[km]wh", re.IGNORECASE)
+_POWER_NAME = re.compile(
+    r"(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))", re.IGNORECASE
+)
+_PRICE_NAME = re.compile(
+    r"mwh|(?<![a-z])(c€|(ct|cents?|pence)(?![a-z]))|(?-i:(?<=[a-z])(Ct|Cents?|Pence)(?![a-z]))", re.IGNORECASE
+)
 _SERIES_KEYS = (
     "profile",
     "cost_per_kwh",

@@ -29,7 +29,7 @@ _PRICE_UNIT_PATTERNS: Final[Mapping[Unit, re.Pattern[str]]] = {
     "per_mwh": re.compile(r"/ ?mwh", re.IGNORECASE),
     # `GBp` is pence, and `GBP` pounds.
     "cent_per_kwh": re.compile(
-        r"((?<![a-z])((euro?|usd?)?(ct|cents?)|c|p|rp|pence|øre|öre)|¢|(?-i:GBp|USc|Ct|Cents?))\.? ?/ ?kwh",
+        r"((?<![a-z])((euro?|usd?)?(ct|cents?)|c|p|rp|pence|øre|öre)|¢|(?-i:GBp|USc|Ct|Cents?))[.€]? ?/ ?kwh",
         re.IGNORECASE,
     ),
 }

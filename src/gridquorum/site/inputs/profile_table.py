@@ -56,6 +56,8 @@ class ProfileTable:
     is_end_stamped: bool
     stated_minutes: FloatArray
     """Each row's duration by the clock; NaN unless the row states its end."""
+    has_offsets: bool
+    """Whether starts and ends have offsets, so that a clock change does not distort `stated_minutes`."""
     values: FloatArray
     """NaN where a cell is not a number, which matters only if a plan uses it."""
     rows: list[str]
@@ -158,6 +160,7 @@ def read_profile_table(
         unix_seconds,
         parser.is_end,
         parser.stated_minutes,
+        parser.has_offsets,
         _parse_values(rows, len(indexes), decimal_mark),
         rows,
         decimal_mark,

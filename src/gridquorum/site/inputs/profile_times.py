@@ -229,6 +229,7 @@ class TimeParser:
         # Of a range, the start is kept, whatever the column's name says.
         self.is_end = column.is_end and not ranges[0][1]
         ends = [end or cell.strip().upper() for (_, end), cell in zip(ranges, end_cells, strict=True)]
+        self.has_offsets = all(_OFFSET.search(cell) for cell in (self._cells[-1], ends[-1]))
         self.stated_minutes = np.full(len(cells), np.nan)
         # An end that rows share is that of something else, such as their hour or the file's validity.
         if all(first != second for first, second in pairwise(ends)):

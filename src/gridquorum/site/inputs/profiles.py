@@ -181,6 +181,7 @@ class _RowMap:
         # Across a clock change, the clock is off by an hour. The next row's start shows the true end.
         is_excused = np.isin(errors % HORIZON, (HOUR_INTERVAL_COUNT, HORIZON - HOUR_INTERVAL_COUNT))
         is_excused[-1] &= bool(_describe_clock_change(int(self._starts[-1]), timezone))
+        is_excused[-1] &= not self._table.has_offsets
         for index in self._order[is_wrong & ~is_excused][:1]:
             raise InputError(
                 f"{self._table.path}, line {self._table.line_numbers[index]}: the row covers "

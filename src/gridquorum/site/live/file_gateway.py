@@ -78,6 +78,7 @@ class FileGateway:
             # One name per kind, so that a faulty sender cannot fill the disk.
             name = _get_kind(file) or "unknown"
             if error:
+                self._refused.mkdir(DIRECTORY_MODE, exist_ok=True)
                 replace_file(self._refused / f"{name}.error", f"{error}\n".encode(), OUTPUT_MODE)
             file.remove(self._refused / name if error else None)
         # A file that a power cut brought back could undo a later input.

@@ -35,7 +35,7 @@ from gridquorum.site.specification import Device, Grid, Pv, SiteSpecification, T
 
 MAX_FORECAST_DAY_COUNT: Final = 400
 # A shorter file is a patch, whose spacing says nothing about later ones.
-MIN_REGULAR_ROW_COUNT: Final = 12
+MIN_REGULAR_INTERVAL_COUNT: Final = HORIZON // 2
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
 MATERIAL_CHANGE_FRACTION: Final = 0.05
 _KIND: Final = "forecast"
@@ -226,7 +226,9 @@ class ForecastStore:
         if missing_names and not self._accepts_values(profiles, forecast, current_values):
             current_values |= dict.fromkeys(missing_names, np.nan)
         column = next(iter(profiles.columns.values()))
-        is_regular = self._row_spacing is None or len(set(column.line_numbers)) > MIN_REGULAR_ROW_COUNT
+        is_regular = (
+            self._row_spacing is None or np.count_nonzero(column.line_numbers) >= MIN_REGULAR_INTERVAL_COUNT
+        )
         return _Update(
             forecast, ends, current_values, column.row_spacing if is_regular else self._row_spacing
         )
