@@ -36,7 +36,7 @@ from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.solve import CorrectionTask
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, Int64Array
 
 # From the block that opens the solve until the set-points are assumed to change.
 LEAD_MS: Final = 3_000
@@ -169,6 +169,11 @@ def plan_correction(
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
     margins = margins.replace_first_interval(limits_w, margins_w.clip(-overloads_w, finite_w))
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
+    if is_threatened[GRID_LIMIT, ELECTRICITY]:
+        untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
+        correction = replace(
+            correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
+        )
     return correction, margins.remove_later_limits() if task.is_single_interval else margins
 
 
@@ -244,9 +249,15 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     if time_ms >= get_reading_deadline_ms(state):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
         limits_w = list_current_limits(state, interval)
-        cancelled_w = (
-            limits_w - limits_w // GUARD_DIVISOR + split_directions(sum_by_limit(topology, deviations_w))
-        )
+        added_w = sum_by_limit(topology, deviations_w)
+        if redispatch := accounts.credit.redispatches.get(interval):
+            # The grid's margin has already taken this part of the untraded deviations.
+            untraded_w, unused_w = (
+                redispatch.compute_unused_relief(position.power_w, item)
+                for item in (position.power_w, site_w)
+            )
+            added_w[GRID_LIMIT, ELECTRICITY] -= (untraded_w - unused_w).sum()
+        cancelled_w = limits_w - limits_w // GUARD_DIVISOR + split_directions(added_w)
         own_w = cancelled_w.clip(own_w, own.unchanged_w)
     flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, is_unknown)
     deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, is_unknown)

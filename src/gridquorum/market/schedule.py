@@ -4,7 +4,7 @@ from collections.abc import Container, Sequence
 from typing import Annotated, Any, Final
 
 import numpy as np
-from msgspec import structs
+from msgspec import field, structs
 from numpy.typing import NDArray
 
 from gridquorum.market.arrays import Mask, stack_vectors
@@ -47,6 +47,8 @@ class Correction(Record, frozen=True):
     power_w: Annotated[Int64Array, BY_SITE]
     # Whether the plan's other intervals, and its horizon, are those of the plan before it.
     is_single_interval: bool = False
+    # By site of a given-up feeder: its projected deviation, which the grid's margin takes instead of its row.
+    untraded_w: dict[int, int] = field(default_factory=dict)
 
     @property
     def interval(self) -> int:

@@ -16,7 +16,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
 
 SUPPLY, DRAW = range(2)
 
@@ -45,6 +45,17 @@ class Redispatch(Record, frozen=True):
     row_w: Annotated[Int64Array, BY_SITE]
     # What the corrections have changed, without the deviations that they have traded.
     change_w: Annotated[Int64Array, BY_SITE]
+    # By site with a `Correction.untraded_w`: the largest deviation from the sum of both that was projected.
+    projected_w: dict[int, int] = field(default_factory=dict)
+
+    def compute_unused_relief(self, scheduled_w: Int64Array, metered_w: Int64Array) -> Int64Array:
+        """Return by site the part of `projected_w` that is in neither its last row nor its metered mean."""
+        deviations_w = (np.stack((scheduled_w, metered_w)) - self.row_w - self.change_w)[..., ELECTRICITY]
+        projected_w = np.zeros(len(self.row_w), np.int64)
+        projected_w[list(self.projected_w)] = list(self.projected_w.values())
+        signs = np.sign(projected_w)
+        used_w = (deviations_w * signs).max(0).clip(0, np.abs(projected_w))
+        return np.asarray(projected_w - signs * used_w)
 
 
 class Credit(Record, frozen=True):
@@ -127,11 +138,16 @@ def compute_bid_ranges(
     return BidRanges(allowed_w, metered_w, held_w, history_w, is_new)
 
 
-def record_redispatch(credit: Credit, interval: int, row_w: Int64Array, change_w: Int64Array) -> Credit:
+def record_redispatch(
+    credit: Credit, interval: int, row_w: Int64Array, change_w: Int64Array, untraded_w: dict[int, int]
+) -> Credit:
     """Add a correction that replaces `row_w` by the expected means plus `change_w`."""
-    if last := credit.redispatches.get(interval):
-        row_w, change_w = last.row_w, last.change_w + change_w
-    return replace(credit, redispatches=credit.redispatches | {interval: Redispatch(row_w, change_w)})
+    last = credit.redispatches.get(interval) or Redispatch(row_w, np.zeros_like(change_w))
+    traded_w, projected_w = (row_w - last.row_w - last.change_w)[:, ELECTRICITY], dict(last.projected_w)
+    for site, power_w in untraded_w.items():
+        projected_w[site] = max(projected_w.get(site, 0), int(traded_w[site]) + power_w, key=abs)
+    redispatch = Redispatch(last.row_w, last.change_w + change_w, projected_w)
+    return replace(credit, redispatches=credit.redispatches | {interval: redispatch})
 
 
 def record_deliveries(

@@ -149,7 +149,9 @@ def book_correction(
         time_ms,
     )
     change_w = accounts.positions[correction.interval].power_w - correction.expected_w
-    credit = record_redispatch(accounts.credit, correction.interval, old_position.power_w, change_w)
+    credit = record_redispatch(
+        accounts.credit, correction.interval, old_position.power_w, change_w, correction.untraded_w
+    )
     return _set_drift(replace(accounts, credit=credit), replace(drift, published_accounts=drift.accounts))
 
 

@@ -80,7 +80,9 @@ def bill_interval(
     )
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
-    draft.collect_rent()
+    deficits = draft.collect_rent()
+    if redispatch is not None:
+        draft.charge_unused_relief(redispatch.compute_unused_relief(position.power_w, metered_w), deficits)
     imports, peak_limits = record_imports(
         topology, accounts.peak_charges.imports, accounts.metering, position, deliveries
     )

@@ -220,7 +220,8 @@ class Draft:
         lines = (item for (kind, _), item in self._lines.items() if kind in kinds or not kinds)
         return sum(lines, np.zeros(self._topology.site_count, np.int64))
 
-    def collect_rent(self) -> None:
+    def collect_rent(self) -> Int64Array:
+        """Return by site the negative rent that is not refunded."""
         position, price = self._position, self._position.prices_micros_per_kwh[ELECTRICITY]
         rents = self._compute_rents(price, self._metered_w) - self._compute_rents(price, position.power_w)
         for site, rent in position.rents.items():
@@ -231,6 +232,15 @@ class Draft:
         refunds = scale_amounts(deficits, missed, sum_amounts(deficits))
         self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds + self._corrected_rents)
         self._rent += sum_amounts(rents.clip(0) + self._corrected_rents)
+        return np.asarray(deficits - refunds)
+
+    def charge_unused_relief(self, unused_w: Int64Array, deficits: Int64Array) -> None:
+        """Cover the grid's `deficits` with the premiums that `unused_w` would forfeit as missed rows."""
+        premiums = compute_values(unused_w, self.premiums[deficits.argmax(), ELECTRICITY]).clip(0)
+        charges = scale_amounts(premiums, sum_amounts(deficits), sum_amounts(premiums))
+        if charges.any():
+            refunds = split_amount(sum_amounts(charges), deficits)
+            self.add_line(LineKind.FEEDER_SHORTFALL, ELECTRICITY, charges - refunds)
 
     def collect_feeder_rent(self) -> None:
         """Move to the rent account what the sites pay beyond the district's prices.
