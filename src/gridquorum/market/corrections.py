@@ -36,7 +36,7 @@ from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.solve import CorrectionTask
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # From the block that opens the solve until the set-points are assumed to change.
 LEAD_MS: Final = 3_000
@@ -106,7 +106,8 @@ def get_reading_deadline_ms(state: State) -> int:
 def list_check_times_ms(state: State) -> list[int]:
     """Return the future times at which rule 1 can begin to apply without a new entry."""
     times_ms = [get_reading_deadline_ms(state), state.after_failure_ms]
-    times_ms += [*state.correction_times_ms.values(), *state.lost_limits_ms.values()]
+    for by_limit in (state.correction_times_ms, *state.lost_limits_ms):
+        times_ms += by_limit.values()
     return [item for item in times_ms if item > state.time_ms]
 
 
@@ -143,8 +144,8 @@ def plan_correction(
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
     site_limits = 1 + topology.meter_feeders[: topology.site_count]
     # A feeder that is given up could not carry its sites' deviations.
-    is_exhausted = np.isin(site_limits, _list_waiting_limits(state, time_ms))
-    is_traded = is_threatened[site_limits] | (is_threatened[GRID_LIMIT] & ~is_exhausted[:, None])
+    is_exhausted = _find_waiting_limits(state, time_ms)[site_limits]
+    is_traded = is_threatened[site_limits] | (is_threatened[GRID_LIMIT] & ~is_exhausted)
     limits_w = list_current_limits(state, interval)
     shares_ppm = (
         _find_confirmed_shares(topology, projection, is_traded, row_w, limits_w) * task.share_ppm // PPM
@@ -198,7 +199,7 @@ def relax_correction(
         )
         share_ppm = task.share_ppm - missing_ppm
         share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
-        retry, lost_limits = replace(retry, share_ppm=share_ppm), [limit]
+        retry, lost_limits = replace(retry, share_ppm=share_ppm), [[limit, failure.market]]
     else:
         retry = replace(retry, share_ppm=task.share_ppm // 2)
     is_retried = (
@@ -207,10 +208,12 @@ def relax_correction(
         and not _is_too_late(interval, time_ms)
     )
     if not is_retried:
-        lost_limits = lost_limits or _list_threatened_limits(task)
+        lost_limits = lost_limits or np.argwhere(task.is_threatened.any(2)).tolist()
     end_ms = min(time_ms + (READING_TIMEOUT_MS if is_retried else GIVE_UP_MS), (interval + 1) * INTERVAL_MS)
-    state = replace(state, lost_limits_ms=state.lost_limits_ms | dict.fromkeys(lost_limits, end_ms))
-    return state, retry if is_retried else None
+    lost_limits_ms = tuple(dict(by_limit) for by_limit in state.lost_limits_ms)
+    for limit, market in lost_limits:
+        lost_limits_ms[market][limit] = end_ms
+    return replace(state, lost_limits_ms=lost_limits_ms), retry if is_retried else None
 
 
 def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:
@@ -223,7 +226,7 @@ def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64
     ):
         return None
     limits_w = list_current_limits(state, interval)
-    limits_w[_list_waiting_limits(state, time_ms)] = UNLIMITED_W
+    limits_w[_find_waiting_limits(state, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
     own = _project_limit_meters(state, interval)
@@ -285,10 +288,13 @@ def _is_too_late(interval: int, time_ms: int) -> bool:
     return (interval + 1) * INTERVAL_MS - time_ms < LEAD_MS + MIN_REMAINING_MS
 
 
-def _list_waiting_limits(state: State, time_ms: int) -> list[int]:
-    """Return the limits that have no allowance, or are given up."""
-    items = (*state.correction_times_ms.items(), *state.lost_limits_ms.items())
-    return [limit for limit, end_ms in items if end_ms > time_ms]
+def _find_waiting_limits(state: State, time_ms: int) -> Mask:
+    """Return by limit and market whether it has no allowance, or is given up."""
+    is_waiting = np.zeros((1 + len(state.roster.topology.feeder_sites), MARKET_COUNT), np.bool_)
+    for market, by_limit in enumerate(state.lost_limits_ms):
+        items = (*state.correction_times_ms.items(), *by_limit.items())
+        is_waiting[[limit for limit, end_ms in items if end_ms > time_ms], market] = True
+    return is_waiting
 
 
 def _list_threatened_limits(task: CorrectionTask) -> list[int]:

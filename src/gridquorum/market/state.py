@@ -62,9 +62,10 @@ class State(Record, frozen=True):
     rejoins: tuple[tuple[int, bytes], ...] = ()
     # Whether no block of today's rules has followed the migration yet.
     is_migrated: bool = False
-    # By limit: from when it has the allowance for a correction, and until when it is given up.
+    # By limit: from when it has the allowance for a correction.
     correction_times_ms: dict[int, int] = msgspec.field(default_factory=dict)
-    lost_limits_ms: dict[int, int] = msgspec.field(default_factory=dict)
+    # By market and limit: until when it is given up.
+    lost_limits_ms: tuple[dict[int, int], ...] = ({},) * MARKET_COUNT
     # Just after the last failed solve, during which a limit may have become threatened.
     after_failure_ms: int = 0
     # Until when a drift solve has given way to an expected correction.

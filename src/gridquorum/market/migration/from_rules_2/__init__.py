@@ -14,6 +14,7 @@ from gridquorum.market.state import State, decode_snapshot
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import MARKET_COUNT
 
 
 def migrate_state(genesis: Genesis, data: bytes) -> State:
@@ -28,4 +29,7 @@ def migrate_state(genesis: Genesis, data: bytes) -> State:
         old.accounts, Accounts, metering=metering, **money.migrate_account_fields(old, roster)
     )
     histories = migrate_histories(old, roster, iterate_used_sequences(old, roster))
-    return copy_record(old, State, roster=roster, accounts=accounts, histories=histories)
+    lost_limits_ms = (old.lost_limits_ms,) * MARKET_COUNT
+    return copy_record(
+        old, State, roster=roster, accounts=accounts, histories=histories, lost_limits_ms=lost_limits_ms
+    )

@@ -1,0 +1,92 @@
+"""A correction uses the flexibility behind its limit, whatever fails in another market or interval."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.simulation.events import LoadStep, SiteSilent
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FlowLimits
+from gridquorum.site.specification import (
+    ConnectionLimits,
+    CurtailableLoad,
+    FixedLoad,
+    Generator,
+    SiteSpecification,
+    Storage,
+)
+from tests.known_bugs import mark_known_bug
+from tests.market.limited_district import LIMIT_KW, PLANT, create_limited_scenario, list_imports_kw
+from tests.market.test_corrections import create_step, list_corrections, run_until
+
+PROCESS = CurtailableLoad(market="electricity", profile=1.0, scale_kw=390, min_fraction=0.0, cost_per_kwh=0.6)
+HOMES = 3
+
+
+def add_heat_sites(scenario, homes_feeder):
+    load = FixedLoad(market="heat", profile=1.0, scale_kw=600)
+    boiler = Generator(market="heat", max_kw=1000, cost_per_kwh=0.08)
+    sites = (
+        SiteSpecification("homes", feeder=homes_feeder, heat=ConnectionLimits(1000, 0), devices=(load,)),
+        SiteSpecification("boiler", feeder="west", heat=ConnectionLimits(0, 1000), devices=(boiler,)),
+    )
+    return replace(scenario, sites=(*scenario.sites, *sites))
+
+
+def run_step(scenario, step_minute, end_minute, parameters=None):
+    district = InProcessDistrict(scenario, parameters)
+    district.run_until(step_minute - 0.1)
+    run_until(district, step_minute + 1.5)
+    return run_until(district, end_minute, spacing_s=30)
+
+
+@mark_known_bug("an untraded row is clipped to its held range")
+def test_missed_heat_rows_do_not_fail_another_feeder_s_correction():
+    shortfall = LoadStep(sites=("homes",), market="heat", delta_kw=-400, at_minute=0.5)
+    scenario = create_limited_scenario("feeder", (PROCESS,), events=(shortfall, create_step(300, 54, 60)))
+    district = run_step(add_heat_sites(scenario, "west"), 54, 56)
+    assert [end.failure for end in list_corrections(district)] == [None]
+    # The current row stays in force, and does not widen the range of the later ones.
+    row_w = district.state.schedule.plan.power_w[HOMES, 1]
+    assert row_w[0] == 600_000
+    assert row_w[1:].max() < 300_000
+    assert list_imports_kw(run_until(district, 61, spacing_s=30))[3] <= LIMIT_KW
+
+
+def test_heat_limit_out_of_reach_does_not_block_the_feeder_s_electricity_correction():
+    excess = LoadStep(sites=("homes",), market="heat", delta_kw=60, at_minute=16)
+    scenario = create_limited_scenario("feeder", (PROCESS,), events=(excess, create_step(300, 17)))
+    feeder = replace(scenario.feeders[0], heat=FlowLimits(620, 620))
+    district = run_step(replace(add_heat_sites(scenario, "feeder"), feeders=(feeder,)), 17, 31)
+    assert {end.failure.market for end in list_corrections(district) if end.failure} == {1}
+    assert list_imports_kw(district)[1] <= LIMIT_KW
+
+
+@pytest.mark.parametrize("drift_threshold_ppm", [5_000, 1_000_000])
+@mark_known_bug("a site's return does not reopen a given-up limit")
+def test_correction_that_failed_without_a_site_is_repeated_when_it_returns(drift_threshold_ppm):
+    silence = SiteSilent(sites=("flexible",), at_minute=25, duration_minutes=0.34)
+    scenario = create_limited_scenario("feeder", (PROCESS,), events=(silence, create_step(250, 25)))
+    parameters = MarketParameters(metering=MeteringParameters(drift_threshold_ppm=drift_threshold_ppm))
+    district = run_step(scenario, 25, 31, parameters)
+    assert list_corrections(district)[0].failure
+    assert list_imports_kw(district)[1] <= LIMIT_KW
+
+
+def create_peak_scenario(step):
+    """For four hours the plant needs 40 kW of the battery, which leaves it about 10 kWh to spare."""
+    battery = Storage(market="electricity", capacity_kwh=180, max_kw=700, initial_kwh=180, efficiency=0.97)
+    scenario = create_limited_scenario("feeder", (battery,), plant_kw=1, events=(step,))
+    scenario.forecast.columns["load"] = np.where(np.arange(288) < 16, LIMIT_KW + 40.0, 800.0)
+    scenario.forecast.columns["price"] = np.full(288, 0.2)
+    plant = scenario.sites[PLANT]
+    plant = replace(plant, devices=(replace(plant.devices[0], profile="load"),))
+    return replace(scenario, sites=(plant, *scenario.sites[1:]))
+
+
+@pytest.mark.parametrize("delta_kw", [300, 550])
+@mark_known_bug("a retry considers only the worst interval")
+def test_battery_that_later_intervals_need_still_keeps_the_current_limit(delta_kw):
+    district = run_step(create_peak_scenario(create_step(delta_kw, 10, 15)), 10, 16)
+    assert list_imports_kw(district)[0] <= LIMIT_KW
