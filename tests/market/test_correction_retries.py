@@ -90,3 +90,10 @@ def create_peak_scenario(step):
 def test_battery_that_later_intervals_need_still_keeps_the_current_limit(delta_kw):
     district = run_step(create_peak_scenario(create_step(delta_kw, 10, 15)), 10, 16)
     assert list_imports_kw(district)[0] <= LIMIT_KW
+
+
+@mark_known_bug("the correction takes energy without which the later intervals are infeasible")
+def test_rolls_continue_after_a_correction_has_drained_a_battery():
+    scenario = create_peak_scenario(create_step(550, 10, 15))
+    scenario.forecast.columns["price"] = np.tile(np.linspace(0.1, 0.3, 96), 3)
+    assert run_step(scenario, 10, 16).state.schedule.plan.first_interval == scenario.start_interval + 2

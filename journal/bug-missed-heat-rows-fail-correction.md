@@ -1,0 +1,11 @@
+# Missed heat rows failed another feeder's electricity correction
+
+**Found by:** the core tester, a model.
+
+**Symptom:** After a site had missed three heat rows, every attempt was infeasible in heat. A feeder carried 1,260 of 1,110 kW beside 600 kW of curtailable load.
+
+**Cause:** A regression of [restoring no failing range](bug-correction-restores-failing-range.md). Every expected mean was clipped to its held range, also where it was only the row in force. Nobody could balance that in the rest of the interval.
+
+**Open. Proposed fix:** An expected mean is not clipped below its row. If it then exceeds the site's bid range, the correction plans only the current interval, so no later row gets that range.
+
+**Test:** `tests/market/test_correction_retries.py`, `test_missed_heat_rows_do_not_fail_another_feeder_s_correction`, expected to fail.
