@@ -31,7 +31,8 @@ def test_bypass_beside_a_departed_site_opens_a_case_against_the_others():
 @pytest.mark.parametrize("has_active_neighbours", [False, True])
 def test_last_rounding_error_of_a_departed_meter_opens_no_case(has_active_neighbours):
     """Its register counts 100 kWh, and misses 90. On an idle feeder nothing ever offsets that gap."""
-    district = ExactDistrict(0, deviating_sites=())
+    resolutions_wh = [100_000 if meter == LEAVER else 1 for meter in range(SITE_COUNT + 2)]
+    district = ExactDistrict(0, deviating_sites=(), resolution_wh=resolutions_wh)
     remove_sites(district, [LEAVER], DAY_MS - 4 * INTERVAL_MS)
     metered_count = district.topology.members.unmetered_intervals[LEAVER] - district.genesis.first_interval
     district.true_wh = district.true_wh.repeat(2, 1)

@@ -76,7 +76,9 @@ class ExactDistrict(MeteredDistrict):
         for index, meter in enumerate(self.meters):
             energy_wh = self.true_wh[index, : self.index].sum()
             energy_wh += self.true_wh[index, self.index] * offset_ms // INTERVAL_MS + 7_000_001 * (1 + index)
-            value_wh = int(energy_wh - energy_wh % self.resolution_wh)
+            value_wh = int(
+                energy_wh - energy_wh % np.broadcast_to(self.resolution_wh, len(self.meters))[index]
+            )
             registers_wh = (0, value_wh, 0, 0) if index == GRID else (value_wh, 0, 0, 0)
             if index not in dead_meters:
                 time_ms = self.start_ms + self.index * INTERVAL_MS + offset_ms
