@@ -6,6 +6,8 @@
 
 **Cause:** A correction keeps the extensions in force, but is not retried with wider ranges.
 
-**Still open:** No fix was tried. Each retry would delay the relief of a threatened limit. The next ordinary solve can widen the range for the later intervals.
+**Fix:** A correction that is infeasible, or has an unusual price, is retried with wider ranges like any solve. That needs the first quarter of its time and 16 s of its interval, and leaves out sites that have missed their rows.
 
-**Test:** `tests/market/test_standby_plant.py`, `test_credit_sheds_no_load_in_a_correction`, which is expected to fail.
+**Cost:** Up to three more attempts delay the relief. A correction can now buy a trusted site's supply beyond its credit.
+
+**Test:** `tests/market/test_standby_plant.py`, `test_credit_sheds_no_load_in_a_correction`.

@@ -6,6 +6,6 @@
 
 **Cause:** `find_cuts` marks a silent site only in the solve whose `Containment` has [cut it](bug-silent-plant-pays-for-cut.md).
 
-**Still open:** No fix was tried. A held row would have to keep its marks from one plan to the next.
+**Fix:** A new plan keeps a silent site's marks wherever it keeps that site's row.
 
-**Test:** `tests/market/test_standby_plant.py`, `test_silent_plants_cut_stays_marked_after_a_roll`, which is expected to fail.
+**Test:** `tests/market/test_standby_plant.py`, `test_silent_plants_cut_stays_marked_after_a_roll`.

@@ -6,11 +6,9 @@
 
 **Cause.** The retry allowed every generator the whole imbalance. It was allowed only under an outdated schedule, which the relaxed plan itself ended.
 
-**Fix.** The sites that ramp share the imbalance equally, and a site's generators share its part. If that is too little, a second retry allows each site the rest. A
-relaxed plan lets the next solve relax too.
+**Fix.** The sites that ramp share the imbalance equally, and a site's generators share its part. If that is too little, the sites that are still ramping share the rest. Only a
+third retry allows each site all that is left, since a site may seem to ramp because of its load. A relaxed plan lets the next solve relax too.
 
-**Cost.** One more retry where a generator cannot use its share. In that retry, several sites can together still exceed the rest.
+**Cost.** Up to two more retries where a generator cannot use its share. In the third, several sites can together still exceed what two retries have left.
 
-**Test.** `tests/market/test_imposed_limits.py`, the last two tests and `test_planning_resumes_after_a_load_change_beyond_the_only_supplier_s_ramp`.
-
-What remains is shown by `test_generators_together_pass_their_ramps_only_by_the_share_that_another_cannot_supply`, which is expected to fail.
+**Test.** `tests/market/test_imposed_limits.py`, the tests of generators that pass their ramps, and `test_planning_resumes_after_a_load_change_beyond_the_only_supplier_s_ramp`.

@@ -378,7 +378,6 @@ def test_generator_passes_its_ramp_by_the_share_that_another_cannot_supply(is_on
     assert -district.state.schedule.plan.power_w[2:4, HEAT, 0].sum() <= 140_000 + 1.5 * TOLERANCE_W
 
 
-@mark_known_bug("the second retry allows each site the whole rest of the shortage")
 def test_generators_together_pass_their_ramps_only_by_the_share_that_another_cannot_supply():
     standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
     first, *others = (

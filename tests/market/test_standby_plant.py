@@ -184,8 +184,8 @@ def test_silent_plant_is_cut_only_in_the_failing_interval():
     assert not any(position.withdrawals for position in district.state.accounts.positions.values())
 
 
-def test_correction_keeps_the_row_that_a_repaired_plant_delivers():
-    """The plant's third miss is settled while it delivers the peak's last row."""
+def start_repaired_district(peak_interval_count, steps):
+    """The plant's third miss is settled while it delivers its fourth row."""
     process = CurtailableLoad("electricity", "peak", 600, 0.0, 20)
     sites = (
         create_grid_site(1000, 0),
@@ -195,26 +195,44 @@ def test_correction_keeps_the_row_that_a_repaired_plant_delivers():
     events = [
         SiteSilent(("standby",), at_minute=0.5, duration_minutes=44.2),
         DeviceOutage(("standby",), "generator", at_minute=1, duration_minutes=43.5),
-        LoadStep(sites=("works",), market="electricity", delta_kw=60, at_minute=48),
+        *steps,
     ]
-    district = start_district(sites, events, {"peak": create_profile(range(4), 1, day_count=2)})
+    return start_district(sites, events, {"peak": create_profile(range(peak_interval_count), 1, day_count=2)})
+
+
+def test_repaired_plant_buys_back_no_row_that_a_correction_has_sold():
+    steps = [LoadStep(("works",), "electricity", 16, at_minute=minute) for minute in range(46, 52)]
+    district, rows_w = start_repaired_district(8, steps), []
+    for time_s in range(46 * 60 + 10, 53 * 60):
+        district.run_until(time_s / 60)
+        rows_w.append(district.state.schedule.plan.power_w[STANDBY, ELECTRICITY, 1])
+    assert {Trigger.CORRECTION, Trigger.DRIFT} <= {end.trigger for end in district.solve_ends[-8:]}
+    assert np.diff(rows_w).max() < 20_000 and rows_w[-1] < -380_000
+
+
+def test_correction_keeps_the_row_that_a_repaired_plant_delivers():
+    district = start_repaired_district(4, [LoadStep(("works",), "electricity", 60, at_minute=48)])
     plan = list_corrected_plans(district, 48, 50)[-1]
     assert plan.power_w[STANDBY, ELECTRICITY, 0] == pytest.approx(-450_000, abs=10_000)
 
 
-@mark_known_bug("a correction is not retried with wider ranges")
-def test_credit_sheds_no_load_in_a_correction():
+@pytest.mark.parametrize("sheddable_kw", [0, 600])
+def test_credit_sheds_no_load_in_a_correction(sheddable_kw):
     """The plant has 1,000 kW and a range of less than 700 kW. The step needs a mean of about 750 kW."""
     parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=80_000))
     step = LoadStep(sites=("works",), market="electricity", delta_kw=400, at_minute=17)
-    district = start_standby_district(0, 600, [1, 2], day_count=2, events=[step], parameters=parameters)
+    district = start_standby_district(
+        0, sheddable_kw, [1, 2], day_count=2, events=[step], parameters=parameters
+    )
     assert list_corrected_plans(district, 17, 19)[-1].power_w[STANDBY, ELECTRICITY, 0] < -700_000
 
 
-@mark_known_bug("a silent site's cut is marked only in the plan whose retry has made it")
 def test_silent_plants_cut_stays_marked_after_a_roll():
     silence = SiteSilent(("standby",), at_minute=4)
     district = start_standby_district(0, 0, [CHANGED_INTERVAL], events=[silence])
     change_forecast(district, 5, WORKS, "load", 30)
-    district.run_until(16)
-    assert list_cut_sites(district) == [STANDBY]
+    for first_interval in (2, 3):
+        district.run_until(15 * first_interval - 14)
+        assert list_cut_sites(district) == [STANDBY]
+        cut_cells = np.argwhere(district.state.schedule.plan.is_cut).tolist()
+        assert cut_cells == [[STANDBY, ELECTRICITY, CHANGED_INTERVAL - first_interval]]

@@ -8,6 +8,8 @@ from msgspec import structs
 from gridquorum.market.arrays import Mask, stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import (
+    LEAD_MS,
+    MIN_REMAINING_MS,
     open_correction,
     plan_correction,
     project_delivered_ranges,
@@ -156,6 +158,11 @@ def _open_solve(
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
+    # With a narrower range than a correction's, a site would have to buy back what that has sold.
+    if task.correction is not None or block.time_ms // INTERVAL_MS in credit.redispatches:
+        limits = _include_delivered_rows(state, block, limits, bounds_w)
+    if task.correction is not None:
+        limits = _keep_ranges_in_force(state, block, limits, bounds_w, task.first_interval)
     for extension_w in task.range_extensions_w:
         limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     contained_sites = get_quarantined_sites(cases)
@@ -170,7 +177,6 @@ def _open_solve(
     )
     correction, warm_start = None, state.warm_start
     if task.correction is not None:
-        limits = _keep_ranges_in_force(state, block, limits, bounds_w, task.first_interval)
         correction, margins = plan_correction(
             state, task.correction, margins, limits.held_w, block.time_ms, task.deadline_ms
         )
@@ -208,19 +214,27 @@ def _open_solve(
     return structs.replace(state, solve=solve, solve_count=solve.number)
 
 
+def _include_delivered_rows(
+    state: State, block: BlockInput, limits: BidRanges, bounds_w: Int64Array
+) -> BidRanges:
+    """A repaired plant's output enters its metered range only when the current interval is settled."""
+    is_failing = find_failing_ranges(state.accounts.credit) & _find_trusted_sites(state, block)[:, None, None]
+    if not is_failing.any():
+        return limits
+    return limits.include_rows(
+        np.minimum(project_delivered_ranges(state, block.time_ms), bounds_w) * is_failing
+    )
+
+
 def _keep_ranges_in_force(
     state: State, block: BlockInput, limits: BidRanges, bounds_w: Int64Array, interval: int
 ) -> BidRanges:
-    """A correction has no time to find the extensions again. The current rows may be an older plan's."""
+    """Finding the extensions again would delay a correction. The current rows may be an older plan's."""
     bounds_w = np.where(_find_trusted_sites(state, block)[:, None, None], bounds_w, limits.allowed_w)
     extension_w = np.max([np.zeros_like(bounds_w), *state.range_extensions_w.values()], 0)
     limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
-    if (is_failing := find_failing_ranges(state.accounts.credit)).any():
-        # A repaired plant's output enters its metered range only when `interval` is settled.
-        delivered_w = project_delivered_ranges(state, block.time_ms) * is_failing
-        limits = limits.include_rows(np.minimum(delivered_w, bounds_w))
-        # Otherwise each correction's rows would renew an undelivered excess for the next one.
-        bounds_w = np.where(is_failing, limits.allowed_w, bounds_w)
+    # Otherwise each correction's rows would renew an undelivered excess for the next one.
+    bounds_w = np.where(find_failing_ranges(state.accounts.credit), limits.allowed_w, bounds_w)
     rows_w = [item.power_w for key, item in state.accounts.positions.items() if key >= interval]
     return limits.include_rows(np.minimum(measure_range(np.stack(rows_w, -1)), bounds_w))
 
@@ -276,6 +290,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = _open_solve(state, block, structs.replace(task, margin_cuts=cuts))
     elif result := solve.get_result():
         plan, warm_start = result
+        if state.schedule is not None:
+            plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)
         if plan.correction is not None and (position := state.accounts.positions.get(plan.first_interval)):
             plan = keep_cuts(plan, position.cut_sites)
         if plan.amended_interval is not None and state.schedule:
@@ -314,6 +330,18 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         is_retried=state.solve is not None,
     )
     return state
+
+
+def _keep_held_cuts(old: Plan, new: Plan, is_silent: Mask) -> Plan:
+    """A silent site keeps its row of `old`, and so that row's marks."""
+    if old.is_cut is None:
+        return new
+    columns = np.arange(HORIZON) + new.first_interval - old.first_interval
+    is_kept = (old.power_w[..., columns % HORIZON] == new.power_w) & (columns // HORIZON == 0)
+    is_cut = old.is_cut[..., columns % HORIZON] & is_kept & is_silent[:, None, None]
+    if new.is_cut is not None:
+        is_cut |= new.is_cut
+    return structs.replace(new, is_cut=np.ascontiguousarray(is_cut) if is_cut.any() else None)
 
 
 def _describe_failure(state: State, solve: Solve) -> SolveFailure | None:
@@ -356,6 +384,9 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
     task, tolerance_w = solve.task, state.roster.parameters.balance_tolerance_w
     if task.correction is not None:
+        is_eligible = _find_extendable_sites(state, solve, block)
+        if (extension_w := plan_range_extension(solve, is_eligible, tolerance_w)) is not None:
+            return _retry_with_extension(state, block, task, extension_w)
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
@@ -399,6 +430,17 @@ def _find_trusted_sites(state: State, block: BlockInput) -> Mask:
     )
 
 
+def _find_extendable_sites(state: State, solve: Solve, block: BlockInput) -> Mask:
+    """A correction widens ranges only while it has time, and relies on no site that has missed its rows."""
+    task, is_trusted = solve.task, _find_trusted_sites(state, block)
+    if task.correction is None:
+        return is_trusted
+    has_time = block.time_ms < min(
+        task.strict_deadline_ms, task.deadline_ms - 2 * (LEAD_MS + MIN_REMAINING_MS)
+    )
+    return np.asarray(is_trusted & ~find_failing_ranges(state.accounts.credit).any((1, 2)) & has_time)
+
+
 def _plan_scarcity_extension(
     state: State, solve: Solve, block: BlockInput
 ) -> tuple[Int64Array, SolveFailure] | None:
@@ -407,7 +449,7 @@ def _plan_scarcity_extension(
     scarcity_price, _ = compute_price_thresholds(state.roster.topology)
     is_failing = np.asarray(find_failing_ranges(accounts.credit).any((1, 2)))
     return plan_scarcity_extension(
-        solve, _find_trusted_sites(state, block), is_failing, prices, scarcity_price
+        solve, _find_extendable_sites(state, solve, block), is_failing, prices, scarcity_price
     )
 
 

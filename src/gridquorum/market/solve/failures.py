@@ -25,13 +25,16 @@ RANGE_EXTENSION_FACTOR: Final = 2
 CHANGED_PRICE_DIVISOR: Final = 20
 # A site counts as ramping if its change is more than this fraction of the largest.
 RAMPING_SITE_DIVISOR: Final = 8
+# This many retries divide an imbalance among the sites that are still ramping.
+SHARED_RAMP_RETRY_COUNT: Final = 2
 
 
 def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
     """Return a retry that lets generators begin beyond their ramps, if a ramp can be the cause.
 
     That is so where the first interval would fail without its shift, and some sites help more in the second.
-    They share the imbalance. Since some may be unable to, a second retry gives each all that is left.
+    They share the imbalance, and then what is left of it. Since some may be unable to, the last retry gives
+    each all that is left.
     """
     excess_w, power_w = find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
     shift_w, signs = solve.task.shift_w[:, 0], np.sign(excess_w[0])
@@ -40,11 +43,11 @@ def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
     signs = np.sign(largest_w)
     task, help_w = solve.task, (power_w[..., 0] - power_w[..., 1]) * signs
     site_counts = (help_w > np.maximum(help_w.max(0) // RAMPING_SITE_DIVISOR, MIN_TOLERANCE_W)).sum(0)
-    if task.ramp_retry_count > 1 or not site_counts.any():
+    if task.ramp_retry_count > SHARED_RAMP_RETRY_COUNT or not site_counts.any():
         return None
     # With no room to spare, the price would stay at its maximum.
     added_w = (largest_w + signs * tolerance_w) * (site_counts > 0)
-    added_w //= 1 if task.ramp_retry_count else site_counts.clip(1)
+    added_w //= site_counts.clip(1) if task.ramp_retry_count < SHARED_RAMP_RETRY_COUNT else 1
     electricity_w, heat_w = (added_w + task.ramp_excesses_w).tolist()
     return replace(task, ramp_excesses_w=(electricity_w, heat_w), ramp_retry_count=task.ramp_retry_count + 1)
 

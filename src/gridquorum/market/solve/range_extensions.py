@@ -58,7 +58,7 @@ def plan_scarcity_extension(
     prices = solve.progress.prices
     # A later retry might not finish.
     is_late = solve.time_ms >= solve.task.strict_deadline_ms
-    if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.task.correction or is_late:
+    if solve.progress.phase != Phase.PUBLISHED or prices is None or is_late:
         return None
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():
