@@ -8,17 +8,25 @@ import pytest
 
 from gridquorum.validator.hosting.copy_detection import OFFSET_TOLERANCE_S
 from tests.deployment.test_loss_suspicion import open_service, poll_health
+from tests.known_bugs import mark_known_bug
 
 RESTORE_COMMANDS = [
     "rm -r data && cp -R backup data",
     "rm -r data && cp -a backup data",
     "cp -a backup/. data",
+    "cp -R backup/. data",
+    "rm -r data && cp -al backup data",
     # The documented step after the rollback of a snapshot.
     "touch data/last-run",
 ]
+VOTE_PRESERVING_COMMANDS = [
+    "mv data moved && mv moved data",
+    "cp -al data staging && rm -r staging",
+    pytest.param("chmod -R go-rwx data", marks=mark_known_bug("chmod changes the ctimes, as a restore does")),
+]
 
 
-@pytest.mark.parametrize("command", [*RESTORE_COMMANDS, "mv data moved && mv moved data"])
+@pytest.mark.parametrize("command", [*RESTORE_COMMANDS, *VOTE_PRESERVING_COMMANDS])
 def test_restored_validator_needs_consent_beside_restored_peers(root, command):
     directory, is_restored = root / "validator-0", command in RESTORE_COMMANDS
     with open_service(root, [1, 2, 3]) as service:

@@ -4,13 +4,18 @@ A running validator keeps a marker's mtime at a fixed offset before its ctime. N
 a copy has another offset: a larger one if it preserves the mtime, and otherwise none. Both times are in one
 inode, so a power loss preserves the offset without a sync. So does a snapshot of the whole file system, after
 whose rollback the operator must `touch` the marker.
+
+A hard link changes the marker's ctime too. So an empty directory, which cannot be linked, repeats its times.
+That directory alone would miss a `cp -R` over the existing files.
 """
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 MARKER_NAME: Final = "last-run"
+MARKER_DIRECTORY_NAME: Final = "last-run.d"
 MTIME_OFFSET_S: Final = 60.0
 # Some file systems store whole seconds.
 OFFSET_TOLERANCE_S: Final = 1.0
@@ -22,6 +27,14 @@ def is_directory_copied(directory: Path) -> bool:
         status = (directory / MARKER_NAME).stat()
     except FileNotFoundError:
         return False
+    with suppress(FileNotFoundError):
+        directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
+        if directory_status.st_mtime_ns == status.st_mtime_ns and not _has_offset_changed(directory_status):
+            return False
+    return _has_offset_changed(status)
+
+
+def _has_offset_changed(status: os.stat_result) -> bool:
     return abs(status.st_ctime - status.st_mtime - MTIME_OFFSET_S) > OFFSET_TOLERANCE_S
 
 
@@ -34,6 +47,11 @@ def update_marker(directory: Path) -> None:
         temporary_path.touch()
         _set_mtime(temporary_path)
         temporary_path.replace(directory / MARKER_NAME)
+    mtime_ns = (directory / MARKER_NAME).stat().st_mtime_ns
+    # After a failure the mtimes differ, so `is_directory_copied` uses only the marker.
+    with suppress(OSError):
+        (directory / MARKER_DIRECTORY_NAME).mkdir(exist_ok=True)
+        os.utime(directory / MARKER_DIRECTORY_NAME, ns=(mtime_ns, mtime_ns))
 
 
 def _set_mtime(path: Path) -> None:
