@@ -9,6 +9,7 @@ from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.site.specification import CurtailableLoad, Generator, Pv
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -95,3 +96,48 @@ def test_silence_beside_a_full_feeder_repeats_no_correction_and_makes_no_roll_ov
     district.run_until(136)
     assert len(district.solve_ends) <= 12 and list_final_failures(district) == []
     assert not any(item.overdue_count for item in warm_starts if item)
+
+
+def start_own_generator_district(*events):
+    """Without its engine, the works needs the contract's 500 kW, and 200 kW of the grid site's generator."""
+    grid = create_grid_site(500, 500).devices[0]
+    sites = (
+        create_site("grid", grid, Generator("electricity", 400, 0.5), electricity=(0, 1000)),
+        create_site("works", create_load(700), Generator("electricity", 300, 0.01), electricity=(1200, 0)),
+    )
+    return start_district(sites, events)
+
+
+def test_silent_grid_connection_keeps_the_supply_that_its_generator_has_just_sold():
+    district = start_own_generator_district(
+        DeviceOutage(("works",), "generator", at_minute=2), SiteSilent(("grid",), at_minute=2.5)
+    )
+    district.run_until(31)
+    assert district.state.schedule.plan.rounds[GRID] == 0
+    assert district.state.schedule.plan.first_interval == district.state.rolled_interval
+    assert district.state.accounts.claims == ()
+
+
+def test_silent_grid_connection_sells_no_power_of_a_generator_that_it_has_just_stopped():
+    district = start_own_generator_district(
+        DeviceOutage(("works",), "generator", at_minute=2, duration_minutes=30),
+        SiteSilent(("grid",), at_minute=32.3),
+        DeviceOutage(("works",), "generator", at_minute=40),
+    )
+    district.run_until(46)
+    assert -get_grid_row_w(district).min() <= 500_000
+
+
+def test_grid_connection_whose_generator_stays_idle_keeps_its_offer():
+    district = start_own_generator_district()
+    district.run_until(16)
+    assert district.state.accounts.tariffs[GRID].is_offer
+
+
+@mark_known_bug("the tariff's import limit includes the supply of the site's other devices")
+def test_grid_connection_pays_no_rent_on_its_generators_supply():
+    district = start_own_generator_district(DeviceOutage(("works",), "generator", at_minute=2))
+    district.run_until(31)
+    positions = district.state.accounts.positions
+    expected_micros = 500 / 4 * (0.5 - 0.2) * 1e6
+    assert positions[max(positions)].rents[GRID].amount_micros == pytest.approx(expected_micros, rel=0.02)

@@ -19,7 +19,15 @@ from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, S
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HEAT,
+    HORIZON,
+    INTERVAL_MS,
+    VECTOR_SHAPE,
+    FloatArray,
+    Int64Array,
+)
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
@@ -28,7 +36,7 @@ from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
 from gridquorum.site.problem import W_PER_KW, Remainder
-from gridquorum.site.tariff import create_tariff
+from gridquorum.site.tariff import create_tariff, has_changed_controls, select_own_controls
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
 # connection's width.
@@ -102,6 +110,7 @@ class AgentCore:
         self._fallback_review_interval = 0
         self._tariff: Tariff | None = None
         self._tariff_solve = 0
+        self._offer_controls_kw: dict[int, FloatArray] = {}
         self._tariff_forecast: Forecast | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = False
@@ -285,10 +294,22 @@ class AgentCore:
 
     def update_tariff(self) -> Entry | None:
         """Return a grid connection's tariff if the open solve has a new one. Call after `answer_request`."""
-        if self._unsigned_plan is None or self._unsigned_plan[0][0] == self._tariff_solve:
+        if self._unsigned_plan is None:
             return None
-        (self._tariff_solve, _), _, plan = self._unsigned_plan
-        return self._sign_tariff(plan, self._tariff_solve)
+        (solve, _), _, plan = self._unsigned_plan
+        if solve == self._tariff_solve:
+            return self._withdraw_outdated_offer(plan)
+        self._tariff_solve = solve
+        self._offer_controls_kw = select_own_controls(self.planner, plan) if self.planner.has_grid else {}
+        return self._sign_tariff(plan, solve)
+
+    def _withdraw_outdated_offer(self, plan: LocalPlan) -> Entry | None:
+        """The tariff's limits assume that the site's other devices keep the power of its first bid."""
+        tariff = self._tariff
+        if tariff is None or not tariff.is_offer or not has_changed_controls(plan, self._offer_controls_kw):
+            return None
+        self._tariff = tariff = replace(tariff, is_offer=False)
+        return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
 
     def declare_limits(self, header: Header) -> Entry | None:
         """Return the tariff of a newer forecast, so that corrections keep its limits even without a solve.

@@ -26,6 +26,7 @@ from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
 _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
+_MAX_CONTROL_CHANGE_KW: Final = 1.0
 
 
 def create_tariff(
@@ -68,6 +69,24 @@ def create_tariff(
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
         is_offer=_is_offer(planner, current_interval, planned_kw, own_use_kw[0], limits_kw),
+    )
+
+
+def select_own_controls(planner: SitePlanner, plan: LocalPlan) -> dict[int, FloatArray]:
+    """Return by index the controls of the devices beside the grids that can change the site's electricity."""
+    controls_kw = plan.get_controls()
+    return {
+        index: controls_kw[index]
+        for index, timeline in enumerate(planner.timelines)
+        for coupling in timeline.model.get_couplings(planner.forecast, plan.problem.first_interval, HORIZON)
+        if coupling.market == ELECTRICITY and not isinstance(timeline.model.device, Grid)
+    }
+
+
+def has_changed_controls(plan: LocalPlan, old_controls_kw: dict[int, FloatArray]) -> bool:
+    return any(
+        np.abs(plan.get_controls()[index] - old_kw).max() > _MAX_CONTROL_CHANGE_KW
+        for index, old_kw in old_controls_kw.items()
     )
 
 
