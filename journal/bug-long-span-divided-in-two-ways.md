@@ -13,11 +13,11 @@ evenly, as did the bills with its last three minutes beyond the interval that th
 **Fix.** A long span always waits for the bill of its last interval. Until then, drift and the projections of
 sites, check meters and the grid's meter divide it with the bills' own function (`span_shifts.py`).
 
-**Open.** A span of at most 18 minutes with an end within 3 minutes of its boundary is still spread evenly, which
-moves up to 3 minutes of a step in the schedule. A meter that signs once per interval, a few seconds late, has
-only such spans.
+**Second fix.** A span of at most 18 minutes with an end within 3 minutes of its boundary was still spread evenly,
+which moved up to 3 minutes of a step in the schedule. It is now divided too if it is an *outage*: over 2 minutes,
+and over twice as long as its predecessor in the same interval. A meter with a constant period has none.
 
-**Failed attempt.** Dividing every span of over 3 minutes that misses its boundary by over 5 s passed the open
+**Failed attempt.** Dividing every span of over 3 minutes that misses its boundary by over 5 s passed that
 test. But with meters that sign 20 s after each quarter-hour, every bill then had the schedule instead of the
 metered energy, and 1.31 of the feeder's gap was in doubt after 16 intervals, instead of 0.001.
 

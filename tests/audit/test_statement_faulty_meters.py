@@ -62,6 +62,7 @@ READINGS_BY_FAULT = {
         (*item, 30 * MINUTE_MS) if item[1] == 43 else item
         for item in list_readings(30, delay_until(30, 76), lambda minute: 30 * (minute < 43))
     ],
+    "short outage": [item for item in list_readings() if not 44 < item[1] < 52],
     "undone high values": list_readings(extra_wh=lambda minute: 9_000 * (22 <= minute < 44)),
     "first heat value": list_readings(heat_wh=lambda minute: (70_000_123 + minute) * (minute >= 37)),
     "high boundary reading": list_readings(extra_wh=lambda minute: 9_000 * (minute == 45)),

@@ -503,6 +503,6 @@ def test_check_meter_does_not_follow_a_migrated_estimate_that_is_longer_than_its
     end_ms = 6 * INTERVAL_MS
     table = estimates.create_estimates(np.arange(2), np.array([0, 4 * INTERVAL_MS]), end_ms)
     current = estimates.create_estimates(np.arange(2), end_ms, end_ms + INTERVAL_MS)
-    spans, feeders = np.array([[0, 0, end_ms, 420_000, 0, 0, 0]]), estimates.Feeders(np.array([1]), 0)
+    spans, feeders = np.array([[0, 0, end_ms, 420_000, 0, 0, 0, 0]]), estimates.Feeders(np.array([1]), 0)
     _, corrections = estimates.correct_estimates(table, spans, current, np.zeros(2, int), feeders, end_ms)
     assert corrections.sum_meters(corrections.energy_wh, 2)[:, 0].tolist() == [420_000, 0]

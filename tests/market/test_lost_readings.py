@@ -5,7 +5,6 @@ import pytest
 
 from gridquorum.market.metering.projection import project_limit_meters, project_site_deviations
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, QWH_PER_WH
-from tests.known_bugs import mark_known_bug
 from tests.market.test_late_readings import CHECK_METER, GAP_KINDS, GRID, OWN_KINDS, ExactDistrict
 
 ROUNDING_QWH = 50 * QWH_PER_WH
@@ -56,10 +55,13 @@ def test_lost_readings_project_no_deviation_for_a_correction(seed, resume_minute
     assert flows_w == pytest.approx(expected_w, rel=0.005)
 
 
-@mark_known_bug("a span of at most 18 minutes that ends within 3 minutes of its boundary is spread evenly")
-def test_short_outage_across_a_boundary_causes_no_billed_deviation():
+@pytest.mark.parametrize(("last_minute", "next_minute"), [(27, 36), (29, 32), (17, 31), (29, 45), (14, 31)])
+@pytest.mark.parametrize("halted_minutes", [(), range(20, 50)], ids=["timely", "late"])
+def test_short_outage_across_a_boundary_causes_no_billed_deviation(last_minute, next_minute, halted_minutes):
     district = ExactDistrict(0, deviating_sites=())
-    run_minutes(district, range(1, 65), lambda minute: [0] * (27 < minute < 36))
+    run_minutes(
+        district, range(1, 65), lambda minute: [0] * (last_minute < minute < next_minute), halted_minutes
+    )
     check_no_deviation(district)
 
 

@@ -461,7 +461,7 @@ def test_correction_of_years_at_the_highest_rating_is_exact_and_billed_in_parts(
     estimate = estimates.create_estimates(np.array([0]), 0, interval_count * INTERVAL_MS)
     estimate[:, estimates.ESTIMATED_WH] = 3 << 40, 0
     spans = [
-        (0, 40_000 * i * INTERVAL_MS, 40_000 * (i + 1) * INTERVAL_MS, step_wh, 0, 0, 0) for i in range(5)
+        (0, 40_000 * i * INTERVAL_MS, 40_000 * (i + 1) * INTERVAL_MS, step_wh, 0, 0, 0, 0) for i in range(5)
     ]
     usage = usage_rules.add_spans(replace(create_usage(1, 0), estimates=estimate), np.array(spans))
     usage, deliveries = settle_usage(usage, interval_count, scheduled_w, np.array([0]))

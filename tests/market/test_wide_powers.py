@@ -106,4 +106,4 @@ def test_meter_of_20_gigawatts_is_believed_after_hours_of_silence(first_wh, hour
         entry = parse_entry(bytes(96) + encode(Reading(sequence, time_ms, (0, register_wh, 0, 0), digest)))
         readings, digest = EntryTable.from_entries([entry]).read_readings(), entry.digest
         spans = judge_readings(table, np.zeros(1, np.int64), readings, time_ms, sequence).spans
-    assert spans.tolist() == [[0, 0, hour_count * HOUR_MS, 0, step_wh, 0, 0]] * is_believed
+    assert spans.tolist() == [[0, 0, hour_count * HOUR_MS, 0, step_wh, 0, 0, 0]] * is_believed

@@ -10,6 +10,7 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 
 MAX_OVERHANG_MS, MAX_EVEN_SPAN_MS = 3 * 60_000, 18 * 60_000
+MIN_OUTAGE_MS, OUTAGE_TOLERANCE_MS = 2 * 60_000, 5_000
 
 
 class PeakCharge(NamedTuple):
@@ -25,10 +26,17 @@ class Span(NamedTuple):
     start_ms: int
     end_ms: int
     steps_wh: np.ndarray
+    is_outage: bool = False
+
+    def detect_outage(self, previous):
+        usual_ms = max(2 * (previous.end_ms - previous.start_ms), MIN_OUTAGE_MS) + OUTAGE_TOLERANCE_MS
+        is_same_interval = previous.start_ms // wire.INTERVAL_MS == self.start_ms // wire.INTERVAL_MS
+        return is_same_interval and self.end_ms - self.start_ms > usual_ms
 
     @property
     def is_long(self):
-        boundaries_ms = range(self.start_ms + MAX_OVERHANG_MS + 1, self.end_ms - MAX_OVERHANG_MS)
+        overhang_ms = OUTAGE_TOLERANCE_MS if self.is_outage else MAX_OVERHANG_MS
+        boundaries_ms = range(self.start_ms + overhang_ms + 1, self.end_ms - overhang_ms)
         has_inner_boundary = -boundaries_ms.start % wire.INTERVAL_MS < len(boundaries_ms)
         return has_inner_boundary or self.end_ms - self.start_ms > MAX_EVEN_SPAN_MS
 
@@ -196,6 +204,7 @@ class SignedEntries:
         if len(spans) > 1 and spans[-1].start_ms >= start_ms and spans[-1].is_jump(spans[-2], samples):
             spans.pop()
         latest_ms = start_ms + wire.INTERVAL_MS
+        spans[1:] = [span._replace(is_outage=span.detect_outage(last)) for last, span in pairwise(spans)]
         return [span for span in spans if not span.is_long or span.end_ms <= latest_ms]
 
     def measure_interval(self, key, interval, document):

@@ -3,7 +3,7 @@
 from typing import Final
 
 from gridquorum.market.metering.clock_checks import confirm_clock, estimate_clock_step_ms
-from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS
+from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS, detect_outage, is_predecessor
 from gridquorum.market.metering.meter_table import (
     BASE,
     BASE_ARRIVAL_MS,
@@ -26,7 +26,14 @@ from gridquorum.market.metering.register_checks import (
     replace_base,
     write_span,
 )
-from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, METER, SPAN_COLUMN_COUNT, START_MS
+from gridquorum.market.metering.usage import (
+    END_MS,
+    FIRST_STEP_WH,
+    IS_OUTAGE,
+    METER,
+    SPAN_COLUMN_COUNT,
+    START_MS,
+)
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH
 from gridquorum.protocol.units import (
     INTERVAL_MS,
@@ -74,6 +81,7 @@ def advance_meter(
     if advance[END_MS]:
         advance[START_MS] += clock_step_ms
         meter[PREVIOUS_BASE + TIME_MS] += clock_step_ms
+        advance[IS_OUTAGE] = detect_outage(meter[LAST_SPAN:], advance)
     if not confirm_clock(meter, sample[TIME_MS], block_ms):
         advance[HOLD] = CLOCK_HOLD
     elif _is_boundary_jump(meter[LAST_SPAN:], advance, sample):
@@ -88,7 +96,7 @@ def advance_meter(
 def _remove_time_before(span: Int64Array, start_ms: int) -> None:
     """Interpolate the registers at `start_ms`, if that is within `span`."""
     if span[START_MS] < start_ms < span[END_MS]:
-        for column in range(FIRST_STEP_WH, SPAN_COLUMN_COUNT):
+        for column in range(FIRST_STEP_WH, IS_OUTAGE):
             span[column] += span[column] * (span[START_MS] - start_ms) // (span[END_MS] - span[START_MS])
         span[START_MS] = start_ms
 
@@ -103,7 +111,7 @@ def _is_boundary_jump(last: Int64Array, span: Int64Array, sample: Int64Array) ->
     start_ms, length_ms = span[START_MS] // INTERVAL_MS * INTERVAL_MS, span[END_MS] - span[START_MS]
     if span[END_MS] < start_ms + INTERVAL_MS or length_ms > MAX_EVEN_SPAN_MS:
         return False
-    if not start_ms <= last[START_MS] < last[END_MS] == span[START_MS]:
+    if not is_predecessor(last, span):
         return False
     for register in range(REGISTER_COUNT):
         last_wh, step_wh = max(last[FIRST_STEP_WH + register], 0), max(span[FIRST_STEP_WH + register], 0)

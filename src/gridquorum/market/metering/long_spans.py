@@ -9,21 +9,37 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.metering.usage import END_MS, START_MS
+from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, END_MS, IS_OUTAGE, START_MS
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, Int64Array
 
 # A span that reaches further beyond an interval could move energy to another price.
 MAX_OVERHANG_MS: Final = 3 * MINUTE_MS
 # A meter that signs once per interval has no longer span.
 MAX_EVEN_SPAN_MS: Final = INTERVAL_MS + MAX_OVERHANG_MS
+# A meter's service interpolates across a boundary in a span of up to this length.
+MIN_OUTAGE_MS: Final = 2 * MINUTE_MS
+
+
+def is_predecessor(last: Int64Array, span: Int64Array) -> bool:
+    """`last` counts only within the interval in which `span` starts. `statement` may skip an earlier one."""
+    return bool(
+        span[START_MS] // INTERVAL_MS * INTERVAL_MS <= last[START_MS] < last[END_MS] == span[START_MS]
+    )
+
+
+def detect_outage(last: Int64Array, span: Int64Array) -> bool:
+    if not is_predecessor(last, span):
+        return False
+    usual_ms = max(2 * (last[END_MS] - last[START_MS]), MIN_OUTAGE_MS) + BOUNDARY_TOLERANCE_MS
+    return bool(span[END_MS] - span[START_MS] > usual_ms)
 
 
 def find_long_spans(spans: Int64Array) -> Mask:
     """Return the spans that are longer than an interval, or have no reading near a boundary within them."""
     starts_ms, ends_ms = spans[:, START_MS], spans[:, END_MS]
-    lacks_boundary = (starts_ms + MAX_OVERHANG_MS) // INTERVAL_MS < (
-        ends_ms - MAX_OVERHANG_MS - 1
-    ) // INTERVAL_MS
+    # A meter that always signs beside the boundaries would otherwise have only estimated bills.
+    overhangs_ms = np.where(spans[:, IS_OUTAGE], BOUNDARY_TOLERANCE_MS, MAX_OVERHANG_MS)
+    lacks_boundary = (starts_ms + overhangs_ms) // INTERVAL_MS < (ends_ms - overhangs_ms - 1) // INTERVAL_MS
     is_long: Mask = lacks_boundary | (ends_ms - starts_ms > MAX_EVEN_SPAN_MS)
     return is_long
 

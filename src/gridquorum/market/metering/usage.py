@@ -10,9 +10,11 @@ from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # A span is a row: the meter, the times of two readings, and the steps of the four registers between them.
-METER, START_MS, END_MS, STEPS_WH = 0, 1, 2, slice(3, None)
-FIRST_STEP_WH: Final = 3
-SPAN_COLUMN_COUNT: Final = FIRST_STEP_WH + 2 * MARKET_COUNT
+METER, START_MS, END_MS, FIRST_STEP_WH = range(4)
+# Then 1 if it is much longer than its predecessor, so that readings are missing in it.
+IS_OUTAGE: Final = FIRST_STEP_WH + 2 * MARKET_COUNT
+STEPS_WH: Final = slice(FIRST_STEP_WH, IS_OUTAGE)
+SPAN_COLUMN_COUNT: Final = IS_OUTAGE + 1
 NO_SPANS: Final = np.zeros((0, SPAN_COLUMN_COUNT), np.int64)
 MAX_SPAN_BATCH_COUNT: Final = 32
 # A reading this close to a boundary measures it; interpolation then errs by 0.14% of a step at most.

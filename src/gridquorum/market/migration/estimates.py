@@ -25,4 +25,6 @@ def migrate_usage(
     table[:, estimates.PRICES], table[:, estimates.DISTRICT_PRICE] = prices, prices[:, ELECTRICITY]
     table[:, estimates.ADDER] = topology.parameters.deviation_adder_micros_per_kwh * topology.is_member_meter
     table = table[(starts_ms < settled_ms) | due_wh.any(1)]
+    # The earlier rules' spans lack IS_OUTAGE.
+    span_batches = tuple(np.pad(spans, ((0, 0), (0, 1))) for spans in span_batches)
     return Usage(span_batches, table, starts_ms, incomplete_counts, incomplete_counts)

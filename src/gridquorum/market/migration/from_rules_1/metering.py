@@ -11,7 +11,7 @@ from gridquorum.market.metering.gap_checks import create_gap_checks
 from gridquorum.market.metering.limit_flows import create_flow_errors
 from gridquorum.market.metering.meter_table import Meter
 from gridquorum.market.metering.metering import Metering
-from gridquorum.market.metering.usage import METER, SPAN_COLUMN_COUNT, Usage
+from gridquorum.market.metering.usage import IS_OUTAGE, METER, Usage
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.estimates import migrate_usage
 from gridquorum.market.migration.from_rules_1 import layout
@@ -73,7 +73,7 @@ def _migrate_usage(old: layout.Accounts, roster: Roster) -> Usage:
     return migrate_usage(
         roster.topology,
         old.unsettled_interval,
-        (np.array(spans, np.int64).reshape(-1, SPAN_COLUMN_COUNT),),
+        (np.array(spans, np.int64).reshape(-1, IS_OUTAGE),),
         starts_ms,
         estimated_wh,
         prices,
