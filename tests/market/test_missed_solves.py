@@ -1,13 +1,17 @@
 """A solve that failed or ended without a site is repeated when that site returns."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.exchange import accuracy
 from gridquorum.protocol.outcome import FailureCause, Trigger
-from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, SiteSilent, SiteSlow
 from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.known_bugs import mark_known_bug
+from tests.market.limited_district import create_limited_scenario
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -107,3 +111,20 @@ def test_solve_without_any_bid_ends_early_and_is_repeated_with_every_site():
     assert district.state.is_site_expected.all()
     run_in_seconds(district, 15, 17)
     assert district.state.schedule.plan.first_interval == district.state.rolled_interval
+
+
+@pytest.mark.parametrize(
+    "is_silent",
+    [False, pytest.param(True, marks=mark_known_bug("no retry cuts a fallback within its metered range"))],
+)
+def test_silent_member_on_a_congested_feeder_fails_no_roll(is_silent):
+    scenario = create_limited_scenario(
+        "feeder",
+        [CurtailableLoad("electricity", 1.0, 600, 0.0, cost_per_kwh=0.6)],
+        events=(SiteSilent(sites=("flexible",), at_minute=5),) * is_silent,
+    )
+    scenario.forecast.columns["load"] = np.where(np.arange(3 * HORIZON) <= HORIZON, 500.0, 505.0)
+    plant = replace(scenario.sites[0], devices=(create_load(1, profile="load"),))
+    district = in_process.InProcessDistrict(replace(scenario, sites=(plant, *scenario.sites[1:])))
+    district.run_until(32)
+    assert list_final_failures(district) == []
