@@ -56,6 +56,8 @@ class Bench(LedgerClient):
                 while service.get_status().queued_reading_count and not task.done():
                     await asyncio.sleep(0.001)
             assert task.cancel()
+            # Unlike a stopped process, `service` could still remove files that its successor has listed.
+            await service._queue._disk.wait_until_saved()
 
         self.runner.run(submit_readings())
         return [problem.code for problem in service.list_problems()]
