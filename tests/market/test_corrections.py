@@ -405,3 +405,13 @@ def test_a_feeder_is_corrected_whether_or_not_the_grid_agent_is_silent(is_silent
     run_until(district, 17.5, spacing_s=10)
     assert get_excess_kw(district) < -0.015 * LIMIT_KW
     assert len(list_corrections(district)) <= 12
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_brief_step_that_a_correction_has_traded_is_no_missed_row(kind):
+    events = (create_step(1000, 16, 16.3),)
+    district = run_until(start_district(kind, (DEPOT, BATTERY), 200, events=events), 17)
+    district.run_until(31)
+    bill = district.bills[1][1][PLANT]
+    assert bill.scheduled_w[0] > 2 * 4 * bill.metered_wh[0] > 2 * 200_000
+    assert not district.state.accounts.credit.miss_scores[PLANT].any()

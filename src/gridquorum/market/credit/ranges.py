@@ -163,10 +163,12 @@ def record_deliveries(
 
     If the interval's last solves were infeasible, no site could sell its row back, so none has missed it.
     A correction trades a row down to its meter, so the row before the corrections of `interval` counts too.
+    It also trades a brief step as a lasting one, which the site has never promised.
     """
     delivered_w, is_known = measure_range(metered_w[..., None]), is_measured[:, None, None]
     is_missed, redispatches = _find_missed_rows(topology, scheduled_w, delivered_w), dict(credit.redispatches)
     if interval is not None and (redispatch := redispatches.pop(interval, None)):
+        is_missed &= _find_missed_rows(topology, redispatch.row_w + redispatch.change_w, delivered_w)
         explained_w = measure_range(np.stack((metered_w, metered_w - redispatch.change_w), -1))
         is_missed |= _find_missed_rows(topology, redispatch.row_w, explained_w)
     is_missed &= is_known
