@@ -6,6 +6,8 @@
 
 **Cause:** The battery spread the shortage over four hours. The retry considered only the worst interval, which was the current one.
 
-**Open. Proposed fix:** If any later interval is infeasible, the retry plans only the current one.
+**Fix:** If any later interval is infeasible, the retry plans only the current one.
 
-**Test:** `tests/market/test_correction_retries.py`, `test_battery_that_later_intervals_need_still_keeps_the_current_limit`, expected to fail.
+**Cost:** More steps can [take energy that later rows need](bug-correction-drains-later-rows.md).
+
+**Test:** `tests/market/test_correction_retries.py`, `test_battery_that_later_intervals_need_still_keeps_the_current_limit`.

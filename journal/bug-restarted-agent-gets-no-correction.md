@@ -6,6 +6,8 @@
 
 **Cause:** The failed correction gave the limit up, and the site's return did not end that.
 
-**Open. Proposed fix:** A failed correction names its missing sites, unless an earlier solve's are still named, so that they request a solve. A site's return reopens its feeder's limits and the grid's; the grid connection's reopens all.
+**Fix:** A failed correction names its missing sites, unless an earlier solve's are still named, so that they request a solve. A site's return reopens its feeder's limits and the grid's; the grid connection's reopens all.
 
-**Test:** `tests/market/test_correction_retries.py`, `test_correction_that_failed_without_a_site_is_repeated_when_it_returns`, expected to fail.
+**Cost:** A return can cause one more failed correction, within the limit's allowance.
+
+**Test:** `tests/market/test_correction_retries.py`, `test_correction_that_failed_without_a_site_is_repeated_when_it_returns`.

@@ -41,7 +41,6 @@ def run_step(scenario, step_minute, end_minute, parameters=None):
     return run_until(district, end_minute, spacing_s=30)
 
 
-@mark_known_bug("an untraded row is clipped to its held range")
 def test_missed_heat_rows_do_not_fail_another_feeder_s_correction():
     shortfall = LoadStep(sites=("homes",), market="heat", delta_kw=-400, at_minute=0.5)
     scenario = create_limited_scenario("feeder", (PROCESS,), events=(shortfall, create_step(300, 54, 60)))
@@ -64,7 +63,6 @@ def test_heat_limit_out_of_reach_does_not_block_the_feeder_s_electricity_correct
 
 
 @pytest.mark.parametrize("drift_threshold_ppm", [5_000, 1_000_000])
-@mark_known_bug("a site's return does not reopen a given-up limit")
 def test_correction_that_failed_without_a_site_is_repeated_when_it_returns(drift_threshold_ppm):
     silence = SiteSilent(sites=("flexible",), at_minute=25, duration_minutes=0.34)
     scenario = create_limited_scenario("feeder", (PROCESS,), events=(silence, create_step(250, 25)))
@@ -86,7 +84,6 @@ def create_peak_scenario(step):
 
 
 @pytest.mark.parametrize("delta_kw", [300, 550])
-@mark_known_bug("a retry considers only the worst interval")
 def test_battery_that_later_intervals_need_still_keeps_the_current_limit(delta_kw):
     district = run_step(create_peak_scenario(create_step(delta_kw, 10, 15)), 10, 16)
     assert list_imports_kw(district)[0] <= LIMIT_KW

@@ -11,9 +11,11 @@
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
-   given up for a while, so that it cannot block the correction of another.
-5. If a later interval is infeasible, a *single-interval* correction balances only the first. The sites bid 0
-   in the others, and the result amends the schedule in force.
+   given up in that market, so that it cannot block the correction of another. That ends after GIVE_UP_MS, or
+   when a site that can relieve it returns.
+5. If any later interval is infeasible, a *single-interval* correction balances only the first. The sites bid
+   0 in the others, and the result amends the schedule in force. The same holds if a row in force puts an
+   expected mean beyond its site's bid range, since a wider range would apply to every interval.
 """
 
 from typing import Final, NamedTuple
@@ -24,7 +26,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import get_flagged_sites
-from gridquorum.market.credit.ranges import add_margin, clip_to_range, measure_range
+from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, find_excesses, measure_range
 from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.limits import list_current_limits
 from gridquorum.market.margins import Margins
@@ -33,7 +35,8 @@ from gridquorum.market.metering import limit_flows
 from gridquorum.market.metering.limit_flows import GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.metering.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
-from gridquorum.market.solve.solve import CorrectionTask
+from gridquorum.market.solve.failures import find_failing_excesses
+from gridquorum.market.solve.solve import CorrectionTask, Solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
@@ -136,9 +139,15 @@ def project_delivered_ranges(state: State, time_ms: int) -> Int64Array:
 
 
 def plan_correction(
-    state: State, task: CorrectionTask, margins: Margins, range_w: Int64Array, time_ms: int, deadline_ms: int
+    state: State,
+    task: CorrectionTask,
+    margins: Margins,
+    ranges: BidRanges,
+    bounds_w: Int64Array,
+    time_ms: int,
+    deadline_ms: int,
 ) -> tuple[Correction, Margins]:
-    """Apply rules 2 and 3. No expected mean exceeds `range_w`."""
+    """Apply rules 2 and 3. No expected mean exceeds `bounds_w`, or both its row and its held range."""
     topology, interval = state.roster.topology, time_ms // INTERVAL_MS
     position, projection = state.accounts.positions[interval], _project_interval(state, interval, time_ms)
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
@@ -151,7 +160,10 @@ def plan_correction(
         _find_confirmed_shares(topology, projection, is_traded, row_w, limits_w) * task.share_ppm // PPM
     )
     expected_w = row_w + projection.deviations_w * shares_ppm // PPM
+    range_w = np.maximum(ranges.held_w, np.minimum(measure_range(row_w[..., None]), bounds_w))
     expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
+    is_beyond_range = find_excesses(measure_range(expected_w[..., None]), ranges.allowed_w)
+    is_single_interval = task.is_single_interval or bool(is_beyond_range.any())
     power_w = state.accounts.metering.drift.corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
 
@@ -169,17 +181,17 @@ def plan_correction(
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
     margins = margins.replace_first_interval(limits_w, margins_w.clip(-overloads_w, finite_w))
-    correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
+    correction = Correction(start_ms, deadline_ms, expected_w, power_w, is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
         untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
         correction = replace(
             correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
         )
-    return correction, margins.remove_later_limits() if task.is_single_interval else margins
+    return correction, margins.remove_later_limits() if is_single_interval else margins
 
 
 def relax_correction(
-    state: State, task: CorrectionTask, interval: int, failure: SolveFailure, time_ms: int
+    state: State, task: CorrectionTask, solve: Solve, failure: SolveFailure, time_ms: int
 ) -> tuple[State, CorrectionTask | None]:
     """Apply rules 4 and 5 to an infeasible solve. Return the task of the retry, if there is to be one."""
     retry, lost_limits = replace(task, retry_count=task.retry_count + 1), []
@@ -187,7 +199,10 @@ def relax_correction(
         GRID_LIMIT if failure.feeder is None else 1 + failure.feeder,
         int(failure.imbalance_w > 0),
     )
-    if failure.interval > interval and not task.is_single_interval:
+    interval = solve.task.first_interval
+    # A store spreads a shortage over many intervals, of which `failure` names only the worst.
+    later_w = find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)[..., 1:]
+    if (failure.interval > interval or later_w.any()) and not solve.bids.is_single_interval:
         retry = replace(retry, is_single_interval=True)
     elif failure.interval == interval and task.is_threatened[limit, failure.market, direction]:
         row_w = state.accounts.positions[interval].power_w.astype(np.int64)
@@ -214,6 +229,30 @@ def relax_correction(
     for limit, market in lost_limits:
         lost_limits_ms[market][limit] = end_ms
     return replace(state, lost_limits_ms=lost_limits_ms), retry if is_retried else None
+
+
+def reopen_limits(state: State, solve: Solve, time_ms: int) -> State:
+    """Stop giving up the limits that a site can relieve which has returned in the ended `solve`."""
+    if solve.correction is not None and solve.failure_cause is not None:
+        # Otherwise an intermittent site could make two infeasible limits reopen each other.
+        return state
+    topology, was_missing = state.roster.topology, ~state.is_site_expected
+    if state.missed_solve is not None:
+        was_missing[list(state.missed_solve.sites)] = True
+    has_returned = was_missing & (solve.bids.accepted_rounds > 0)
+    if not has_returned.any():
+        return state
+    limits = {GRID_LIMIT, *(1 + topology.meter_feeders[: topology.site_count][has_returned]).tolist()}
+    # The grid connection balances the relief of every feeder.
+    has_grid_returned = has_returned[topology.grid_sites].any()
+    lost_limits_ms = tuple(
+        {
+            limit: min(end_ms, time_ms + 1) if has_grid_returned or limit in limits else end_ms
+            for limit, end_ms in by_limit.items()
+        }
+        for by_limit in state.lost_limits_ms
+    )
+    return replace(state, lost_limits_ms=lost_limits_ms)
 
 
 def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:

@@ -14,6 +14,7 @@ from gridquorum.market.corrections import (
     plan_correction,
     project_delivered_ranges,
     relax_correction,
+    reopen_limits,
 )
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.claims import withdraw_claim
@@ -178,14 +179,16 @@ def _open_solve(
     correction, warm_start = None, state.warm_start
     if task.correction is not None:
         correction, margins = plan_correction(
-            state, task.correction, margins, limits.held_w, block.time_ms, task.deadline_ms
+            state, task.correction, margins, limits, bounds_w, block.time_ms, task.deadline_ms
         )
-        standing_w[..., 0] = correction.expected_w
         if correction.is_single_interval:
+            limits = limits.include_rows(measure_range(correction.expected_w[..., None]))
             standing_w[..., 1:] = 0
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
     held_w = clip_to_range(standing_w, limits.held_w, out=standing_w)
+    if correction is not None:
+        held_w[..., 0] = correction.expected_w
     bids = BidTable.create(bounds_w, held_w, limits, correction is not None and correction.is_single_interval)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     margins_w = {site: encode_power_vector(margins.grid_margins_w) for site in grid_sites}
@@ -265,7 +268,7 @@ def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
 
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     task, failure, max_imbalance_w = solve.task, None, solve.max_imbalance_w
-    state = structs.replace(state, solve=None)
+    state = reopen_limits(structs.replace(state, solve=None), solve, block.time_ms)
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
     elif solve.participation.heard_rounds.any():
@@ -316,9 +319,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
             state = _retry_infeasible(state, solve, failure, block)
     state = _pace_retry(state, solve, lost_sites)
     # A correction that fails, or that plans one interval, does not make up for the solve before it.
-    if state.solve is None and (
-        solve.correction is None or not (failure or solve.correction.is_single_interval)
-    ):
+    is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
+    if state.solve is None and (is_complete or (failure and state.missed_solve is None)):
         state = structs.replace(state, missed_solve=describe_missed_solve(solve))
     findings.solve_end = SolveEnd(
         solve.number,
@@ -387,7 +389,7 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         is_eligible = _find_extendable_sites(state, solve, block)
         if (extension_w := plan_range_extension(solve, is_eligible, tolerance_w)) is not None:
             return _retry_with_extension(state, block, task, extension_w)
-        state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
+        state, retry = relax_correction(state, task.correction, solve, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
     covered_count = (
