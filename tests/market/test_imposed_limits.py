@@ -180,7 +180,11 @@ def test_roll_delay_does_not_delay_drift():
 
 @pytest.mark.parametrize(
     ("change_kw", "shed_kw", "has_offer"),
-    [*product((-5, 0, 5), (0, 200), [False]), *product((-50, 50), (0, 200), [True])],
+    [
+        *product((-5, 0, 5), (0, 200), [False]),
+        *product((-50, -5, 0, 5, 50), (0, 200), [True]),
+        pytest.param(50, 200, False, marks=mark_known_bug("the others balance a held site at their costs")),
+    ],
 )
 def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(
     request, change_kw, shed_kw, has_offer
