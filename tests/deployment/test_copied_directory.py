@@ -49,3 +49,22 @@ def test_mode_change_beside_a_running_validator_is_no_copy(root):
         poll_health(service)
     with open_service(root, [1, 2, 3]) as service:
         assert not service.process.node.recovery.has_lost_votes
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "mv data old && cp -R backup data",
+        "rm -r data && cp -R backup data",
+        pytest.param("cp -R backup/. data", marks=mark_known_bug("the running validator renews the marker")),
+    ],
+)
+def test_restore_beside_a_running_validator_is_detected(root, command):
+    directory = root / "validator-0"
+    with open_service(root, [1, 2, 3]) as service:
+        service.process.node.recovery.set_voting_floor(0)
+        shutil.copytree(directory / "data", directory / "backup")
+        subprocess.run(command, shell=True, cwd=directory, check=True)
+        poll_health(service)
+    with open_service(root, [1, 2, 3]) as service:
+        assert service.process.node.recovery.has_lost_votes

@@ -148,6 +148,7 @@ class ValidatorService:
         self.process = _ServiceProcess(setup)
         self._suspicion_path = setup.data_directory / LOSS_SUSPECTED_NAME
         self.process.node.joint_recovery.is_loss_suspected = self._suspicion_path.exists()
+        self._directory_status = setup.data_directory.stat()
         if is_directory_copied(setup.data_directory):
             _logger.warning("the data directory is a copy, which may lack later votes; rejoining")
             self.process.node.recovery.set_voting_floor(None)
@@ -206,7 +207,9 @@ class ValidatorService:
 
     def _update_marker(self) -> None:
         try:
-            update_marker(self.setup.data_directory)
+            # A backup that has replaced the data directory must count as a copy at the next start.
+            if os.path.samestat(self.setup.data_directory.stat(), self._directory_status):
+                update_marker(self.setup.data_directory)
         except OSError as error:
             raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
 
