@@ -38,6 +38,9 @@ _END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", 
 _PART_WORDS = {"date", "time", "day", "datum", "zeit", "uhrzeit", "tijd", "enddate", "endtime"}
 _WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])")
 _ZONE_COLUMN_WORDS = {"zone", "timezone", "tz", "offset", "zeitzone", "tijdzone"}
+_TIME_WORDS = {"time", "zeit", "uhrzeit", "tijd", "start", "from", "von"}
+# Unlike an offset such as -05:00 or +0100, it has no colon and no leading zero.
+_PLAIN_NUMBER = re.compile(r"\s*[-+]?(?!0\d)\d[^:]*")
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
@@ -99,14 +102,27 @@ def choose_time_column(
             for other, cell in enumerate(row[: len(header)])
             if _TIME_OF_DAY.match(cell) and words[other].isdisjoint(_ZONE_COLUMN_WORDS)
         ]
+        times.sort(key=lambda other: not words[other] <= _TIME_WORDS)
         indexes += tuple(sorted(times, key=lambda other: bool(words[other] & _END_WORDS))[:1])
     name_words = set().union(*(words[index] for index in indexes))
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
     zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
     end_indexes = () if is_end else _find_end_indexes(row, words, indexes)
-    zone_indexes = tuple(index for index, item in enumerate(words) if item & _ZONE_COLUMN_WORDS and not zone)
+    zone_indexes = tuple(
+        index
+        for index, cell in enumerate(row[: len(header)])
+        if not zone and _is_zone_column(words[index], cell)
+    )
     return TimeColumn(indexes, is_end, timezone, end_indexes, zone_indexes[:1])
+
+
+def _is_zone_column(words: set[str], cell: str) -> bool:
+    """A number under `zone_min_c` or `price_offset` is a value, and one under `utc_offset` a zone."""
+    if words.isdisjoint(_ZONE_COLUMN_WORDS):
+        return False
+    explicit_words = {"time", "utc", "gmt", *_ZONE_COLUMN_WORDS} - {"zone", "offset"}
+    return words == {"offset"} or bool(words & explicit_words) or not _PLAIN_NUMBER.fullmatch(cell)
 
 
 def _find_end_indexes(
