@@ -267,3 +267,11 @@ def test_export_with_ends_is_read_across_a_clock_change(grid, header, row, row_c
     forecasts.accept("test", "\n".join(lines).encode(), START)
     expected = [400] * 4 * row_count + [2000]
     assert list(forecasts.forecast.get_series("base", first, len(expected))) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="an additional column is misread as a zone or end")
+@pytest.mark.parametrize(("name", "cell"), [("utc_offset", "+60"), ("contract end", "31.12.2028")])
+def test_row_with_an_additional_time_column_is_accepted(grid, name, cell):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    forecasts.accept("test", f"start,{name},base\n27.03.2027 23:00,{cell},400".encode(), START)
