@@ -5,8 +5,13 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.solve import active_set
-from gridquorum.market.solve.active_set import MAX_ACTIVE_ROUND_COUNT, MIN_OVERDUE_ROUND_COUNT
-from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.active_set import MIN_OVERDUE_ROUND_COUNT
+from gridquorum.market.solve.participation import (
+    FULL_ROUND_LENGTH,
+    MAX_ACTIVE_ROUND_COUNT,
+    MAX_LATE_ROUND_COUNT,
+    MAX_STALE_ROUND_COUNT,
+)
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -125,6 +130,32 @@ def test_omitted_site_stays_asked_and_the_others_miss_no_round():
     # The grace period outlasts the limit.
     assert count_max_active_rounds(asked_sets) == MAX_ACTIVE_ROUND_COUNT
     assert [row.site for row in district.get_rows() if row.round == 0] == [omitted_site]
+
+
+@pytest.mark.parametrize("missed_round_count", [1, MAX_STALE_ROUND_COUNT, 1000])
+def test_publication_awaits_a_site_that_misses_the_renewal_of_its_answer(monkeypatch, missed_round_count):
+    site, renewal_round = SITE_COUNT - 2, MAX_ACTIVE_ROUND_COUNT + 2
+    district = District(SITE_COUNT, active_set_min_site_count=0, min_round_count=renewal_round)
+    # All bids are 0, so each solve is ready to publish at `min_round_count`.
+    district.lower_w[:] = district.upper_w[:] = 0
+    district.run_solve()
+    monkeypatch.setattr(active_set, "_select_sites", lambda *_: np.arange(SITE_COUNT // 2))
+    district.open_solve()
+    while district.state.solve.round < renewal_round:
+        district.commit(district.create_bids(), elapsed_ms=200)
+    monkeypatch.undo()
+    assert not district.state.solve.is_in_grace
+    assert district.state.solve.bids.answered_rounds[site] == 1
+
+    def create_entries():
+        is_missed = district.state.solve.round < renewal_round + missed_round_count
+        return district.create_bids(excluded=[site] * is_missed)
+
+    last_round = renewal_round - 1 + len(run_rounds(district, create_entries))
+    assert last_round == renewal_round + min(missed_round_count, MAX_STALE_ROUND_COUNT)
+    assert district.get_rows()[site].round == (
+        1 if missed_round_count > MAX_STALE_ROUND_COUNT else last_round
+    )
 
 
 def test_active_rounds_do_not_shorten_the_time_for_a_late_bid():

@@ -23,13 +23,13 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.accuracy import Accuracy
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
+from gridquorum.market.solve.participation import MAX_ACTIVE_ROUND_COUNT
 from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.units import Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at
 # most one in the second. The residuals select a third more than they do.
 SELECTION_DIVISORS: Final = (100, 16)
-MAX_ACTIVE_ROUND_COUNT: Final = 24
 # The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
 PROMPT_ROUND_COUNT: Final = 5
 STANDING_ERROR_PERCENTS: Final = (85, 35)

@@ -16,6 +16,8 @@ MAX_LATE_ROUND_COUNT: Final = 12
 FULL_ROUND_LENGTH: Final = 3
 # A site without an accepted vector for more rounds than this is held, and takes no share of the imbalance.
 MAX_STALE_ROUND_COUNT: Final = 6
+# A standing answer is renewed after this many rounds.
+MAX_ACTIVE_ROUND_COUNT: Final = 24
 # A site stays awaited for this many rounds after its last punctual bid.
 PUNCTUAL_ROUND_COUNT: Final = 4
 # Every so many rounds, late sites are awaited too, so that they can catch up.
@@ -98,6 +100,11 @@ class Participation(Record, frozen=True):
         """
         is_stale = round_number - self.arrival_rounds > MAX_STALE_ROUND_COUNT
         return np.where(self.arrival_rounds > 0, is_stale, self.is_expected)
+
+    def find_renewing(self, round_number: int, answered_rounds: Int64Array) -> Mask:
+        """Return the sites whose standing answers have expired, until they have missed too many rounds."""
+        is_expired = (answered_rounds > 0) & (round_number - answered_rounds > MAX_ACTIVE_ROUND_COUNT)
+        return is_expired & (round_number - self.skipped_rounds <= MAX_STALE_ROUND_COUNT)
 
     def find_awaited(self, round_number: int, is_in_grace: bool) -> Mask:
         is_asked = self.skipped_rounds < round_number

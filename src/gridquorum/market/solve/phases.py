@@ -10,7 +10,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 
 1. The solve is *waiting* while a site that may be censored or reconnecting is unheard (see
    `participation.py`). A waiting solve is SEARCHING, and ends only by rule 7. A site that was silent in the
-   last solve delays only the end, until RETURN_ROUND_COUNT.
+   last solve delays only the end, until RETURN_ROUND_COUNT. So does one whose standing answer has expired,
+   for at most MAX_STALE_ROUND_COUNT rounds.
 2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
    move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying bids gains a
    leader nothing.

@@ -252,7 +252,8 @@ class Solve(Struct, frozen=True, dict=True):
         may_return = (
             self.round < RETURN_ROUND_COUNT and self.exchange.width_w[is_absent[self.bids.sites]].any()
         )
-        return not (self.is_waiting or may_return)
+        is_renewing = self.participation.find_renewing(self.round, self.bids.answered_rounds)
+        return not (self.is_waiting or may_return or (is_renewing & ~self.bids.is_contained).any())
 
     @property
     def target_w(self) -> Int64Array:
