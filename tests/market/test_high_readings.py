@@ -89,3 +89,23 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
         bench.commit([bench.meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
     billed_wh = [bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in bench.bills]
     assert billed_wh[:3] == [60_000] * 3
+
+
+@mark_known_bug("a gap is not deferred or offset beside a meter whose readings are late or lost")
+@pytest.mark.parametrize(
+    ("meter_index", "high_minutes", "faults"),
+    [
+        (GRID, range(51, 90), {4: {"counts": {GRID: 0}}}),
+        (0, range(54, 102), {index: {"dead_meters": [CHECK_METER]} for index in range(3, 9)}),
+    ],
+    ids=["own readings late", "check meter's readings lost"],
+)
+def test_high_value_beside_an_outage_opens_no_case(meter_index, high_minutes, faults):
+    """`faults` has the arguments of `run_interval` by interval index."""
+    district = ExactDistrict(0)
+    district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
+    add_glitch(district, meter_index, int(meter_index == GRID), 32_768, high_minutes)
+    for index in range(16):
+        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS), **faults.get(index, {}))
+    assert {flag.rule for flag in district.flags} <= {"meter_silent"}

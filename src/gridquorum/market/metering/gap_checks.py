@@ -16,7 +16,7 @@ from gridquorum.market.metering import gaps, suspects
 from gridquorum.market.metering.deliveries import DEPARTED_BACKLOG_INTERVAL_COUNT, Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, IS_SUSPENDED
-from gridquorum.market.metering.register_checks import compute_rounding_wh
+from gridquorum.market.metering.register_checks import compute_rounding_wh, get_rating_w
 from gridquorum.market.metering.suspects import Evidence
 from gridquorum.market.metering.usage import sum_rows
 from gridquorum.protocol.encoding import Record
@@ -76,7 +76,7 @@ def check_gaps(
 ) -> tuple[GapChecks, list[Finding], set[int | None]]:
     """Also return the feeders whose gap may yet be corrected or lead to a finding; None is the district."""
     feeders, district = _create_feeder_balances(topology), _create_district_balance(topology)
-    parameters, slack_wh = topology.parameters, _compute_slack_wh(topology, feeders, deliveries)
+    parameters, slack_wh = topology.parameters, _compute_slack_wh(topology, feeders, deliveries, meter_table)
     # The next interval offsets an interpolation between two readings near the boundary, as it does rounding.
     rounding_wh = slack_wh.max(axis=0) * (deliveries.is_measured & ~deliveries.is_awaited)[:, None]
     rounding_wh += compute_rounding_wh(meter_table)
@@ -123,7 +123,7 @@ def bound_import_wh(
         uncertain_ms=np.where(has_glitch, INTERVAL_MS, deliveries.uncertain_ms),
         uncertain_wh=np.where(has_glitch[:, None], deliveries.net_wh, deliveries.uncertain_wh),
     )
-    slack_wh = _compute_slack_wh(topology, _create_feeder_balances(topology), deliveries)[0]
+    slack_wh = _compute_slack_wh(topology, _create_feeder_balances(topology), deliveries, meter_table)[0]
     meters, parameters = topology.district_meters + topology.grid_sites, topology.parameters
     other_meters = [meter for meter in meters if meter != grid_site]
     drawn_wh, throughput_wh = (
@@ -181,10 +181,19 @@ def _create_district_balance(topology: Topology) -> Balances:
     return Balances(1, np.zeros(len(signs), np.int64), signs, np.zeros_like(signs))
 
 
-def _compute_slack_wh(topology: Topology, feeders: Balances, deliveries: Deliveries) -> Int64Array:
+def _compute_slack_wh(
+    topology: Topology, feeders: Balances, deliveries: Deliveries, meter_table: Int64Array
+) -> Int64Array:
     """Return how far above and how far below its estimate each meter's energy can be, by its connection."""
-    limits_w = [compute_feeder_flows(topology, topology.connections_w[..., side]) for side in (1, 0)]
-    limits_wh = np.stack(limits_w) // QWH_PER_WH * deliveries.uncertain_ms[:, None] // INTERVAL_MS
+    limits_w = np.stack(
+        [compute_feeder_flows(topology, topology.connections_w[..., side]) for side in (1, 0)]
+    )
+    # Sites within their own connections can together exceed the grid's, so its meter's rating is the bound.
+    for site in topology.grid_sites:
+        if not deliveries.is_measured[site]:
+            rating_w = get_rating_w(meter_table[site], 2 * ELECTRICITY)
+            limits_w[:, site, ELECTRICITY] = limits_w[:, site, ELECTRICITY].clip(rating_w)
+    limits_wh = limits_w // QWH_PER_WH * deliveries.uncertain_ms[:, None] // INTERVAL_MS
     slack_wh: Int64Array = (limits_wh - SIGNS * deliveries.uncertain_wh).clip(0)
     slack_wh *= deliveries.is_estimated[:, None]
     # The other meters see that energy with their gain errors, and with its losses.
