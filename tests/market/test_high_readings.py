@@ -91,16 +91,16 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     assert billed_wh[:3] == [60_000] * 3
 
 
-@mark_known_bug("a gap is not deferred or offset beside a meter whose readings are late or lost")
+@mark_known_bug("an estimate's slack hides one of a glitch's two opposite gaps")
 @pytest.mark.parametrize(
     ("meter_index", "high_minutes", "faults"),
     [
-        (GRID, range(51, 90), {4: {"counts": {GRID: 0}}}),
+        (GRID, range(51, 90), {}),
         (0, range(54, 102), {index: {"dead_meters": [CHECK_METER]} for index in range(3, 9)}),
     ],
-    ids=["own readings late", "check meter's readings lost"],
+    ids=["boundary reading refused", "check meter's readings lost"],
 )
-def test_high_value_beside_an_outage_opens_no_case(meter_index, high_minutes, faults):
+def test_high_value_beside_an_estimate_opens_no_case(meter_index, high_minutes, faults):
     """`faults` has the arguments of `run_interval` by interval index."""
     district = ExactDistrict(0)
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
