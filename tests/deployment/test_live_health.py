@@ -245,7 +245,13 @@ def test_unreachable_port_and_duplicate_key_are_reported(district, root):
     last.config.write_text(founders.VALIDATOR_CONFIG.replace("127.0.0.1", "127.0.0.2"))
     district.start()
     wait_for_problem(last, "port_unreachable")
-    assert first.get_status()["unreachable_validators"] == ["validator-3"]
+
+    def count_reporting_peers():
+        peers = district.validators[:3]
+        return sum(peer.get_status()["unreachable_validators"] == ["validator-3"] for peer in peers)
+
+    # The probes of f + 1 peers suffice for that problem, so the third may still be in progress.
+    wait_until(lambda: count_reporting_peers() == 3)
     assert district.get_metrics()["gridquorum_validator_up", "validator-3"] == 0
 
     last.stop()
