@@ -8,7 +8,7 @@ import pytest
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
-from tests.deployment.test_live_membership import PARAMETERS, apply_change, read
+from tests.deployment.test_live_membership import PARAMETERS, apply_change, get_height, read
 from tests.deployment.test_live_successors import lose_disk, wait_for_health
 
 
@@ -52,6 +52,8 @@ def test_site_bids_again_after_an_accepted_loss(tmp_path):
         for validator in validators:
             wait_for_health(validator)
 
+        # A validator answers no read before its first block.
+        wait_until(lambda: get_height(validators[0]))
         summary, rows = wait_until(lambda: read(root, "read_schedule"))
         assert summary.solve <= lost_solve
         assert rows[[card.site_id for card in read(root, "read_members").sites].index("grid")].round > 0

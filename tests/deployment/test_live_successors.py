@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -142,6 +143,9 @@ def test_successor_initializes_while_no_founder_admits_clients(tmp_path):
 
 @pytest.mark.district
 def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
+    # A roll without the stopped agent would fail, and no validator would be healthy after that.
+    if (remaining_s := -time.time() % founders.INTERVAL_S) < 60:
+        time.sleep(remaining_s)
     with start_district(root := tmp_path, successor_count=1) as (validators, (successor,), grid):
         grid.stop()
         replaced, *remaining = validators

@@ -43,8 +43,8 @@ time.time = lambda: time.time_ns() / 1e9
 
 
 def find_port_range(count):
-    """Below the ports that the kernel gives to outgoing connections."""
-    starts = random.sample(range(20_000, 30_000, count), 20)
+    """Below the ports of other tests, and those that the kernel gives to outgoing connections."""
+    starts = random.sample(range(20_000, 23_500 - count, count), 20)
     return next(start for start in starts if not any(map(is_listening, range(start, start + count))))
 
 

@@ -21,7 +21,8 @@ ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples" / "business-park"
 PAGE_PORTS = ("7401", "7402", "7403", "7404", "7411")
 # Below the ephemeral range, from which an outgoing connection could take a port before its service starts.
-FREE_PORT_RANGE = range(20_000, 30_000)
+# No other test uses it.
+FREE_PORT_RANGE = range(23_500, 27_000)
 TIMEOUT_S = 300
 
 

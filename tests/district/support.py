@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -111,8 +112,12 @@ def read_process_state(pid):
 
 
 def list_descendants(pid):
-    paths = Path(f"/proc/{pid}/task").glob("*/children")
-    children = [int(child) for path in paths for child in path.read_text().split()]
+    children = []
+    # A process or one of its threads may end meanwhile.
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for path in Path(f"/proc/{pid}/task").glob("*/children"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                children += map(int, path.read_text().split())
     return [descendant for child in children for descendant in (child, *list_descendants(child))]
 
 
