@@ -10,11 +10,10 @@
 behind](bug-clock-behind-hangs-agent.md).
 
 A restart between the two steps lost that history, so the record also keeps the states and plans from before its last two
-advances, and a step back restores them.
+advances, and a step back restores them. For a longer step it keeps the last day's states alone, and the plans are rebuilt
+from the schedules.
 
-**Cost:** The record has the devices three times. After a restart, a step back across more than two advances still counts
-those intervals twice, unless the step ahead exceeded a day.
+**Cost:** The record has the devices three times. The states add about 4 kB per store, zone or window.
 
-**Test:** `tests/site/test_control_faults.py`, `test_wrong_clock_changes_no_set_point_once_it_is_corrected`.
-
-What remains is shown by `test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice[3]`, which is expected to fail.
+**Test:** `tests/site/test_control_faults.py`, `test_wrong_clock_changes_no_set_point_once_it_is_corrected` and
+`test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice`.

@@ -17,7 +17,6 @@ from gridquorum.site.control.records import Commitment, SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import Remainder
-from tests.known_bugs import mark_known_bug
 from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.random_sites import UTC
@@ -543,9 +542,7 @@ def test_measurement_belongs_to_the_session_that_had_arrived(minute, arrival_min
     assert plan_charge_kwh(site) == pytest.approx(expected_kwh, abs=0.01)
 
 
-@pytest.mark.parametrize(
-    "advance_count", [2, pytest.param(3, marks=mark_known_bug("the record keeps only its last two advances"))]
-)
+@pytest.mark.parametrize("advance_count", [2, 3, 10, 95])
 def test_restart_under_a_clock_that_is_ahead_counts_no_interval_twice(advance_count):
     site = Site(BATTERY)
     site.set_minute(5)

@@ -164,6 +164,8 @@ class SiteRecord(msgspec.Struct):
     meter_keys: set[PublicKey] = set()
     # The time from which the clock has stepped back, and by device index the state and elapsed fraction then.
     rewound: tuple[int, dict[int, tuple[float, float]]] | None = None
+    # By interval of the last day, and by device: its state and elapsed fraction when the time left that.
+    earlier_states: dict[int, dict[str, tuple[float, float]]] = {}
 
     @property
     def height(self) -> int:
@@ -191,13 +193,24 @@ class SiteRecord(msgspec.Struct):
             earlier = [item for item in self.earlier_checkpoints if 0 <= interval - item.interval <= HORIZON]
             if earlier and interval < self.interval:
                 self._restore_checkpoint(earlier[-1])
-            elif self.checkpoint is None:
+                return
+            if self.checkpoint is None:
                 self.checkpoint = self._create_checkpoint(self.interval)
+            if interval < self.interval:
+                self._restore_states(interval)
 
     def add_earlier_checkpoint(self, interval: int) -> None:
         """Call when the devices' records are those of `interval`, and the time leaves that."""
         earlier = [item for item in self.earlier_checkpoints if item.interval < interval]
         self.earlier_checkpoints = [*earlier, self._create_checkpoint(interval)][-EARLIER_CHECKPOINT_COUNT:]
+        self.earlier_states = {
+            key: states for key, states in self.earlier_states.items() if 0 < interval - key < HORIZON
+        }
+        self.earlier_states[interval] = {
+            name: (item.state, item.elapsed_fraction)
+            for name, item in self.devices.items()
+            if item.state is not None
+        }
 
     def restore_outages(self, interval: int) -> None:
         """After a step back to `interval`, restore the outages that only the later time has ended."""
@@ -223,6 +236,15 @@ class SiteRecord(msgspec.Struct):
     def _create_checkpoint(self, interval: int) -> Checkpoint:
         devices = {name: replace(item, definition=None) for name, item in self.devices.items()}
         return Checkpoint(interval, self.height, devices, self.devices_digest)
+
+    def _restore_states(self, interval: int) -> None:
+        """Undo the projections beyond `interval`. The plans are then rebuilt from the commitments."""
+        if not (earlier := [key for key in self.earlier_states if 0 <= interval - key <= HORIZON]):
+            return
+        self.interval, self.devices_digest = max(earlier), b""
+        for name, state in self.earlier_states[self.interval].items():
+            if (device := self.devices.get(name)) and max(device.report_times_ms) // INTERVAL_MS <= interval:
+                device.state, device.elapsed_fraction = state
 
     def _restore_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Inputs that were confirmed since then stay in force."""
