@@ -16,4 +16,4 @@
 
 **Still open.** No monotonic clock spans a reboot, and the gateway cannot measure the clock that dates old samples. The ledger then still infers the step, and any rule bills one of the two cases wrongly. A false step forward that is undone within a first queue still moves the readings before it.
 
-**Tests.** `tests/meter/test_first_queue.py`, whose case with a reboot is expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.
+**Tests.** `tests/meter/test_first_queue.py`, whose cases with a reboot and with old samples are expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.

@@ -96,6 +96,17 @@ def test_step_of_the_samples_own_clock_is_still_inferred(gateway):
     gateway.check_billed_energy(105)
 
 
+@mark_known_bug("the gateway cannot measure the clock that dates old samples")
+def test_first_queue_of_old_samples_that_ends_with_an_idle_gap_is_billed_once(gateway):
+    gateway.steps_wh[70:115] = 0
+    for minute in (*range(71), *range(115, END_MINUTE + 1)):
+        gateway.minute = minute
+        sample = gateway.get_time_ms(), gateway.read_registers_wh()
+        gateway.minute = END_MINUTE
+        gateway.entries.append(ReadingChain(*gateway.signer_arguments).sign_reading(*sample))
+    gateway.check_billed_energy()
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, gateway, tmp_path):
     generator = np.random.default_rng(seed)
