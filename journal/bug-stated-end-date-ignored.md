@@ -14,4 +14,4 @@ another time is refused.
 **Test:** `tests/deployment/test_forecast_updates.py`, `test_row_that_would_end_before_its_stated_end_is_refused` and
 `test_row_holds_until_its_stated_end`
 
-**Cost:** A single row beside an unrelated column of end dates is refused.
+**Cost:** A single row beside an unrelated column of end dates is refused, with the name of that column.

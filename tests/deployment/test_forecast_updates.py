@@ -15,6 +15,7 @@ from gridquorum.site.live.savings_log import _read_tariff
 from gridquorum.site.savings import Tariff
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
+from tests.known_bugs import mark_known_bug
 
 BERLIN = ZoneInfo("Europe/Berlin")
 START = int(datetime.datetime(2027, 3, 27, tzinfo=BERLIN).timestamp()) // INTERVAL_S
@@ -127,12 +128,12 @@ def test_past_rows_outside_the_range_of_later_rows_are_repeated(grid, night_kw):
     assert list(forecasts.forecast.get_series("base", START + 96, 24)) == day_kw[:8] + day_kw[12:28]
 
 
-NUMERIC_PLACEHOLDER = pytest.mark.xfail(strict=True, reason="a number in a past row is taken as data")
+PLAUSIBLE_NUMBER = mark_known_bug("a night shift gives the same rows")
 
 
 @pytest.mark.parametrize(
     "placeholder",
-    ["n/a", *(pytest.param(value, marks=NUMERIC_PLACEHOLDER) for value in (0, 1999, -999, 1e9))],
+    ["n/a", -999, 999.9, 9999, -99999, 1e9, *(pytest.param(n, marks=PLAUSIBLE_NUMBER) for n in (0, 1999))],
 )
 @pytest.mark.parametrize("is_first", [True, False])
 def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
@@ -142,6 +143,21 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
     rows = {interval: placeholder if interval < START else 400 for interval in range(START - 96, START + 48)}
     forecasts.accept("test", create_rows(rows), START)
     assert set(forecasts.forecast.get_series("base", START, 200)) == {400}
+
+
+def test_past_number_that_later_rows_also_have_is_no_placeholder(grid):
+    forecasts = ForecastStore(grid, START)
+    rows = {interval: 999 if interval < START + 8 else 400 for interval in range(START - 96, START + 48)}
+    forecasts.accept("test", create_rows(rows), START)
+    assert set(forecasts.forecast.get_series("base", START + 48, 40)) == {999}
+
+
+def test_row_across_the_autumn_clock_change_is_refused_for_its_true_duration(grid):
+    start = int(datetime.datetime(2027, 10, 30, 12, tzinfo=BERLIN).timestamp()) // INTERVAL_S
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), start)
+    forecasts.accept("test", create_rows(dict.fromkeys(range(start, start + 192, 4), 2000)), start)
+    with pytest.raises(InputError, match="covers 120 minutes"):
+        forecasts.accept("test", b"start,end,base\n2027-10-31T02:00+02:00,2027-10-31T03:00+01:00,400", start)
 
 
 @pytest.mark.parametrize(
@@ -269,9 +285,31 @@ def test_export_with_ends_is_read_across_a_clock_change(grid, header, row, row_c
     assert list(forecasts.forecast.get_series("base", first, len(expected))) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="an additional column is misread as a zone or end")
-@pytest.mark.parametrize(("name", "cell"), [("utc_offset", "+60"), ("contract end", "31.12.2028")])
-def test_row_with_an_additional_time_column_is_accepted(grid, name, cell):
+@pytest.mark.parametrize("spelling", ["{:+g}", "{:g}", "{:.1f}"])
+@pytest.mark.parametrize("units_per_hour", [1, 60, 3600])
+@pytest.mark.parametrize("offset_hours", [-5, 0, 1, 2, 5.5])
+def test_numeric_utc_offset_is_checked_in_any_unit(grid, spelling, units_per_hour, offset_hours):
     forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
     forecasts.accept("test", create_forecast(START, 2000), START)
-    forecasts.accept("test", f"start,{name},base\n27.03.2027 23:00,{cell},400".encode(), START)
+    data = f"start,utc_offset,base\n27.03.2027 23:00,{spelling.format(offset_hours * units_per_hour)},400"
+    if offset_hours == 1:
+        forecasts.accept("test", data.encode(), START)
+        assert list(forecasts.forecast.get_series("base", START + 91, 3)) == [2000, 400, 2000]
+    else:
+        with pytest.raises(InputError, match="declare the file's `timezone`"):
+            forecasts.accept("test", data.encode(), START)
+
+
+@pytest.mark.parametrize("name", ["offset", "time_offset", "time zone"])
+def test_unsigned_number_in_another_column_is_no_utc_offset(grid, name):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    forecasts.accept("test", f"start,{name},base\n27.03.2027 23:00,3,400".encode(), START)
+    assert list(forecasts.forecast.get_series("base", START + 91, 3)) == [2000, 400, 2000]
+
+
+def test_refusal_of_a_stated_end_names_its_column(grid):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    with pytest.raises(InputError, match="remove the column 'contract end' if it is not the row's end"):
+        forecasts.accept("test", b"start,contract end,base\n27.03.2027 23:00,31.12.2028,400", START)

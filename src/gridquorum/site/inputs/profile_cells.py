@@ -8,6 +8,13 @@ from contextlib import suppress
 from gridquorum.config.text_files import quote_cell
 from gridquorum.site.specification import MAX_MAGNITUDE
 
+# What exports write for a missing number, such as -999 or 9999.9.
+MISSING_VALUE_CODES = [
+    sign * code
+    for sign in (1, -1)
+    for code in (MAX_MAGNITUDE, *(float(f"{'9' * n}.{'9' * m}") for n in range(3, 10) for m in range(4)))
+]
+
 _UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
 _DIGIT_OR_ERROR = re.compile(r"[\d#]|err|fehler|^\W*inf", re.IGNORECASE)
 _MARK_NAMES = {".": "point", ",": "comma"}

@@ -56,6 +56,8 @@ class ProfileTable:
     is_end_stamped: bool
     stated_minutes: FloatArray
     """Each row's duration by the clock; NaN unless the row states its end."""
+    end_name: str | None
+    """The column that states the rows' ends, if they have their own."""
     has_offsets: bool
     """Whether starts and ends have offsets, so that a clock change does not distort `stated_minutes`."""
     values: FloatArray
@@ -160,6 +162,7 @@ def read_profile_table(
         unix_seconds,
         parser.is_end,
         parser.stated_minutes,
+        header[time_column.end_indexes[0]].strip() if time_column.end_indexes else None,
         parser.has_offsets,
         _parse_values(rows, len(indexes), decimal_mark),
         rows,

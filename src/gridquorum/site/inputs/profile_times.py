@@ -41,6 +41,8 @@ _ZONE_COLUMN_WORDS = {"zone", "timezone", "tz", "offset", "zeitzone", "tijdzone"
 _TIME_WORDS = {"time", "zeit", "uhrzeit", "tijd", "start", "from", "von"}
 # Unlike an offset such as -05:00 or +0100, it has no colon and no leading zero.
 _PLAIN_NUMBER = re.compile(r"\s*[-+]?(?!0\d)\d[^:]*")
+_NUMERIC_OFFSET = re.compile(r"[-+]?(?!0\d)\d{1,5}(?:\.\d+)?")
+_MAX_OFFSET_HOURS = 14
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
@@ -121,6 +123,9 @@ def _is_zone_column(words: set[str], cell: str) -> bool:
     """A number under `zone_min_c` or `price_offset` is a value, and one under `utc_offset` a zone."""
     if words.isdisjoint(_ZONE_COLUMN_WORDS):
         return False
+    if cell.strip()[:1].isdigit() and _PLAIN_NUMBER.fullmatch(cell):
+        # Without a sign it may be a row's index, or a tariff's zone.
+        return "offset" in words and not words.isdisjoint({"utc", "gmt", "tz", "timezone"})
     explicit_words = {"time", "utc", "gmt", *_ZONE_COLUMN_WORDS} - {"zone", "offset"}
     return words == {"offset"} or bool(words & explicit_words) or not _PLAIN_NUMBER.fullmatch(cell)
 
@@ -176,6 +181,21 @@ def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
     if zone in ("UTC", "GMT", None) and any(map(_ZONE_ABBREVIATION.fullmatch, candidates)):
         return ZoneHint(column_name, words, None)
     return zone
+
+
+def _list_stated_zones(cell: str) -> list[str | ZoneHint]:
+    """Return each possible meaning of a zone cell. A number is an offset in hours, minutes or seconds."""
+    zone = _find_zone(f"UTC{cell}" if cell[0] in "+-" else cell, {cell.lower()})
+    if not _NUMERIC_OFFSET.fullmatch(cell):
+        return [zone] if zone else []
+    hour_counts = [float(cell) / units_per_hour for units_per_hour in (1, 60, 3600)]
+    zones: list[str | ZoneHint] = [
+        ZoneHint(cell, set(), datetime.timedelta(hours=hours))
+        for hours in hour_counts
+        if abs(hours) <= _MAX_OFFSET_HOURS
+    ]
+    # +1000 is also 10:00.
+    return [*zones, zone] if zone and cell[1:].isdigit() and len(cell) == len("+1000") else zones
 
 
 def _get_minute_of_day(cell: str) -> int:
@@ -319,18 +339,19 @@ class TimeParser:
 
     def _check_zone_cells(self, times: Sequence[datetime.datetime], zone: datetime.tzinfo) -> None:
         """Refuse a row whose own zone contradicts the default one."""
-        stated_zones = {
-            cell: _find_zone(f"UTC{cell}" if cell[0] in "+-" else cell, {cell.lower()})
-            for cell in set(self._zone_cells) - {""}
-        }
+        stated_zones = {cell: _list_stated_zones(cell) for cell in set(self._zone_cells) - {""}}
         for index, (time, cell) in enumerate(zip(times, self._zone_cells, strict=True)):
-            if time.tzinfo is not None or (stated := stated_zones.get(cell)) is None:
+            if time.tzinfo is not None or not stated_zones.get(cell):
                 continue
-            if isinstance(stated, str):
-                stated = ZoneHint(cell, set(), load_timezone(self._path, stated).utcoffset(time))
+            hints = [
+                ZoneHint(cell, set(), load_timezone(self._path, stated).utcoffset(time))
+                if isinstance(stated, str)
+                else stated
+                for stated in stated_zones[cell]
+            ]
             # A row that ends at a clock change may have the zone of either side.
             candidates = (time, time.replace(fold=1), time - _SECOND)
-            if not any(stated.matches(item.replace(tzinfo=zone)) for item in candidates):
+            if not any(hint.matches(item.replace(tzinfo=zone)) for item in candidates for hint in hints):
                 problem = f"is in {quote_cell(cell)}, which is not {zone} time; declare the file's `timezone`"
                 raise self._build_error(index, problem)
 

@@ -24,6 +24,7 @@ from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.inputs.profile_cells import MISSING_VALUE_CODES
 from gridquorum.site.inputs.profile_format import (
     ENERGY_UNITS,
     UNIT_FACTORS,
@@ -183,10 +184,12 @@ class _RowMap:
         is_excused[-1] &= bool(_describe_clock_change(int(self._starts[-1]), timezone))
         is_excused[-1] &= not self._table.has_offsets
         for index in self._order[is_wrong & ~is_excused][:1]:
+            name = self._table.end_name
+            hint = f", or remove the column {name!r} if it is not the row's end" if name else ""
             raise InputError(
                 f"{self._table.path}, line {self._table.line_numbers[index]}: the row covers "
                 f"{self._table.stated_minutes[index]:,.0f} minutes; write a row for every 15, 30 or 60 "
-                "minutes, without gaps"
+                f"minutes, without gaps{hint}"
             )
 
     def _check_coverage(self, required: range) -> None:
@@ -218,6 +221,8 @@ class _RowMap:
         start = HORIZON - is_current
         for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[start:length])[:1]:
             table.check_cell(row_indexes[start + offset], index)
+        # Past values may be repeated in the plan, so a code for a missing one must not stay.
+        values[:start][np.isin(values[:start], np.setdiff1d(MISSING_VALUE_CODES, values[start:]))] = np.nan
         if unit is not None:
             values *= UNIT_FACTORS[unit]
         if unit in ENERGY_UNITS:
