@@ -1,4 +1,4 @@
-# A returned grid agent passes its limit in a correction
+# A returned grid agent passed its limit in a correction
 
 **Found by:** the tester of the correction fixes, a model.
 
@@ -6,8 +6,10 @@
 
 **Cause:** A regression of [answering from the tariff](bug-silent-grid-blocks-feeder-relief.md). The offer changed the row, but not the agent's set-points. The agent took the difference for power of its own devices, which does not count against the contract.
 
-**Fix:** A site whose only electrical devices are grids in service has no such power.
+**Fix:** The agent takes its mean from its own last correction in that interval, or else from its set-points, and not from the ledger's row. Both survive a restart.
 
-**Open:** With other electrical devices, the agent cannot tell the offer's change from that of its own earlier corrections. It would have to store the mean of its last own plan. A `max_supply_kw` at the contract's limit still bounds the import.
+**Failed attempt:** Assuming no such power helped only a site without other electrical devices.
 
-**Tests:** `tests/market/test_correction_grid_limit.py`, `test_returned_grid_agent_keeps_the_limit_after_its_offer_has_changed_its_row`; and `test_returned_grid_agent_with_its_own_load_keeps_the_limit`, expected to fail.
+**Cost:** None.
+
+**Test:** `tests/market/test_correction_grid_limit.py`, `test_returned_grid_agent_keeps_the_limit_after_its_offer_has_changed_its_row`, with own devices, shifts and restarts.

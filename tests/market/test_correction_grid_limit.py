@@ -1,36 +1,55 @@
 """Corrections of the grid's limit after its agent's return, and where that limit is out of reach."""
 
+import pytest
 from msgspec.structs import replace
 
 from gridquorum.simulation.events import SiteSilent
-from gridquorum.site.specification import ConnectionLimits, FixedLoad
+from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
 from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import GRID, LIMIT_KW, create_limited_scenario, list_imports_kw
 from tests.market.test_correction_bills import create_step_scenario
 from tests.market.test_correction_retries import PROCESS, run_step
-from tests.market.test_corrections import create_step, list_corrections, run_until
+from tests.market.test_corrections import create_step, list_corrections, restart_agent, run_until
+
+OWN_DEVICES = {
+    "none": (),
+    "load": (FixedLoad(market="electricity", profile=1.0, scale_kw=20),),
+    "generator": (Generator("electricity", 50, 0.4),),
+}
+# The grid's agent is silent from minute 16.5 to 18, and the last step follows its return.
+EARLIER_STEPS = {
+    "raised row": (create_step(300, 17, 30),),
+    "shift": (create_step(150, 5, 14), create_step(300, 17, 30)),
+    "negative shift": (create_step(-150, 5, 14), create_step(300, 17, 30)),
+    "own correction first": (create_step(300, 15.5, 30), create_step(60, 17, 30)),
+}
 
 
-def measure_import_after_return_kw(own_devices=()):
-    """The grid's offer raises its row from 790 kW to the limit. A second step follows the agent's return."""
+@pytest.mark.parametrize("steps", EARLIER_STEPS)
+@pytest.mark.parametrize(
+    ("devices", "is_restarted"), [("none", False), ("load", False), ("load", True), ("generator", True)]
+)
+def test_returned_grid_agent_keeps_the_limit_after_its_offer_has_changed_its_row(
+    devices, steps, is_restarted
+):
     silence = SiteSilent(sites=("grid",), at_minute=16.5, duration_minutes=1.5)
-    events = (silence, create_step(300, 17, 30), create_step(200, 19, 30))
+    events = (silence, *EARLIER_STEPS[steps], create_step(200, 19, 30))
     scenario = create_limited_scenario("grid", (PROCESS,), plant_kw=400, events=events)
     grid = scenario.sites[GRID]
-    grid = replace(grid, electricity=ConnectionLimits(2000, 2000), devices=(*grid.devices, *own_devices))
-    district = run_step(replace(scenario, sites=(*scenario.sites[:GRID], grid)), 17, 18.5)
+    grid = replace(
+        grid, electricity=ConnectionLimits(2000, 2000), devices=(*grid.devices, *OWN_DEVICES[devices])
+    )
+    district = run_step(replace(scenario, sites=(*scenario.sites[:GRID], grid)), 15.5, 17)
+    run_until(district, 18.5)
+    if is_restarted:
+        restart_agent(district, GRID, district.agents[GRID].controller.update_record())
     run_until(district, 20)
-    return list_imports_kw(run_until(district, 31, spacing_s=30))[1]
-
-
-def test_returned_grid_agent_keeps_the_limit_after_its_offer_has_changed_its_row():
-    assert 0.99 * LIMIT_KW < measure_import_after_return_kw() <= LIMIT_KW
-
-
-@mark_known_bug("the agent attributes the offer's change of its row to its own devices")
-def test_returned_grid_agent_with_its_own_load_keeps_the_limit():
-    load = FixedLoad(market="electricity", profile=1.0, scale_kw=20)
-    assert measure_import_after_return_kw((load,)) <= LIMIT_KW
+    # The generator starts in the first correction that its agent answers.
+    start_minute = 15.5 if steps == "own correction first" else 19
+    own_kw = {"none": 0, "load": 20, "generator": -50 * (30 - start_minute) / 15}[devices]
+    import_kw = list_imports_kw(run_until(district, 31, spacing_s=30))[1] + own_kw
+    # The shift repays 10 kW within the contract.
+    assert 0.99 * LIMIT_KW - 10 * (steps == "shift") < import_kw <= LIMIT_KW
 
 
 @mark_known_bug("each retry succeeds without any further relief, so the limit is never given up")

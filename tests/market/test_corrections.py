@@ -54,6 +54,13 @@ def list_corrections(district):
     return [end for end in district.solve_ends if end.trigger == Trigger.CORRECTION]
 
 
+def restart_agent(district, site, record):
+    old, agent, record = district.agents[site], district._create_agent(site), copy.deepcopy(record)
+    agent.controller = Controller(agent.planner, list(record.devices), record, old.controller.interval)
+    agent.controller.on_change = lambda: district._changed_sites.add(site)
+    agent.store, district.agents[site] = old.store, agent
+
+
 def sum_lines(bill, *kinds):
     return sum(line.amount_micros for line in bill.lines if not kinds or line.kind in kinds)
 

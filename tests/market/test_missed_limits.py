@@ -14,7 +14,6 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
-from gridquorum.site.control.controller import Controller
 from gridquorum.site.specification import CurtailableLoad
 from tests.known_bugs import mark_known_bug
 from tests.market import test_drift
@@ -31,7 +30,7 @@ from tests.market.limited_district import (
     start_district,
 )
 from tests.market.metered_district import MeteredDistrict, create_scenario
-from tests.market.test_corrections import create_step, list_corrections, run_until
+from tests.market.test_corrections import create_step, list_corrections, restart_agent, run_until
 
 
 def test_limit_out_of_reach_is_relieved_and_then_reported():
@@ -70,21 +69,18 @@ def test_correction_uses_all_flexibility_that_it_needs():
 
 
 def test_agent_that_restarts_before_a_correction_binds_still_follows_it():
-    def restart_agent(_, transition):
+    def restart_before_binding(_, transition):
         schedule = transition.state.schedule
         if schedule and schedule.plan.correction and not schedule.is_confirmed:
-            old = district.agents[FLEXIBLE_SITE]
-            controller, agent = old.controller, district._create_agent(FLEXIBLE_SITE)
-            record = copy.deepcopy(saved_records[-1])
-            agent.controller = Controller(agent.planner, list(record.devices), record, controller.interval)
-            agent.controller.on_change = lambda: district._changed_sites.add(FLEXIBLE_SITE)
-            agent.store, district.agents[FLEXIBLE_SITE] = old.store, agent
+            restart_agent(district, FLEXIBLE_SITE, saved_records[-1])
 
     def save_record():
         saved_records.append(copy.deepcopy(district.agents[FLEXIBLE_SITE].controller.update_record()))
         district._changed_sites.add(FLEXIBLE_SITE)
 
-    district = start_district("grid", (DEPOT, BATTERY), events=(create_step(500),), on_block=restart_agent)
+    district = start_district(
+        "grid", (DEPOT, BATTERY), events=(create_step(500),), on_block=restart_before_binding
+    )
     saved_records, district.agents[FLEXIBLE_SITE].controller.on_change = [], save_record
     district.run_until(19.9)
     run_until(district, 20.2)

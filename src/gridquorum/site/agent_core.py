@@ -388,7 +388,10 @@ class AgentCore:
             scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
         if (correction := request.correction) is not None:
             rest_ms = (solve.first_interval + 1) * INTERVAL_MS - correction.start_ms
-            remainder = Remainder(rest_ms / INTERVAL_MS, np.array(correction.expected_w, np.int64))
+            expected_w = np.array(correction.expected_w, np.int64)
+            if self.planner.has_available_grids(solve.first_interval):
+                expected_w[ELECTRICITY] = self._compute_own_mean_w(solve.first_interval)
+            remainder = Remainder(rest_ms / INTERVAL_MS, expected_w)
             if correction.is_single_interval:
                 row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
@@ -396,6 +399,16 @@ class AgentCore:
         return self.planner.create_problem(
             solve.first_interval, shift_signs, scheduled_w, limits_w, margins_w, remainder
         )
+
+    def _compute_own_mean_w(self, interval: int) -> int:
+        """Return a grid connection's mean electricity in `interval` by its own set-points, past and present.
+
+        Its row can differ, since its offer changes that in a correction without changing a set-point.
+        """
+        commitment = self.controller.record.find_commitment(interval)
+        if commitment and commitment.rest_power_w and commitment.binding_interval == interval:
+            return commitment.rest_power_w[ELECTRICITY]
+        return int(self.planner.compute_draw_w(interval)[ELECTRICITY, 0])
 
     def renumber_payload(self, payload: Fallback | SolveRequest | Tariff, next_sequence: int) -> Entry:
         """Sign `payload` again, and all later ones, with at least the ledger's `next_sequence`."""

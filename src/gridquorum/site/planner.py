@@ -136,6 +136,11 @@ class SitePlanner:
             for timeline, frozen in zip(self.timelines, problem.devices, strict=True)
         )
 
+    def has_available_grids(self, interval: int) -> bool:
+        """Whether the site has `grid` devices, and all of them are in service from `interval` on."""
+        grids = (item for item in self.timelines if isinstance(item.model.device, Grid))
+        return self.has_grid and not any(item.get_outage_length(interval) for item in grids)
+
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         """Put the set-points of `plan` in force from `first_interval` on."""
         if first_interval != plan.problem.first_interval:

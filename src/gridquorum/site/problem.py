@@ -279,21 +279,7 @@ def _compute_uncontrolled_kw(
         controls_kw = np.array(device.controls_kw)[:, None]
         draw_kw = device.model.compute_draw_kw(context.forecast, context.first_interval, controls_kw)
         mean_kw -= _get_fraction(device, remainder.fraction) * draw_kw[:, 0]
-    # The site's offer can have changed its row without changing its grid's set-points.
-    if _has_only_available_grids(context, devices):
-        mean_kw[ELECTRICITY] = 0.0
     return mean_kw
-
-
-def _has_only_available_grids(context: PlanContext, devices: Sequence[DeviceInput]) -> bool:
-    """Whether the site has electrical devices, and each is a grid that is in service."""
-    is_available_grid = [
-        isinstance(device.model.device, Grid) and not device.outage_length
-        for device in devices
-        for coupling in device.model.get_couplings(context.forecast, context.first_interval, 1)
-        if coupling.market == ELECTRICITY
-    ]
-    return bool(is_available_grid) and all(is_available_grid)
 
 
 def _describe_limit(market_name: str, limits_w: Int64Array, connection_w: Int64Array) -> str:
