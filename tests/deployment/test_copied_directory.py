@@ -1,12 +1,18 @@
 """A validator treats its votes as lost if its data directory is a copy, and only then."""
 
+import os
 import shutil
 import subprocess
 import time
 
 import pytest
 
-from gridquorum.validator.hosting.copy_detection import OFFSET_TOLERANCE_S
+from gridquorum.validator.hosting.copy_detection import (
+    MARKER_NAME,
+    OFFSET_TOLERANCE_S,
+    is_directory_copied,
+    update_marker,
+)
 from tests.deployment.test_loss_suspicion import open_service, poll_health
 from tests.known_bugs import mark_known_bug
 
@@ -39,6 +45,23 @@ def test_restored_validator_needs_consent_beside_restored_peers(root, command):
         with open_service(root, [1]) as service:
             assert service.process.node.recovery.has_lost_votes == is_restored
             assert ("loss_possible" in service.assess_health().problems) == is_restored
+
+
+@pytest.mark.parametrize("stalled_call_index", range(3))
+def test_stall_during_the_update_of_the_marker_is_no_copy(tmp_path, monkeypatch, stalled_call_index):
+    update_marker(tmp_path)
+    delays_s = [0] * stalled_call_index + [1.1 * OFFSET_TOLERANCE_S]
+
+    def set_times(*arguments, utime=os.utime, **options):
+        time.sleep(delays_s.pop(0) if delays_s else 0)
+        utime(*arguments, **options)
+
+    monkeypatch.setattr(os, "utime", set_times)
+    update_marker(tmp_path)
+    assert not delays_s and not is_directory_copied(tmp_path)
+    time.sleep(1.1 * OFFSET_TOLERANCE_S)
+    os.link(tmp_path / MARKER_NAME, tmp_path / "link")
+    assert not is_directory_copied(tmp_path)
 
 
 def test_mode_change_beside_a_running_validator_is_no_copy(root):

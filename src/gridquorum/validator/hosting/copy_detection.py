@@ -19,6 +19,7 @@ MARKER_DIRECTORY_NAME: Final = "last-run.d"
 MTIME_OFFSET_S: Final = 60.0
 # Some file systems store whole seconds.
 OFFSET_TOLERANCE_S: Final = 1.0
+MAX_UPDATE_ATTEMPT_COUNT: Final = 4
 
 
 def is_directory_copied(directory: Path) -> bool:
@@ -40,6 +41,14 @@ def _has_offset_changed(status: os.stat_result) -> bool:
 
 def update_marker(directory: Path) -> None:
     """Call periodically: rsync would not restore an unchanged marker, and chown changes its ctime."""
+    # A stall between reading the clock and setting an mtime leaves the offset of a copy.
+    for _ in range(MAX_UPDATE_ATTEMPT_COUNT):
+        if not any(map(_has_offset_changed, _write_markers(directory))):
+            return
+
+
+def _write_markers(directory: Path) -> list[os.stat_result]:
+    """Return the status of the marker, and that of the marker directory if it could be written."""
     try:
         _set_mtime(directory / MARKER_NAME)
     except (FileNotFoundError, PermissionError):
@@ -47,11 +56,14 @@ def update_marker(directory: Path) -> None:
         temporary_path.touch()
         _set_mtime(temporary_path)
         temporary_path.replace(directory / MARKER_NAME)
-    mtime_ns = (directory / MARKER_NAME).stat().st_mtime_ns
+    statuses = [(directory / MARKER_NAME).stat()]
+    mtime_ns = statuses[0].st_mtime_ns
     # After a failure the mtimes differ, so `is_directory_copied` uses only the marker.
     with suppress(OSError):
         (directory / MARKER_DIRECTORY_NAME).mkdir(exist_ok=True)
         os.utime(directory / MARKER_DIRECTORY_NAME, ns=(mtime_ns, mtime_ns))
+        statuses.append((directory / MARKER_DIRECTORY_NAME).stat())
+    return statuses
 
 
 def _set_mtime(path: Path) -> None:
