@@ -9,7 +9,6 @@ from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.site.specification import CurtailableLoad, Generator, Pv
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -134,10 +133,26 @@ def test_grid_connection_whose_generator_stays_idle_keeps_its_offer():
     assert district.state.accounts.tariffs[GRID].is_offer
 
 
-@mark_known_bug("the tariff's import limit includes the supply of the site's other devices")
 def test_grid_connection_pays_no_rent_on_its_generators_supply():
     district = start_own_generator_district(DeviceOutage(("works",), "generator", at_minute=2))
     district.run_until(31)
     positions = district.state.accounts.positions
     expected_micros = 500 / 4 * (0.5 - 0.2) * 1e6
     assert positions[max(positions)].rents[GRID].amount_micros == pytest.approx(expected_micros, rel=0.02)
+
+
+def test_grid_connection_pays_no_rent_on_its_loads_draw():
+    """The surplus fills the contract's 100 kW and the grid site's load of 200 kW, so the price is 0."""
+    grid = create_site("grid", *create_grid_site(500, 100, create_load(200)).devices, electricity=(500, 500))
+    solar = create_site("solar", Pv(profile=1.0, peak_kw=400), electricity=(0, 500))
+    district = start_district((grid, solar))
+    district.run_until(31)
+    positions = district.state.accounts.positions
+    assert positions[max(positions)].rents[GRID].amount_micros == pytest.approx(100 / 4 * 0.05e6, rel=0.05)
+
+
+def test_importing_grid_connection_does_not_declare_its_load():
+    works = create_site("works", create_load(300), electricity=(500, 0))
+    district = start_district((create_grid_site(1000, 100, create_load(200)), works))
+    district.run_until(16)
+    assert district.state.accounts.tariffs[GRID].own_flows_w is None

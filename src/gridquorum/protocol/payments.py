@@ -61,8 +61,7 @@ class Tariff(Record, frozen=True, tag=31):
     first_interval: Counter
     # Two rows: the import price, then the export price.
     prices_micros_per_kwh: Vector32
-    # Two rows: the import limit, then the export limit. The site's other devices may trade more, on which it
-    # keeps the whole price.
+    # Two rows: the import limit, then the export limit, both at the site's meter.
     limits_w: PowerVector
     # The same two in the interval before `first_interval`, which a correction can still change.
     current_limits_w: tuple[Counter, Counter] | None = None
@@ -71,3 +70,5 @@ class Tariff(Record, frozen=True, tag=31):
     peak_charge: PeakCharge | None = None
     # Whether a solve may plan the site's electricity at these terms while it is silent.
     is_offer: bool = False
+    # Two rows: the parts of `limits_w` that the site's other devices supply and draw. They pay no rent.
+    own_flows_w: PowerVector | None = None

@@ -69,6 +69,7 @@ def create_tariff(
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
         is_offer=_is_offer(planner, current_interval, planned_kw, own_use_kw[0], limits_kw),
+        own_flows_w=_encode_own_flows(planner, planned_kw, own_use_kw),
     )
 
 
@@ -88,6 +89,20 @@ def has_changed_controls(plan: LocalPlan, old_controls_kw: dict[int, FloatArray]
         np.abs(plan.get_controls()[index] - old_kw).max() > _MAX_CONTROL_CHANGE_KW
         for index, old_kw in old_controls_kw.items()
     )
+
+
+def _encode_own_flows(
+    planner: SitePlanner, planned_kw: Sequence[FloatArray], own_use_kw: FloatArray
+) -> bytes | None:
+    """Only a flow in the direction of the site's row affects the rent, so no other is revealed."""
+    import_kw = sum(
+        controls_kw[0] - controls_kw[1]
+        for timeline, controls_kw in zip(planner.timelines, planned_kw, strict=True)
+        if isinstance(timeline.model.device, Grid)
+    )
+    supply_kw = import_kw - own_use_kw[0]
+    flows_w = _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
+    return encode_power_vector(flows_w) if flows_w.any() else None
 
 
 def _is_offer(

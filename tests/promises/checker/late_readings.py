@@ -177,9 +177,10 @@ def _compute_traded_rent(signed, trades, document, site):
 
 
 def _compute_rent(terms, price, power_w):
-    import_price, export_price, max_import_w, max_export_w, _ = terms
+    import_price, export_price, max_import_w, max_export_w, _, own_supply_w, own_draw_w = terms
     if power_w < 0:
         tariff_price, margin, energy_qwh = import_price, price - import_price, min(-power_w, max_import_w)
     else:
         tariff_price, margin, energy_qwh = export_price, export_price - price, min(power_w, max_export_w)
+    energy_qwh = max(energy_qwh - (own_supply_w if power_w < 0 else own_draw_w), 0)
     return int(energy_qwh) * margin // QWH_PER_KWH if 64 * margin > abs(tariff_price) else 0

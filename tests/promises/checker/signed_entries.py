@@ -216,7 +216,10 @@ class SignedEntries:
         return energy_wh, covered_ms
 
     def list_grid_terms(self, site, interval, max_height):
-        """Return each tariff's height, its first solve, and the interval's prices, limits and peak charge."""
+        """Return each tariff's height, its first solve, and the interval's terms.
+
+        Those are the prices, the limits, the peak charge, and the supply and draw of the site's other devices.
+        """
         tariffs = []
         for height, entry in self._declarations.get((wire.TARIFF_TAG, site), []):
             if height <= max_height:
@@ -226,7 +229,8 @@ class SignedEntries:
                 if tariff[8]:
                     rate, bases_w, months, masked_base_w = tariff[8]
                     charge = PeakCharge(rate, bases_w[column], months[interval >= months[1]], masked_base_w)
-                tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge]))
+                own_w = wire.decode_vector(tariff[10])[:, column].tolist() if any(tariff[10:]) else [0, 0]
+                tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge, *own_w]))
         return tariffs
 
     def project_mean_w(self, key, solve):

@@ -45,7 +45,7 @@ ESTIMATED_WH, DUE_WH, DEVIATION_QWH, ROW_W, PRICES, PREMIUMS = (
     slice(start, start + MARKET_COUNT) for start in range(GAP_PREMIUM + 1, GAP_PREMIUM + 13, MARKET_COUNT)
 )
 # Of a grid connection: its rent less that of its billed energy, and then the fields of its `GridTerms`.
-RENT: Final = slice(PREMIUMS.stop, PREMIUMS.stop + 9)
+RENT: Final = slice(PREMIUMS.stop, PREMIUMS.stop + 11)
 # Of a grid connection: the fields of its `PeakLimits`.
 PEAK_LIMITS: Final = slice(RENT.stop, RENT.stop + 3)
 # Of a member on no feeder: the district's gap and throughput so far, and what its connection can carry.

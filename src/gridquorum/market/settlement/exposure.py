@@ -22,6 +22,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.market.settlement.rent import compute_utility_flow_w
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, Int64Array
 
@@ -86,7 +87,7 @@ def _deduct_import_costs(position: Position, gains_micros: Int64Array) -> Int64A
     """A grid connection imports at its tariff, so it gains nothing where a shift lowers the price."""
     gains_micros, price = gains_micros.copy(), position.prices_micros_per_kwh[ELECTRICITY]
     for site, rent in position.rents.items():
-        import_w = min(max(-int(position.power_w[site, ELECTRICITY]), 0), rent.terms.max_import_w)
+        import_w = compute_utility_flow_w(rent.terms, min(int(position.power_w[site, ELECTRICITY]), 0))
         cost_micros = import_w * max(rent.terms.import_price - price, 0) // QWH_PER_KWH
         gains_micros[site] = max(int(gains_micros[site]) - cost_micros, 0)
     return gains_micros

@@ -35,6 +35,9 @@ class GridTerms(Record, frozen=True):
     base_peak_w: int = 0
     month_start_interval: int = 0
     masked_base_peak_w: int = 0
+    # Of the tariff's `own_flows_w`.
+    own_supply_w: int = 0
+    own_draw_w: int = 0
 
 
 class RentTrade(Record, frozen=True):
@@ -77,6 +80,9 @@ def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
     limits_w = decode_power_vector(tariff.limits_w)[:, column].clip(0, MAX_POWER_W).tolist()
     terms = GridTerms(import_price, export_price, *limits_w)
+    if tariff.own_flows_w is not None:
+        supply_w, draw_w = decode_power_vector(tariff.own_flows_w)[:, column].clip(0, MAX_POWER_W).tolist()
+        terms = replace(terms, own_supply_w=supply_w, own_draw_w=draw_w)
     if (charge := tariff.peak_charge) is None:
         return terms
     starts = charge.month_start_intervals
@@ -97,7 +103,7 @@ def trade_rent(
         solve, price_micros_per_kwh, old_w, new_w, old.amount_micros if old else 0, old.terms if old else None
     )
     old = old or Rent(0, terms)
-    old_terms = replace(terms, max_import_w=old.terms.max_import_w, max_export_w=old.terms.max_export_w)
+    old_terms = replace(old.terms, import_price=terms.import_price, export_price=terms.export_price)
     change_micros = compute_rent_micros(terms, price_micros_per_kwh, new_w)
     change_micros -= compute_rent_micros(old_terms, price_micros_per_kwh, old_w)
     return Rent(old.amount_micros + change_micros, terms, (*old.trades, trade)[-MAX_REVISABLE_TRADE_COUNT:])
@@ -122,12 +128,18 @@ def compute_undue_rent(rents_micros: tuple[int, ...]) -> tuple[int, tuple[int, .
     return total // RENT_PAYOUT_INTERVAL_COUNT, rents_micros if any(rents_micros) else ()
 
 
+def compute_utility_flow_w(terms: GridTerms, power_w: int) -> int:
+    """Return the magnitude of the part of the connection's `power_w` that it trades under its contract."""
+    if power_w < 0:
+        return max(min(-power_w, terms.max_import_w) - terms.own_supply_w, 0)
+    return max(min(power_w, terms.max_export_w) - terms.own_draw_w, 0)
+
+
 def compute_rent_micros(terms: GridTerms, price_micros_per_kwh: int, power_w: int) -> int:
     """Return the rent in `power_w` of the connection's electricity, traded at the given price."""
     if power_w < 0:
-        tariff_price, energy_qwh = terms.import_price, min(-power_w, terms.max_import_w)
-        margin = price_micros_per_kwh - tariff_price
+        tariff_price, margin = terms.import_price, price_micros_per_kwh - terms.import_price
     else:
-        tariff_price, energy_qwh = terms.export_price, min(power_w, terms.max_export_w)
-        margin = tariff_price - price_micros_per_kwh
+        tariff_price, margin = terms.export_price, terms.export_price - price_micros_per_kwh
+    energy_qwh = compute_utility_flow_w(terms, power_w)
     return energy_qwh * margin // QWH_PER_KWH if TARIFF_TOLERANCE_DIVISOR * margin > abs(tariff_price) else 0
