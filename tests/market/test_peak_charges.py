@@ -33,10 +33,10 @@ MONTH_STARTS = (START_INTERVAL + 6 - 31 * HORIZON, START_INTERVAL + 6)
 
 
 def start_district(
-    seed, approved_micros_per_kw, charge_micros_per_kw=PRICE_MICROS_PER_KW, is_congested=False
+    seed, approved_micros_per_kw, charge_micros_per_kw=PRICE_MICROS_PER_KW, is_congested=False, **keys
 ):
     district = ExactDistrict(
-        seed, billing=BillingParameters(peak_charge_micros_per_kw=approved_micros_per_kw)
+        seed, billing=BillingParameters(peak_charge_micros_per_kw=approved_micros_per_kw), **keys
     )
     charge = PeakCharge(charge_micros_per_kw, (BASE_PEAK_W,) * HORIZON, MONTH_STARTS)
     declare_charge(district, charge, is_congested)

@@ -9,11 +9,12 @@ from tests.promises.checker.lines import compute_premiums, get_prices
 from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 
 # The first three are by market. `rent_micros` is negative before the missed rows' cover limits it.
+# `corrected_rents` splits `corrected_rent_micros` by interval, each part with that interval's peak charge.
 # `imports` has the peak charge and the mean import of each interval that the bill's readings complete.
 Charges = namedtuple(
     "Charges",
     "fees_micros corrections_micros gross_wh corrected_energy_micros rent_micros corrected_rent_micros "
-    "imports is_measured",
+    "corrected_rents peak_charge imports is_measured",
 )
 # The rows of `BilledInterval.compute_costs`.
 ENERGY, FEE, MISSED = range(3)
@@ -89,14 +90,15 @@ def _iterate_charges(district, signed, positions, documents, site):
             if span.end_ms not in known_ends_ms and span.is_long:
                 _add_shifts(shifts_wh, span, expected)
             known_ends_ms.add(span.end_ms)
-        changes_micros, corrected_rent_micros = np.zeros((3, 2), np.int64), 0
+        changes_micros, corrected_rents = np.zeros((3, 2), np.int64), []
         for earlier in estimated:
             old_micros, old_rent_micros = earlier.compute_costs(), earlier.compute_rent()
             steps_wh, covered_ms = signed.measure_interval(key, earlier.document.interval, document)
             steps_wh = steps_wh + shifts_wh[earlier.document.interval]
             earlier.apply_readings(steps_wh[::2] - steps_wh[1::2], covered_ms)
             changes_micros += earlier.compute_costs() - old_micros
-            corrected_rent_micros += max(earlier.compute_rent(), 0) - max(old_rent_micros, 0)
+            change_micros = max(earlier.compute_rent(), 0) - max(old_rent_micros, 0)
+            corrected_rents.append((earlier.peak_charge, change_micros))
         steps_wh, covered_ms = signed.measure_interval(key, document.interval, document)
         steps_wh = steps_wh + shifts_wh[document.interval]
         has_row = not (is_grid or summary.is_unplanned or summary.is_fee_waived)
@@ -119,7 +121,9 @@ def _iterate_charges(district, signed, positions, documents, site):
             steps_wh[::2] + steps_wh[1::2] + abs(current.estimated_wh),
             int(changes_micros[ENERGY].sum()),
             current.compute_rent(),
-            corrected_rent_micros,
+            sum(change_micros for _, change_micros in corrected_rents),
+            corrected_rents,
+            current.peak_charge,
             [(item.peak_charge, -int(item.power_w[0])) for item in completed if item.peak_charge],
             signed.is_measured(key, document),
         )

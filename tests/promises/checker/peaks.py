@@ -1,5 +1,8 @@
 """A grid connection is paid its declared charge on each rise of a month's peak import, once."""
 
+from collections import Counter
+from itertools import product
+
 from tests.promises.checker.lines import PEAK_CHARGE, RENT, get_amount, sum_lines
 
 
@@ -13,22 +16,30 @@ def check_peak_charges(district, signed, documents, charges, has_false_meter, ve
     for site in range(len(district.sites)):
         # By month: the highest of the imports and base peaks, plus the declared mask.
         peaks_w = {}
-        expected_micros = paid_micros = due_micros = rent_micros = 0
+        # By month: the unpaid charge beyond the approved rate, and the rent that has paid for none.
+        due_micros, rents_micros = Counter(), Counter()
+        expected_micros = paid_micros = 0
         for document, document_charges, is_confirmed in zip(documents, charges, are_confirmed, strict=True):
             for charge, import_w in document_charges[site].imports:
-                # Only the rent of the latest month pays for the part that the district has not approved.
-                rent_micros *= charge.month <= max(peaks_w, default=charge.month)
                 old_w = max(peaks_w.get(charge.month, 0), charge.masked_base_w)
                 masked_w = import_w - charge.base_w + charge.masked_base_w
                 peaks_w[charge.month] = max(peaks_w.get(charge.month, 0), masked_w)
                 rise_w = max(masked_w - old_w, 0)
                 approved_micros = rise_w * min(charge.micros_per_kw, district.peak_micros_per_kw) // 1000
                 expected_micros += approved_micros
-                due_micros += rise_w * charge.micros_per_kw // 1000 - approved_micros
-            rent_micros += get_amount(document.bills[site], RENT, 0)
-            covered_micros = min(due_micros, max(rent_micros, 0))
-            due_micros, rent_micros = due_micros - covered_micros, rent_micros - covered_micros
-            expected_micros += covered_micros
+                due_micros[charge.month] += rise_w * charge.micros_per_kw // 1000 - approved_micros
+            item = document_charges[site]
+            current_micros = get_amount(document.bills[site], RENT, 0) - item.corrected_rent_micros
+            for charge, rent_micros in (*item.corrected_rents, (item.peak_charge, current_micros)):
+                if charge or rents_micros:
+                    rents_micros[charge.month if charge else max(rents_micros)] += rent_micros
+            for due_month, month in product(sorted(due_micros), sorted(rents_micros)):
+                covered_micros = min(due_micros[due_month], max(rents_micros[month], 0)) * (
+                    month >= due_month
+                )
+                due_micros[due_month] -= covered_micros
+                rents_micros[month] -= covered_micros
+                expected_micros += covered_micros
             paid_micros -= sum_lines(document.bills[site], PEAK_CHARGE)
             if paid_micros > expected_micros or (paid_micros < expected_micros and is_confirmed):
                 text = (

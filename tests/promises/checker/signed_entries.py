@@ -218,7 +218,7 @@ class SignedEntries:
     def list_grid_terms(self, site, interval, max_height):
         """Return each tariff's height, its first solve, and the interval's terms.
 
-        Those are the prices, the limits, the peak charge, and the supply and draw of the site's other devices.
+        Those are the prices, the limits, the peak charge, and the supply and draw of its other devices.
         """
         tariffs = []
         for height, entry in self._declarations.get((wire.TARIFF_TAG, site), []):

@@ -91,7 +91,7 @@ def bill_interval(
         accounts.peak_charges,
         imports,
         accounts.metering,
-        interval,
+        deliveries,
         position,
         draft.sum_lines(LineKind.RENT),
     )

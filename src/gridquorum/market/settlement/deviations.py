@@ -1,5 +1,6 @@
 """What a deviation from a row costs: in its interval's bill, or in a later one if its readings are late."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -8,11 +9,11 @@ from msgspec.structs import astuple, replace
 from gridquorum.market.arrays import Mask
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
-from gridquorum.market.metering.usage import METER, Usage
+from gridquorum.market.metering.usage import METER, START_MS, Usage
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import GridTerms, compute_rent_micros
-from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
+from gridquorum.market.settlement.rent import GridTerms, RentPayment, compute_rent_micros
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 
 class Terms(NamedTuple):
@@ -60,7 +61,14 @@ def compute_corrected_costs(corrections: estimates.Corrections) -> DeviationCost
 
 def compute_corrected_rents(corrections: estimates.Corrections, site_count: int) -> Int64Array:
     """Return by site how late readings change the congestion rent that a grid connection has paid."""
-    changes_micros, has_rent = np.zeros(site_count, np.int64), corrections.estimates[:, estimates.RENT].any(1)
+    changes_micros = np.zeros(site_count, np.int64)
+    for payment in iterate_corrected_rents(corrections):
+        changes_micros[payment.site] += payment.amount_micros
+    return changes_micros
+
+
+def iterate_corrected_rents(corrections: estimates.Corrections) -> Iterator[RentPayment]:
+    has_rent = corrections.estimates[:, estimates.RENT].any(1)
     for row, energy_wh in zip(corrections.estimates[has_rent], corrections.energy_wh[has_rent], strict=True):
         other_micros, *terms = row[estimates.RENT].tolist()
         billed_w = int((row[estimates.ROW_W] + row[estimates.DEVIATION_QWH])[ELECTRICITY])
@@ -72,8 +80,7 @@ def compute_corrected_rents(corrections: estimates.Corrections, site_count: int)
             )
             for power_w in (billed_w, billed_w + QWH_PER_WH * int(energy_wh[ELECTRICITY]))
         )
-        changes_micros[row[METER]] += new - old
-    return changes_micros
+        yield RentPayment(int(row[METER]), int(row[START_MS]) // INTERVAL_MS, GridTerms(*terms), new - old)
 
 
 def record_rents(usage: Usage, interval: int, position: Position) -> Usage:

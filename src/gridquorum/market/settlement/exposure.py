@@ -21,8 +21,8 @@ from gridquorum.market.settlement.positions import (
     compute_open_losses,
 )
 from gridquorum.market.settlement.prices import compute_premiums
-from gridquorum.market.settlement.waterfall import record_results
 from gridquorum.market.settlement.rent import compute_utility_flow_w
+from gridquorum.market.settlement.waterfall import record_results
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, Int64Array
 

@@ -7,17 +7,21 @@ would keep that rent too, so a false charge gains nothing more.
 A peak is never refunded, so an import that the other meters refute counts only as far as they confirm it.
 """
 
+from copy import deepcopy
 from typing import Final
 
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
+from gridquorum.market.arithmetic import clip_magnitude
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.metering import Metering
+from gridquorum.market.settlement.deviations import iterate_corrected_rents
 from gridquorum.market.settlement.peak_imports import Imports, confirm_import
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import GridTerms
+from gridquorum.market.settlement.rent import GridTerms, RentPayment
 from gridquorum.protocol.encoding import MAX_COUNTER, Record
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
 
@@ -27,6 +31,8 @@ MAX_MONTH_INTERVAL_COUNT: Final = 32 * HORIZON
 # A meter's queue spans 70 days, and so up to four months.
 MAX_MONTH_COUNT: Final = 4
 _W_PER_KW: Final = 1000
+
+MonthlyAmounts = dict[int, dict[int, int]]
 
 
 class MonthPeak(Record, frozen=True):
@@ -40,9 +46,9 @@ class MonthPeak(Record, frozen=True):
 class PeakCharges(Record, frozen=True):
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
-    # By grid connection: what it is still owed, and the rent of the latest month that can pay for that.
-    due_micros: dict[int, int] = field(default_factory=dict)
-    rents_micros: dict[int, int] = field(default_factory=dict)
+    # By grid connection and month: what it is still owed, and the rent that has not paid for a charge.
+    due_micros: MonthlyAmounts = field(default_factory=dict)
+    rents_micros: MonthlyAmounts = field(default_factory=dict)
     imports: Imports = field(default_factory=Imports)
 
 
@@ -51,22 +57,25 @@ def bill_peak_charges(
     old: PeakCharges,
     imports: Imports,
     metering: Metering,
-    interval: int,
+    deliveries: Deliveries,
     position: Position,
     rent_lines_micros: Int64Array,
 ) -> tuple[PeakCharges, Int64Array]:
-    """Return by site the PEAK_CHARGE line of `interval`, whose RENT lines are `rent_lines_micros`."""
-    peaks, due_micros, rents_micros = dict(old.peaks), dict(old.due_micros), dict(old.rents_micros)
+    """Return by site the PEAK_CHARGE line of `deliveries`, whose RENT lines are `rent_lines_micros`."""
+    peaks, interval = dict(old.peaks), deliveries.interval
+    due_micros, rents_micros = deepcopy(old.due_micros), deepcopy(old.rents_micros)
+    for payment in _list_rent_payments(deliveries, position, rent_lines_micros):
+        if (month := _open_month(peaks, payment.interval, payment.terms)) is None:
+            month = max((start for start in peaks if start <= payment.interval), default=None)
+        if month is not None:
+            _add_amount(rents_micros, payment.site, month, payment.amount_micros)
     lines_micros = np.zeros_like(rent_lines_micros)
     billed_count = len(imports.queue)
     for index, item in enumerate(imports.queue):
         site, terms, limits = item.site, item.terms, item.limits
-        month = _find_month(peaks, item.interval, terms.month_start_interval)
-        if month is None or not terms.peak_price_micros_per_kw:
+        if (month := _open_month(peaks, item.interval, terms)) is None:
             continue
-        if peaks and month > max(peaks):
-            rents_micros = {}
-        old_peak = peaks.setdefault(month, MonthPeak(masked_base_peak_w=terms.masked_base_peak_w))
+        old_peak = peaks[month]
         confirmed_w, is_final = confirm_import(topology, imports, metering, item, interval)
         if not is_final and _record_import(old_peak, terms, item.power_w).billed_w > old_peak.billed_w:
             billed_count = index
@@ -77,19 +86,55 @@ def bill_peak_charges(
         approved_micros = rise_w * micros_per_kw // _W_PER_KW
         lines_micros[site] -= approved_micros
         rest_micros = rise_w * terms.peak_price_micros_per_kw // _W_PER_KW - approved_micros
-        due_micros[site] = min(due_micros.get(site, 0) + rest_micros, MAX_COUNTER)
-    # Rent counts even while the connection's first readings are late.
-    for site, rent in position.rents.items():
-        if rent.terms.peak_price_micros_per_kw:
-            due_micros.setdefault(site, 0)
-    for site, amount_micros in due_micros.items():
-        rent_micros = min(rents_micros.get(site, 0) + int(rent_lines_micros[site]), MAX_COUNTER)
-        paid_micros = min(amount_micros, max(rent_micros, 0))
-        lines_micros[site] -= paid_micros
-        due_micros[site], rents_micros[site] = amount_micros - paid_micros, rent_micros - paid_micros
+        _add_amount(due_micros, site, month, rest_micros)
+    for site, amounts_micros in due_micros.items():
+        lines_micros[site] -= _pay_from_rents(amounts_micros, rents_micros.get(site, {}))
     imports = replace(imports, queue=imports.queue[billed_count:])
     peaks = dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
+    for site, amounts_micros in rents_micros.items():
+        rents_micros[site] = {month: amounts_micros[month] for month in peaks if month in amounts_micros}
     return PeakCharges(peaks, due_micros, rents_micros, imports), lines_micros
+
+
+def _list_rent_payments(
+    deliveries: Deliveries, position: Position, rent_lines_micros: Int64Array
+) -> list[RentPayment]:
+    """Split the RENT lines by the intervals that they pay for, oldest first."""
+    payments, current_micros = list(iterate_corrected_rents(deliveries.corrections)), rent_lines_micros.copy()
+    for payment in payments:
+        current_micros[payment.site] -= payment.amount_micros
+    return payments + [
+        RentPayment(site, deliveries.interval, rent.terms, int(current_micros[site]))
+        for site, rent in position.rents.items()
+    ]
+
+
+def _add_amount(amounts_micros: MonthlyAmounts, site: int, month: int, amount_micros: int) -> None:
+    by_month = amounts_micros.setdefault(site, {})
+    by_month[month] = clip_magnitude(by_month.get(month, 0) + amount_micros, MAX_COUNTER)
+
+
+def _pay_from_rents(due_micros: dict[int, int], rents_micros: dict[int, int]) -> int:
+    """Offset in place each month's charge against the rent of that month and later ones. Return the sum."""
+    total_micros = 0
+    for due_month in sorted(due_micros):
+        for month in sorted(month for month in rents_micros if month >= due_month):
+            paid_micros = min(due_micros[due_month], max(rents_micros[month], 0))
+            due_micros[due_month] -= paid_micros
+            rents_micros[month] -= paid_micros
+            total_micros += paid_micros
+        if not due_micros[due_month]:
+            del due_micros[due_month]
+    return total_micros
+
+
+def _open_month(peaks: dict[int, MonthPeak], interval: int, terms: GridTerms) -> int | None:
+    """Return the key of the month of `terms`, and add it to `peaks`; None if it has no valid charge."""
+    month = _find_month(peaks, interval, terms.month_start_interval)
+    if month is None or not terms.peak_price_micros_per_kw:
+        return None
+    peaks.setdefault(month, MonthPeak(masked_base_peak_w=terms.masked_base_peak_w))
+    return month
 
 
 def _record_import(peak: MonthPeak, terms: GridTerms, import_w: int) -> MonthPeak:

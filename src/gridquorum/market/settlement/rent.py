@@ -1,7 +1,7 @@
 """Congestion rent: what a grid connection at its limit earns between the district's price and its tariff."""
 
 from collections.abc import Iterable
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -58,6 +58,15 @@ class Rent(Record, frozen=True):
     terms: GridTerms
     # The latest, which a late tariff can still revise.
     trades: tuple[RentTrade, ...] = ()
+
+
+class RentPayment(NamedTuple):
+    """What one bill charges a grid connection as the rent of `interval`, which may be an earlier one."""
+
+    site: int
+    interval: int
+    terms: GridTerms
+    amount_micros: int
 
 
 def apply_tariff(topology: Topology, tariffs: Tariffs, signer: PublicKey, tariff: Tariff) -> Tariffs | Reason:
