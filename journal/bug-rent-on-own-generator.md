@@ -1,17 +1,21 @@
-# A grid connection pays rent on its own generator's supply
-
-**Open.**
+# A grid connection paid rent on its own generator's supply
 
 **Found by:** the tester of the grid connection's offer, a model.
 
 **Symptom:** A site imported its whole contract of 500 kW at 0.20 per kWh, and generated 200 kW at 0.50, which set the
-price. It paid rent on 700 kW, so it kept 0.20 for power that had cost it 0.50.
+price. It paid rent on 700 kW, so it kept 0.20 for power that had cost it 0.50. At its export limit, it likewise paid
+rent on its own load.
 
-**Cause:** Rent is due up to the tariff's import limit. That is [the limit of the site's meter](bug-grid-site-load-hides-limit.md),
-which includes its other devices' supply.
+**Cause:** Rent was due up to the tariff's limit. That is [the limit of the site's meter](bug-grid-site-load-hides-limit.md),
+which includes its other devices' power.
 
-**Why it is open:** No fix has been tried. Margins, corrections and the offer need the meter's limit, so the rent needs a
-second one in the tariff.
+**Fix:** The tariff states that power as `own_flows_w`, and the rent is on the rest.
 
-**Test:** `tests/market/test_grid_offer.py`, `test_grid_connection_pays_no_rent_on_its_generators_supply`, which is
-expected to fail.
+**Cost:** Such a tariff is 768 bytes longer, and an estimate has two more columns. A validator's operator sees that power
+without knowing the contract, so it is stated only where it has the direction of the site's row.
+
+**Limit:** The power is that of the site's first bid in a solve. If the solve changes it, the next one corrects the rent
+of all intervals that it still plans.
+
+**Tests:** `tests/market/test_grid_offer.py`: `test_grid_connection_pays_no_rent_on_its_generators_supply` and the two
+tests after it.
