@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from gridquorum.simulation.events import SiteSilent
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import GRID, LIMIT_KW, create_limited_scenario, list_imports_kw
 from tests.market.test_correction_bills import create_step_scenario
 from tests.market.test_correction_retries import PROCESS, run_step
@@ -52,7 +51,6 @@ def test_returned_grid_agent_keeps_the_limit_after_its_offer_has_changed_its_row
     assert 0.99 * LIMIT_KW - 10 * (steps == "shift") < import_kw <= LIMIT_KW
 
 
-@mark_known_bug("each retry succeeds without any further relief, so the limit is never given up")
 def test_grid_limit_out_of_reach_is_given_up_beside_a_given_up_feeder():
     scenario = replace(create_step_scenario(610, 30), events=(create_step(500, 16, 30),))
     ends = list_corrections(run_step(scenario, 16, 18))

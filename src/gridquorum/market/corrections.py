@@ -199,7 +199,7 @@ def relax_correction(
         GRID_LIMIT if failure.feeder is None else 1 + failure.feeder,
         int(failure.imbalance_w > 0),
     )
-    interval = solve.task.first_interval
+    interval, min_share_ppm = solve.task.first_interval, MIN_SHARE_PPM
     # A store spreads a shortage over many intervals, of which `failure` names only the worst.
     later_w = find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)[..., 1:]
     if (failure.interval > interval or later_w.any()) and not solve.bids.is_single_interval:
@@ -208,17 +208,21 @@ def relax_correction(
         row_w = state.accounts.positions[interval].power_w.astype(np.int64)
         scheduled_w = split_directions(sum_by_limit(state.roster.topology, row_w))
         limits_w = list_current_limits(state, interval)
-        excess_w = _project_interval(state, interval, time_ms).flows_w - np.minimum(scheduled_w, limits_w)
-        missing_ppm = (
-            abs(failure.imbalance_w) * PPM // max(int(excess_w[limit, failure.market, direction]), 1)
-        )
-        share_ppm = task.share_ppm - missing_ppm
+        excesses_w = _project_interval(state, interval, time_ms).flows_w - np.minimum(scheduled_w, limits_w)
+        excess_w = max(int(excesses_w[limit, failure.market, direction]), 1)
+        share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w
+        redispatch = state.accounts.credit.redispatches.get(interval)
+        if redispatch and redispatch.projected_w and (limit, failure.market) == (GRID_LIMIT, ELECTRICITY):
+            # The rows already leave this much for untraded deviations, so it is no further relief.
+            untraded_w = split_directions(redispatch.compute_unused_relief(row_w, row_w).sum())
+            relief_w = np.minimum(untraded_w, (limits_w - scheduled_w)[GRID_LIMIT, ELECTRICITY]).clip(0)
+            min_share_ppm += int(relief_w[direction]) * PPM // excess_w
         share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
         retry, lost_limits = replace(retry, share_ppm=share_ppm), [[limit, failure.market]]
     else:
         retry = replace(retry, share_ppm=task.share_ppm // 2)
     is_retried = (
-        retry.share_ppm >= MIN_SHARE_PPM
+        retry.share_ppm >= min_share_ppm
         and task.retry_count < MAX_RETRY_COUNT
         and not _is_too_late(interval, time_ms)
     )
