@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from tests.deployment import founders
-from tests.deployment.processes import Service
+from tests.deployment.processes import Service, wait_until
 from tests.gateway.support import open_page, read_table, run_serve_command, write_certificate
 
 
@@ -33,22 +33,25 @@ def test_dashboard_follows_a_founded_district_from_before_its_first_block(tmp_pa
         expect(connection).to_have_text("No quorum")
         assert "none answers" in page.inner_text("#notices") and page.is_hidden("main")
 
+        start = datetime.datetime.now(datetime.UTC)
         for kind, services in (("site", sites), ("validator", validators)):
             for service in services:
                 founders.run_command(kind, "init", service.config)
                 service.start()
         expect(page.locator("#schedule-figure strong")).to_contain_text("Solve")
         expect(connection).to_have_text("Live")
-        assert re.fullmatch(r"0\.\d{3} EUR/kWh", page.inner_text("#electricity-figure strong"))
-        assert len(read_table(page, "#site tbody")) == 5
-        today = datetime.datetime.now(datetime.UTC)
-        assert f"{today.day} {today:%b}" in page.inner_text("#clock")
-        assert page.text_content("#electricity .rule text") == "now"
+        # Each card has its own request, so one may still show the answer for an earlier height.
+        expect(page.locator("#electricity-figure strong")).to_have_text(re.compile(r"^0\.\d{3} EUR/kWh$"))
+        wait_until(lambda: len(read_table(page, "#site tbody")) == 5)
+        expect(page.locator("#clock")).to_contain_text("Block")
+        clock, end = page.inner_text("#clock"), datetime.datetime.now(datetime.UTC)
+        assert any(f" {date.day} {date:%b}" in clock for date in (start, end))
+        expect(page.locator("#electricity .rule text").first).to_have_text("now")
 
         validators[0].kill()
         expect(page.locator("#validators-figure strong")).to_have_text("None to spare")
         validators[1].kill()
         expect(connection).to_contain_text("Halted since")
-        assert page.inner_text("#validators-figure strong") == "2 of 4 are down"
+        expect(page.locator("#validators-figure strong")).to_have_text("2 of 4 are down")
         validators[1].start()
         expect(connection).to_have_text("Live")

@@ -7,23 +7,19 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from gridquorum.client import Reader, Verifier
-from gridquorum.config.genesis_file import read_genesis_file
-from gridquorum.config.key_files import read_key_file
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.payloads import Reading
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
 from tests.deployment.processes import TIMEOUT_S, Broker, Equipment, Service, requires_mosquitto, wait_until
+from tests.deployment.replicas import create_reader, read_blocks
 
 PARAMETERS = "solve_timeout_ms = 20000\n"
 
 
-async def read_ledger(root, schedule_height):
-    genesis, key = read_genesis_file(root / "genesis.json"), read_key_file(root / "auditor" / "auditor.key")
-    with closing(Reader(Verifier(genesis), key)) as reader:
-        heights = range(1, (await reader.read_header()).height + 1)
-        blocks = [(await reader.read_block(height)).value for height in heights]
+async def read_ledger(root, schedule_height, min_height):
+    with closing(create_reader(root, "auditor/auditor.key")) as reader:
+        blocks = await read_blocks(reader, max(schedule_height, min_height))
         return (await reader.read_schedule(schedule_height)).value, blocks
 
 
@@ -109,7 +105,7 @@ def test_founding_mqtt_and_rolling_restart(tmp_path):
 
         set_point = wait_for_lights(equipment, 288)
         net_kw = wait_until(lambda: equipment.outputs.get("schedule"))[-1]
-        schedule, blocks = asyncio.run(read_ledger(tmp_path, net_kw["height"]))
+        schedule, blocks = asyncio.run(read_ledger(tmp_path, net_kw["height"], set_point["height"]))
         assert [service.stop() for service in (grid, store, *validators)] == [0] * 6
 
     store_row, grid_row = (decode_vector32(row.power_w) for row in schedule.rows)

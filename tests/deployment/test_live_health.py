@@ -109,6 +109,10 @@ class District:
         wait_until(lambda: is_listening(self._port))
         return Api(f"http://127.0.0.1:{self._port}/", self._token_path.read_text().strip()).get_metrics()
 
+    def wait_for_metric(self, *key):
+        """The gateway exports a metric only once it has read its first value."""
+        return wait_until(lambda: key in (metrics := self.get_metrics()) and metrics)[key]
+
     def list_exported_problems(self):
         """Return pairs of the code and the validator, which is None for the district."""
         return {
@@ -166,7 +170,7 @@ def test_clock_steps_are_reported_and_move_nothing(district):
     meter.send_request("registers", encode_registers(1000))
     wait_until(lambda: meter.get_status()["saved_height"])
     assert meter.get_status()["rejection"] is None
-    block_time_ms = 1000 * district.get_metrics()["gridquorum_block_timestamp_seconds",]
+    block_time_ms = 1000 * district.wait_for_metric("gridquorum_block_timestamp_seconds")
     assert format_interval_start(block_time_ms) == district.get_first_set_point()["start"] == start
     district.step_clocks(-DAY_MS)
     district.wait_until_healthy()
@@ -252,7 +256,7 @@ def test_unreachable_port_and_duplicate_key_are_reported(district, root):
 
     # The probes of f + 1 peers suffice for that problem, so the third may still be in progress.
     wait_until(lambda: count_reporting_peers() == 3)
-    assert district.get_metrics()["gridquorum_validator_up", "validator-3"] == 0
+    assert district.wait_for_metric("gridquorum_validator_up", "validator-3") == 0
 
     last.stop()
     shutil.copytree(last.config.parent, root / "standby", ignore=shutil.ignore_patterns("*.sock", "log"))

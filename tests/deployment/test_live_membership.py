@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing
 import pytest
 
 from gridquorum.cli.serve import create_follower
-from gridquorum.client import Reader, ReadError, Verifier
+from gridquorum.client import ReadError
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 from gridquorum.config.key_files import read_key_file
 from gridquorum.gateway.endpoints import Endpoints, HeightParameters, ReplayParameters
@@ -18,6 +18,7 @@ from gridquorum.protocol.encoding import decode_vector32
 from tests.deployment import founders
 from tests.deployment.founders import format_time, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
+from tests.deployment.replicas import create_reader, wait_for_replicas
 
 PARAMETERS = "solve_timeout_ms = 20000\ngrace_ms = 500\n"
 BAKERY_DEVICES = """
@@ -32,10 +33,6 @@ profile = 1.0
 scale_kw = 70
 """
 BAKERY = 2
-
-
-def create_reader(root, key_name):
-    return Reader(Verifier(read_genesis_file(root / "genesis.json")), read_key_file(root / key_name))
 
 
 def read(root, method):
@@ -58,16 +55,19 @@ def run_member(root, command, *options, key_name="feeder/owner.key", exit_code=0
 
 
 def apply_change(root, kind, *options, owners=range(3)):
+    wait_for_replicas(root)
     change_count = len(read(root, "read_members").changes)
     path = root / f"{change_count}.proposal"
     proposal = re.search(r"Proposal \S+", run_member(root, f"propose {kind}", *options, "--output", path))[0]
     for owner in owners:
         assert proposal in run_member(root, "approve", path, "--yes", key_name=f"validator-{owner}/owner.key")
     wait_until(lambda: len(read(root, "read_members").changes) > change_count)
+    wait_for_replicas(root)
 
 
 def wait_for_bakery(root, is_expected):
     """Wait for a new schedule whose row of the bakery passes `is_expected`."""
+    wait_for_replicas(root)
     first_solve = read(root, "read_schedule").summary.solve + 1
 
     def find_row():
@@ -130,8 +130,9 @@ def test_members_change_while_solves_go_on(tmp_path):
         for validator in validators:
             run_command("validator", "status", validator.config, "--wait", TIMEOUT_S)
         # A validator is healthy before the first block, but can answer no read until then.
-        wait_until(lambda: get_height(validators[0]))
+        wait_until(lambda: all(map(get_height, validators)))
         wait_until(lambda: read(root, "read_schedule"))
+        wait_for_replicas(root)
 
         assert "belongs to no member" in run_command("site", "init", bakery.config, exit_code=2)
         apply_change(root, "join", "--card", root / "bakery/bakery.site.card")
@@ -160,6 +161,7 @@ def test_members_change_while_solves_go_on(tmp_path):
             options = ("--serial", "M-bakery", "--meter-card", card, "--time", now)
             run_member(root, "exchange-meter", *options, key_name=key_name)
         wait_until(lambda: "meter M-new" in run_member(root, "list"))
+        wait_for_replicas(root)
         assert "Saved at height" in founders.sign_reading(root, "M-new", 1, "--submit")
         # The old meter can still connect, and deliver a reading from before the exchange.
         assert "Saved at height" in founders.sign_reading(root, "M-bakery", 6, "--time", now, "--submit")
@@ -192,6 +194,7 @@ def test_members_change_while_solves_go_on(tmp_path):
         assert set(wait_for_bakery(root, lambda row: row.round)[0]) == {90_000}
         assert ",bakery," in run_command("read", "schedule", bakery.config).replace("\n", ",")
         run_command("read", "prices", bakery.config, "--proof-file", root / "proof")
+        wait_for_replicas(root)
         assert asyncio.run(read_gateway(root, "bakery/owner.key")).site_id == "bakery"
         assert [service.stop() for service in (grid, bakery, successor, *validators[:3])] == [0] * 6
 

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -12,6 +11,7 @@ from gridquorum.validator.hosting.service import query_health
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
+from tests.deployment.replicas import wait_for_replicas
 from tests.deployment.test_live_membership import PARAMETERS, get_height, read, run_member
 
 
@@ -38,6 +38,7 @@ def approve_replacement(root, index, successor):
     for owner in owners:
         run_member(root, "approve", proposal, "--yes", key_name=f"{owner}/owner.key")
     wait_until(lambda: len(read(root, "read_members").changes) > index)
+    wait_for_replicas(root)
 
 
 def initialize_successor(successor):
@@ -67,7 +68,7 @@ def start_district(root, successor_count):
             validator.start()
         run_command("site", "init", grid.config)
         grid.start()
-        wait_until(lambda: get_height(validators[3]))
+        wait_until(lambda: all(map(get_height, validators)))
         wait_until(lambda: read(root, "read_schedule"))
         yield validators, successors, grid
 
@@ -143,11 +144,7 @@ def test_successor_initializes_while_no_founder_admits_clients(tmp_path):
 
 @pytest.mark.district
 def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
-    # A roll without the stopped agent would fail, and no validator would be healthy after that.
-    if (remaining_s := -time.time() % founders.INTERVAL_S) < 60:
-        time.sleep(remaining_s)
     with start_district(root := tmp_path, successor_count=1) as (validators, (successor,), grid):
-        grid.stop()
         replaced, *remaining = validators
         height = get_height(remaining[0])
         remaining[0].stop()
@@ -156,6 +153,8 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
         remaining[0].start()
         wait_for_health(remaining[0])
         replace_seat(root, 0, successor)
+        # A roll without the agent fails, and no validator is healthy until it has returned.
+        grid.stop()
         for validator in (*validators, successor):
             validator.kill()
             lose_disk(validator)
@@ -173,7 +172,11 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
         (successor.config.parent / "data" / "accept-loss").touch()
         for validator in remaining:
             wait_until(lambda validator=validator: get_health(validator).is_voting)
-            assert get_height(validator) >= height
+        for path in (root / "grid" / "state").glob("solve-*"):
+            path.unlink()
+        run_command("site", "init", grid.config)
+        grid.start()
+        assert min(map(get_height, remaining)) >= height
         assert not read(root, "read_members").changes
 
         (root / "0.proposal").unlink()

@@ -10,10 +10,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from gridquorum.client import Reader, Verifier
 from gridquorum.config.client_config import read_client_config
-from gridquorum.config.genesis_file import read_genesis_file
-from gridquorum.config.key_files import read_key_file
 from gridquorum.meter.gateway import accept_registers, run_meter
 from gridquorum.meter.service import MeterService
 from gridquorum.network import SystemClock
@@ -31,6 +28,7 @@ from tests.deployment.processes import (
     requires_mosquitto,
     wait_until,
 )
+from tests.deployment.replicas import create_reader, read_blocks
 
 
 def encode_registers(drawn_wh, time_s=None, **changes):
@@ -56,11 +54,9 @@ def load_credentials(config_path):
     return read_client_config(config_path).load_credentials(config_path)
 
 
-async def read_saved_readings(root):
-    genesis, key = read_genesis_file(root / "genesis.json"), read_key_file(root / "auditor/auditor.key")
-    with closing(Reader(Verifier(genesis), key)) as reader:
-        heights = range(1, (await reader.read_header()).height + 1)
-        blocks = [(await reader.read_block(height)).value for height in heights]
+async def read_saved_readings(root, min_height):
+    with closing(create_reader(root, "auditor/auditor.key")) as reader:
+        blocks = await read_blocks(reader, min_height)
     entries = {entry.digest: entry for block in blocks for entry in block.entries}
     return [entry.payload for entry in entries.values() if isinstance(entry.payload, Reading)]
 
@@ -99,7 +95,7 @@ def test_readings_by_http_and_mqtt_survive_a_crash_and_reach_the_ledger(root):
             validator.start()
         wait_until(lambda: equipment.get_status("queued_reading_count") == 0)
         assert equipment.get_status("saved_height") and equipment.get_status("rejection") is None
-        readings = asyncio.run(read_saved_readings(root))
+        readings = asyncio.run(read_saved_readings(root, equipment.get_status("saved_height")))
         assert meter.stop() == 0
     readings.sort(key=lambda reading: reading.sequence)
     assert [reading.sequence - readings[0].sequence for reading in readings] == list(range(queued_count + 1))

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -102,27 +103,40 @@ def read_until(process, text):
     pytest.fail(f"the launcher ended before printing {text!r}: {process.stderr.read()}")
 
 
-def read_process_state(pid):
-    """Return the kernel's state letter, or None if the process has ended."""
+def read_stat_fields(pid):
+    """Return the fields of /proc/PID/stat from the state on, or None if the process has ended."""
     try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
     except (FileNotFoundError, ProcessLookupError):
         return None
-    return None if state in "ZX" else state
+    return None if fields[0] in "ZX" else fields
+
+
+def read_process_state(pid):
+    """Return the kernel's state letter, or None if the process has ended."""
+    return (fields := read_stat_fields(pid)) and fields[0]
 
 
 def list_descendants(pid):
-    children = []
-    # A process or one of its threads may end meanwhile.
-    with suppress(FileNotFoundError, ProcessLookupError):
-        for path in Path(f"/proc/{pid}/task").glob("*/children"):
-            with suppress(FileNotFoundError, ProcessLookupError):
-                children += map(int, path.read_text().split())
-    return [descendant for child in children for descendant in (child, *list_descendants(child))]
+    """Parents precede their children. /proc/PID/task/*/children would omit some while a thread exits."""
+    children_by_parent = defaultdict(list)
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        if fields := read_stat_fields(name):
+            children_by_parent[int(fields[1])].append(int(name))
+    pids = [pid]
+    for parent in pids:
+        pids += children_by_parent[parent]
+    assert pids[1:], f"process {pid} has no descendant"
+    return pids[1:]
 
 
 def find_process(pids, log_name):
-    return next(pid for pid in pids if os.readlink(f"/proc/{pid}/fd/2").endswith(log_name))
+    for pid in pids:
+        # The descriptors of a process that has ended are missing, or belong to root until it is reaped.
+        with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            if os.readlink(f"/proc/{pid}/fd/2").endswith(log_name):
+                return pid
+    pytest.fail(f"none of the processes {pids} writes to {log_name}")
 
 
 def wait_until(condition):

@@ -1,7 +1,6 @@
 import contextlib
 import os
 import signal
-import socket
 import subprocess
 
 import pytest
@@ -10,6 +9,7 @@ from gridquorum.protocol.units import MINUTE_MS
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.launcher.checkpoint import read_checkpoint
 from gridquorum.simulation.run_audit import audit_run
+from tests.deployment.founders import find_free_ports
 from tests.district.support import (
     COMMAND,
     TIMEOUT_S,
@@ -71,8 +71,7 @@ def test_unexpected_death_of_a_process_fails_the_run(tmp_path, own_process, name
 
 def test_restarted_worker_rejoins_the_run(tmp_path, own_process):
     district = District(tmp_path)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    address = f"127.0.0.1:{find_free_ports(1)[0]}"
 
     def start_worker(role, name):
         options = ["--role", role, "--advertise", "127.0.0.1", "--data-directory", str(tmp_path / name)]

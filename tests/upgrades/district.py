@@ -19,6 +19,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import LedgerReader
 from tests.deployment import founders
+from tests.deployment.processes import wait_until
 from tests.fixtures.district import load_credentials
 
 SCRIPT_PATH = Path(__file__).with_name("party_script.py")
@@ -217,6 +218,14 @@ class LiveDistrict(ExitStack):
             return [
                 item if isinstance(item, FinalizedBlock) else None for item in map(reader.read_block, heights)
             ]
+
+    def wait_for_blocks(self, validator, first_height=1, count=None):
+        """Like `read_blocks`, once none of them is missing. A snapshot leaves a gap until its backfill."""
+
+        def read_complete_blocks():
+            return all(blocks := self.read_blocks(validator, first_height, count)) and (blocks,)
+
+        return wait_until(read_complete_blocks)[0]
 
     def read_tip(self, validator):
         return next((stored.block.header for stored in self.read_blocks(validator, -1) if stored), None)

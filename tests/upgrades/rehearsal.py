@@ -102,7 +102,10 @@ class Rehearsal:
     def check_ledger(self, installation, earlier_installations, validators):
         """Return the pause of the ledger at each upgrade, in seconds."""
         district = self.district
-        height = district.read_tip(0).context.height
+        height = self._wait_for_tip(bool).context.height
+        # `statement` and `read` below may ask any validator.
+        for index in range(len(district.validators)):
+            self._wait_for_tip(lambda tip: tip.context.height >= height, index)
         for index in validators:
             wait_until(
                 lambda index=index: len(blocks := district.read_blocks(index)) >= height and all(blocks)
@@ -123,10 +126,9 @@ class Rehearsal:
             assert "OK: whole and right" in output
             assert (f"(release {self._release}); see --earlier-release" in output) == (not options)
             assert ("needs rules version" in output) == (not options)
-            assert (
-                district.read_blocks(index, height, 1)[0].block == district.read_blocks(0, height, 1)[0].block
-            )
-        headers = [stored.block.header for stored in district.read_blocks(0)]
+            (stored,), (expected,) = (district.wait_for_blocks(item, height, 1) for item in (index, 0))
+            assert stored.block == expected.block
+        headers = [stored.block.header for stored in district.wait_for_blocks(0)]
         assert self._finalized_digests <= {header.digest for header in headers}
         intervals = list(
             dict.fromkeys(header.outcome.bills.interval for header in headers if header.outcome.bills)
@@ -157,7 +159,7 @@ class Rehearsal:
 
         def count_missing():
             nonlocal height
-            for block in (stored.block for stored in district.read_blocks(0, height + 1)):
+            for block in (stored.block for stored in district.wait_for_blocks(0, height + 1)):
                 rejected = {item.entry_index for item in block.header.outcome.rejections}
                 missing_digests.difference_update(
                     entry.digest for index, entry in enumerate(block.entries) if index not in rejected
@@ -187,7 +189,7 @@ class Rehearsal:
         district.start_validator(0, self.current)
         wait_until(lambda: "peers_not_upgraded" in process.log_path.read_text())
         process.kill()
-        height = district.read_tip(KILLED).context.height
+        height = self._wait_for_tip(bool, KILLED).context.height
         district.start_validator(0, self.first)
         self._wait_for_tip(lambda tip: tip.context.height > height)
 
@@ -227,7 +229,7 @@ class Rehearsal:
                 or tip.outcome.open_solve
             ):
                 return False
-            (stored,) = district.read_blocks(0, tip.outcome.schedule.height, 1)
+            (stored,) = district.wait_for_blocks(0, tip.outcome.schedule.height, 1)
             return not any(decode(leaf, ScheduleRow).is_held for leaf in stored.documents[0][1:])
 
         district = self.district
@@ -247,7 +249,7 @@ class Rehearsal:
         return wait_until(lambda: (tip := self.district.read_tip(validator)) and is_expected(tip) and tip)
 
     def _record_tips(self):
-        self._finalized_digests.update(self.district.read_tip(index).digest for index in self.running)
+        self._finalized_digests.update(self._wait_for_tip(bool, index).digest for index in self.running)
 
 
 def main():
