@@ -7,9 +7,9 @@ from msgspec.msgpack import decode
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.outcome import DocumentKind
-from gridquorum.simulation.events import SiteAttack
+from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
-from tests.promises.checker import wire
+from tests.promises.checker import corrections, schedules, wire
 from tests.promises.checker.bills import decode_document
 from tests.promises.checker.ledger import Block, Ledger
 from tests.promises.checker.signed_entries import SignedEntries
@@ -40,6 +40,26 @@ class RecordedDistrict(InProcessDistrict):
         liars = {self._site_indexes[site] for attack in attacks for site in attack.sites}
         timeline = SimpleNamespace(faults=attacks, find_liars=lambda _: (liars, set()))
         check_accounts(district, ledger, SignedEntries(district, ledger), documents, timeline, verdict)
+        return verdict
+
+    def judge_schedules(self, plant_defect=lambda ledger: None):
+        """No site may lie, and the silent ones are excused in every solve."""
+        district, verdict = wire.District(decode(encode(self.district.genesis))), Verdict()
+        ledger = UncertifiedLedger(district, self._reads, verdict)
+        plant_defect(ledger)
+        silences = [event for event in self._scenario.events if isinstance(event, SiteSilent)]
+        silent_sites = {self._site_indexes[site] for silence in silences for site in silence.sites}
+        timeline = SimpleNamespace(
+            find_liars=lambda _: (set(), set()),
+            find_excused_sites=lambda *_: silent_sites,
+            first_seen_ms={},
+            end_ms=0,
+            get_healthy_since_ms=min,
+            list_faults=lambda *_: [],
+        )
+        signed = SignedEntries(district, ledger)
+        schedules.check_schedules(district, ledger, signed, self.documents, timeline, verdict)
+        corrections.check_corrections(district, ledger, signed, timeline, verdict)
         return verdict
 
     def _commit(self, entries):

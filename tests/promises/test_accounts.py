@@ -75,6 +75,9 @@ def check_violation(district, plant_defect, text, promise="billed"):
         (lines.PENALTY, None, SHELL, 1, "in line 9 without a cause"),
         (lines.RESTITUTION, None, SHELL, 1, "in line 8 without a cause"),
         (lines.FAILED_SOLVE, None, GENERATOR, 1, "in line 12 without a cause"),
+        (lines.FAILED_SOLVE, None, GENERATOR, 1, "less than 1 fees"),
+        (lines.FEEDER_SHORTFALL, None, PLANT, 1, "in line 14 without a cause"),
+        (lines.FEEDER_SHORTFALL, 0, PLANT, -1, "in line 14 without a cause"),
         (lines.SILENT_PREMIUM, None, GENERATOR, 1, "silent premium"),
         (lines.SILENT_PREMIUM, None, FLEXIBLE, -1, "silent premium"),
         (lines.WITHDRAWN_SUPPLY, None, PLANT, 1, "withdrew no supply"),
@@ -90,6 +93,16 @@ def test_false_line_that_the_balancing_account_offsets(district, kind, market, s
         document.account_payments_micros[-1] -= amount_micros
 
     check_violation(district, plant_defect, text)
+
+
+def test_hold_without_a_flag(district):
+    def plant_defect(_, documents):
+        document = documents[-1]
+        document.bills[GENERATOR] = document.bills[GENERATOR]._replace(held=1)
+        document.bills[GENERATOR].lines.append([lines.HELD, None, 1])
+        document.account_payments_micros[-1] -= 1
+
+    check_violation(district, plant_defect, "holds 1 without a cause")
 
 
 def test_loss_rate_that_the_check_meter_does_not_show(district):

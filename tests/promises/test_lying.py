@@ -49,6 +49,20 @@ def test_lying_sites_beside_a_byzantine_validator(history):
     assert verdict.violations == {}
     assert verdict.counts["caught"] >= 3
     assert verdict.counts["billed"] > 0
+    assert verdict.counts["violation fees"] > 0
+
+
+def test_violation_without_its_fee(history, monkeypatch):
+    def collect_changed_bills(*arguments, collect_bills=bills.collect_bills):
+        documents = collect_bills(*arguments)
+        for bill in (bill for document in documents for bill in document.bills):
+            bill.lines[:] = [line for line in bill.lines if line[0] != lines.PENALTY]
+        return documents
+
+    monkeypatch.setattr(bills, "collect_bills", collect_changed_bills)
+    assert any(
+        "in line 9, which is less than" in text for text in judge_history(history).violations["billed"]
+    )
 
 
 @pytest.mark.parametrize("leaf_index", [0, 1])

@@ -5,6 +5,7 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 from tests.promises.checker.ledger import isolate_column
+from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
 from tests.promises.checker.timeline import HONEST_SITE_MODES
 
@@ -33,7 +34,7 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             lying_sites, _ = timeline.find_liars(solve.first_height)
             for row, in_force_w in zip(rows, rows_w.get(solve.first_interval, ()), strict=False):
                 if not row.round and row.site not in lying_sites:
-                    _check_held_mean(district, solve, row, in_force_w, signed, verdict)
+                    _check_held_mean(district, ledger, solve, row, in_force_w, signed, verdict)
         for interval in list_traded_intervals(ledger, solve):
             column = interval - solve.first_interval
             shifts_w[interval], rows_w[interval] = (
@@ -175,13 +176,12 @@ def _tabulate_schedule(leaves):
     }
 
 
-def _check_held_mean(district, solve, row, in_force_w, signed, verdict):
+def _check_held_mean(district, ledger, solve, row, in_force_w, signed, verdict):
     if (metered_w := signed.project_mean_w(district.sites[row.site].meter_key, solve)) is None:
         return
     verdict.count("held in a correction")
     lowest_w, highest_w = np.sort([in_force_w, metered_w], axis=0)
-    if signed.find_offered_limits_w(row.site, solve) is not None:
-        max_import_w, max_export_w = signed.find_contract_w(row.site, solve)
-        lowest_w[0], highest_w[0] = min(lowest_w[0], -max_import_w), max(highest_w[0], max_export_w)
+    if is_within_range(row.power_w[0], compute_offered_range_w(district, ledger, signed, solve, row.site)):
+        lowest_w[0] = highest_w[0] = row.power_w[0, 0]
     if ((row.power_w[:, 0] < lowest_w - TOLERANCE_W) | (row.power_w[:, 0] > highest_w + TOLERANCE_W)).any():
         verdict.fail("corrected", f"solve {solve.number} holds site {row.site} beyond its row and its meter")

@@ -1,9 +1,12 @@
-"""A penalty or a hold needs its cause on the ledger. The amounts depend on state that no block shows."""
+"""A penalty or a hold needs its cause on the ledger, and a violation costs at least its fee."""
+
+from collections import Counter
 
 import numpy as np
 
 from tests.promises.checker.lines import (
     FAILED_SOLVE,
+    FEEDER_SHORTFALL,
     HELD,
     PENALTY,
     RESTITUTION,
@@ -12,6 +15,47 @@ from tests.promises.checker.lines import (
     sum_lines,
 )
 from tests.promises.checker.wire import HORIZON, INFEASIBLE, QWH_PER_KWH, UNCONVERGED
+
+FEES_PER_DEPOSIT = 256
+VIOLATION_RULES = {"out_of_bounds", "beyond_limit", "missing_notice", "non_convex", "equivocation"}
+
+
+def compute_fee_micros(district, site):
+    deposit_micros = sum(map(max, district.sites[site].bounds)) * district.deposit_micros_per_kw // 1000
+    return deposit_micros // FEES_PER_DEPOSIT
+
+
+def check_fees(district, ledger, documents, verdict):
+    """The next bill charges each violation's fee, and a failed solve costs at least that fee too."""
+    first_height = 1
+    for document in documents:
+        flags = (
+            flag
+            for height in range(first_height, document.height)
+            for flag in ledger.get_header(height).flags
+        )
+        violation_counts = Counter(flag.site for flag in flags if flag.rule in VIOLATION_RULES)
+        # A flag in the block that bills may be charged on either side.
+        first_height = document.height + 1
+        verdict.count("violation fees", violation_counts.total())
+        for bill in document.bills:
+            counts = {PENALTY: violation_counts[bill.site], FAILED_SOLVE: bool(sum_lines(bill, FAILED_SOLVE))}
+            for kind, count in counts.items():
+                if (amount_micros := sum_lines(bill, kind)) < count * compute_fee_micros(district, bill.site):
+                    text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
+                    verdict.fail("billed", f"{text} in line {kind}, which is less than {count:d} fees")
+
+
+def check_feeder_shortfalls(district, documents, verdict):
+    """Only the sites of a limited feeder pay one, and only the grid connection receives one."""
+    limited_feeders = {feeder for feeder, _ in district.feeder_limits_w}
+    for document in documents:
+        for bill, site in zip(document.bills, district.sites, strict=True):
+            amount_micros = sum_lines(bill, FEEDER_SHORTFALL)
+            is_allowed = site.feeder in limited_feeders if amount_micros > 0 else site.is_grid_connection
+            if amount_micros and not is_allowed:
+                text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
+                verdict.fail("billed", f"{text} in line {FEEDER_SHORTFALL} without a cause")
 
 
 def check_penalties(ledger, documents, verdict):
@@ -35,10 +79,23 @@ def check_penalties(ledger, documents, verdict):
                     verdict.fail("billed", f"{text} in line {kind} without a cause")
 
 
-def check_holds(documents, verdict):
+def check_holds(district, ledger, documents, verdict):
+    """A hold needs a flag of its site, or a gap of which it can be a suspect."""
     held_micros = {}
+    flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
     for document in documents:
+        raised_flags = [flag for height, flag in flags if height <= document.height]
         for bill in document.bills:
+            feeder = district.sites[bill.site].feeder
+            has_cause = any(
+                flag.site == bill.site
+                or flag.rule == "district_gap"
+                or (flag.rule in ("feeder_gap", "false_meter") and flag.feeder in (None, feeder))
+                for flag in raised_flags
+            )
+            if bill.held < 0 or (bill.held and not has_cause):
+                text = f"site {bill.site}'s bill for interval {document.interval} holds {bill.held}"
+                verdict.fail("billed", f"{text} without a cause")
             check_lines(bill, {(HELD, None): bill.held - held_micros.get(bill.site, 0)}, verdict)
             held_micros[bill.site] = bill.held
 

@@ -44,8 +44,8 @@ def compute_positions(district, ledger, documents):
         if len(leaves) != 1 + len(district.sites):
             continue  # `balanced` reports this.
         summary = decode(leaves[0])
-        prices = _convert_prices(summary[2])
-        feeder_prices = {feeder: _convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
+        prices = wire.convert_prices(summary[2])
+        feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
         rows = wire.decode_rows(leaves)
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
@@ -84,8 +84,3 @@ def _apply_caps(district, site_prices, site_caps, district_prices, district_caps
     billed = np.minimum(abs(district_prices), district_caps)
     caps = np.where(abs(site_prices) > abs(district_prices), np.maximum(own_caps, billed), billed)
     return site_prices.clip(-caps, caps)
-
-
-def _convert_prices(*vectors):
-    prices = sum(np.frombuffer(vector, "<i8").reshape(2, wire.HORIZON) for vector in vectors)
-    return (prices * 1_000_000 + (1 << wire.PRICE_BITS - 1)) >> wire.PRICE_BITS

@@ -7,6 +7,7 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
+from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
 
 # A bid counts for 12 rounds after its own, and its site is then treated as heard for 12 more.
@@ -56,7 +57,10 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
                 caps_w.append(compute_cap_w(district, bills, row.site, solve.first_height))
                 if previous_row:
                     caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.first_height))
-            _check_row(solve, row, previous_row, caps_w, signed, verdict)
+            offered_w = (
+                None if row.round else compute_offered_range_w(district, ledger, signed, solve, row.site)
+            )
+            _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict)
         _check_inclusion(solve, rows, timeline.find_excused_sites(ledger, solve), verdict)
         previous_rows, power_w = wire.decode_rows(leaves), np.array([row.power_w for row in rows])
         for interval in list_traded_intervals(ledger, solve):
@@ -77,7 +81,7 @@ def _check_feeders(district, solve, rows, in_force_w, signed, verdict):
             verdict.fail("bounded", f"solve {solve.number} overloads feeder {feeder} by {overload_w} W")
 
 
-def _check_row(solve, row, previous_row, caps_w, signed, verdict):
+def _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
     lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
@@ -88,9 +92,9 @@ def _check_row(solve, row, previous_row, caps_w, signed, verdict):
         expected_w = signed.get_bid_w(row.site, solve, row.round)
     else:
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
-        if (offered_w := signed.find_offered_limits_w(row.site, solve)) is not None:
-            is_offered = (-offered_w[0] <= row.power_w[0]) & (row.power_w[0] <= offered_w[1])
-            expected_w[0] = np.where(is_offered, row.power_w[0], expected_w[0])
+        if is_within_range(row.power_w[0], offered_w):
+            verdict.count("offered rows")
+            expected_w[0] = row.power_w[0]
         if solve.is_correction:  # `check_corrections` checks that value.
             expected_w[:, 0] = row.power_w[:, 0]
             expected_w[:, 1:] *= not solve.is_amendment

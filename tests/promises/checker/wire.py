@@ -27,7 +27,7 @@ MERKLE_FANOUT = 8
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
 Row = namedtuple("Row", "site first_interval round power_w is_cut", defaults=(None,))
 Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
-Flag = namedtuple("Flag", "site rule validator")
+Flag = namedtuple("Flag", "site rule validator feeder", defaults=(None,))
 
 
 def hash_leaf(data):
@@ -46,6 +46,12 @@ def decode_vector(data):
     low_size = 8 * HORIZON
     high = np.frombuffer(data[low_size:].ljust(2 * HORIZON, b"\0"), np.int8).astype(np.int64)
     return (np.frombuffer(data[:low_size], "<i4") + (high << 32)).reshape(2, HORIZON)
+
+
+def convert_prices(*vectors):
+    """Return the sum of the price vectors in micros per kWh."""
+    prices = sum(np.frombuffer(vector, "<i8").reshape(2, HORIZON) for vector in vectors)
+    return (prices * 1_000_000 + (1 << PRICE_BITS - 1)) >> PRICE_BITS
 
 
 def decode_rows(schedule_leaves):
@@ -129,7 +135,7 @@ class Header:
 
     @cached_property
     def flags(self):
-        return [Flag(*flag[:3]) for flag in self.outcome[5]]
+        return [Flag(*flag[:4]) for flag in self.outcome[5]]
 
 
 def parse_reply(reply):
@@ -159,6 +165,7 @@ class District:
         self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
+        self.deposit_micros_per_kw = genesis[6][11][9]
         # The parameters of later releases follow those of the first, by name.
         named = genesis[6][13] if len(genesis[6]) > 13 else {}
         self.price_cap_micros_per_kwh = named.get("billing.price_cap_micros_per_kwh", 4_000_000)
