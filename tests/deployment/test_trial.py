@@ -9,7 +9,7 @@ import random
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import pytest
 
@@ -33,6 +33,12 @@ from tests.scenario.builders import NIGHT_LOAD, build_document, build_rows, buil
 SITE_COUNT = 5
 # Longer than the spacing of the readings that open a drift solve or a correction.
 IDLE_DURATION_S = 6
+# A drift solve that is due at an outage serves its request. The later ones are between two periodic readings.
+OUTAGES = (
+    DeviceOutage(sites=("energy-centre-003",), device_type="chp", at_minute=5),
+    DeviceOutage(sites=("factory-000",), device_type="storage", at_minute=8.5),
+    DeviceOutage(sites=("hospital-002",), device_type="storage", at_minute=11.5),
+)
 CLOCK_MODULE = """
 import os, pathlib, time
 
@@ -115,14 +121,16 @@ async def wait_until_idle(genesis, key):
 def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
     generate_scenario(tmp_path, SITE_COUNT)
     scenario, directory = load_scenario(tmp_path), tmp_path / "trial"
-    outage = DeviceOutage(sites=("energy-centre-003",), device_type="chp", at_minute=5)
-    scenario = add_events(tmp_path, [create_load_step(scenario, 0.2, 60), outage])
+    scenario = add_events(tmp_path, [create_load_step(scenario, 0.2, 60), *OUTAGES])
     first_port = find_port_range(4 + 1 + SITE_COUNT)
     trial = found_trial(scenario, directory, ["127.0.0.1"], 4, first_port, time.time_ns() // 1_000_000)
     (tmp_path / "sitecustomize.py").write_text(CLOCK_MODULE)
 
     def set_minute(minute):
         offset_ns = trial.scenario.convert_minute_to_ms(minute) * 1_000_000 - time.time_ns()
+        # On a slow machine the clock may have passed that minute by itself.
+        with suppress(FileNotFoundError):
+            offset_ns = max(offset_ns, int(os.readlink(tmp_path / "offset")))
         (tmp_path / "offset.tmp").symlink_to(str(offset_ns))
         (tmp_path / "offset.tmp").replace(tmp_path / "offset")
 
@@ -143,6 +151,26 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
             return causes.intersection(triggers or causes) and report
 
         return wait_until(read_report)
+
+    def plan_outage(outage, idle_minute):
+        """Return the trigger of the solve that brings the outage to every agent."""
+        # A solve that is open at the outage would restart with it, and leave nothing to request.
+        set_minute(idle_minute)
+        asyncio.run(wait_until_idle(trial.district.genesis, read_key_file(directory / "auditor.key")))
+        set_minute(outage.at_minute)
+        index = [site.id for site in scenario.sites].index(*outage.sites)
+        (state_directory,) = tmp_path.glob(f"*/site-{index:04}/state")
+        wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
+        start_ms = trial.scenario.convert_minute_to_ms(outage.at_minute)
+        plans = [item for item in read_timings()["solves"] if item["trigger"] != "correction"]
+        wait_for_set_points(outage.at_minute, "request", "drift", min_solve=plans[-1]["solve"])
+        is_requested = any(
+            item["trigger"] == "request"
+            and item["start_ms"] >= start_ms
+            and item["site_count"] - item["held_site_count"] == SITE_COUNT
+            for item in read_timings()["solves"]
+        )
+        return "request" if is_requested else "drift"
 
     set_minute(-10)
     with ExitStack() as stack:
@@ -171,15 +199,11 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         # The step takes the import past the contract.
         [step] = wait_for_set_points(0.2, "correction")["load_steps"]
         assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
-        # A solve that is open at the outage would restart with it, and leave nothing to request.
-        set_minute(3)
-        asyncio.run(wait_until_idle(trial.district.genesis, read_key_file(directory / "auditor.key")))
-        set_minute(5)
-        state_directory = tmp_path / "b" / "site-0003" / "state"
-        wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
-        # If the clock's step makes a drift solve due, that one serves the request under its own trigger.
-        plans = [item["solve"] for item in read_timings()["solves"] if item["trigger"] != "correction"]
-        wait_for_set_points(5, "request", "drift", min_solve=max(plans))
+        triggers = [plan_outage(OUTAGES[0], idle_minute=3)]
+        for outage in OUTAGES[1:]:
+            if "request" not in triggers:
+                triggers.append(plan_outage(outage, idle_minute=outage.at_minute - 0.4))
+        assert "request" in triggers
         for share in shares:
             share.terminate()
             assert share.wait(TIMEOUT_S) == 0

@@ -1,11 +1,15 @@
 """The dashboard in Chromium, on simulations with real validator processes."""
 
+import datetime
 import re
 import subprocess
+from time import monotonic
 
 import pytest
 from playwright.sync_api import expect
 
+from gridquorum.health.ledger import MAX_STALL_MS
+from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.simulation.events import DeviceOutage, ValidatorFault
 from tests.district.support import COMMAND, FULL, TIMEOUT_S, District, Size, wait_until
 from tests.gateway.support import (
@@ -21,6 +25,8 @@ from tests.gateway.support import (
 pytestmark = pytest.mark.district
 
 SIZE = Size(12, 4)
+# The API merges the statuses of validators that it has polled at different times.
+STATUS_SKEW_S = 5
 READ_STATE_SCRIPT = """() => {
     const find = (selector) => document.querySelector(selector);
     return {
@@ -58,6 +64,25 @@ def read_halted_state(page, api, labels):
     pytest.fail(f"the page shows {state}, and the API has {values}")
 
 
+def check_stall_start(answer, elapsed_s):
+    """The halt begins at the last block or at the next reading, and no time is skipped from then on.
+
+    `elapsed_s` is the wall time since before the fault.
+    """
+    block_s, stall_s, now_s = (
+        datetime.datetime.fromisoformat(answer[key]).timestamp()
+        for key in ("time", "stalled_since", "ledger_time")
+    )
+    is_halted = any(problem["code"] == "halted" for problem in answer["problems"])
+    assert is_halted * MAX_STALL_MS / 1000 <= now_s - stall_s <= elapsed_s
+    wall_time_before_stall_s = elapsed_s - (now_s - stall_s)
+    assert (
+        -STATUS_SKEW_S
+        <= stall_s - block_s
+        <= READING_PERIOD_MS / 1000 + wall_time_before_stall_s + STATUS_SKEW_S
+    )
+
+
 @pytest.mark.parametrize("mode", ["crash", "split", "withhold"])
 def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     district = District(tmp_path, SIZE)
@@ -65,10 +90,13 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     # Validators that withhold ignore half of all clients, by their random keys. Such a gateway
     # cannot tell a halt from a fault of its own network, unless both other validators report one.
     labels = "Halted since|No quorum, last block" if mode == "withhold" else "Halted since"
+    start_s = monotonic()
     with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
         load_dashboard(page, api)
         for _ in range(2):
             state, time, stall_time, is_answered = read_halted_state(page, api, labels)
+            if (answer := api.get_json("v1/district"))["stalled_since"]:
+                check_stall_start(answer, monotonic() - start_s)
             expected_labels = {f"Halted since {stall_time}"}
             if mode != "withhold":
                 assert stall_time == "00:06", "the fault begins in minute 6"
