@@ -9,7 +9,7 @@ import pytest
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE
-from gridquorum.simulation import account_unit, founding
+from gridquorum.simulation import account_unit, founding, in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
@@ -340,6 +340,23 @@ def test_range_does_not_shed_load(plant, cost_per_kwh, adder_micros):
     district, plans = list_published_plans(1, sites, parameters=parameters)
     assert min(plan.power_w[1, HEAT].min() for plan in plans) == pytest.approx(800_000, abs=TOLERANCE_W)
     assert max(plan.prices.max() for plan in plans) < PRICE_SCALE / 4 and not district.flags
+
+
+@pytest.mark.parametrize("adder_micros", [120_000, 3_000_000])
+@pytest.mark.parametrize("round_ms", [600, 1000])
+def test_range_does_not_shed_load_after_a_solve_that_had_no_time_to_retry(
+    round_ms, adder_micros, monkeypatch
+):
+    monkeypatch.setattr(in_process, "ROUND_MS", round_ms)
+    process = CurtailableLoad(market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=3)
+    works = create_site("works", create_load(600), process, electricity=(700, 0), heat=(1000, 0))
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=adder_micros))
+    district = start_district(
+        (create_grid_site(1000, 0), works, create_boiler_site(1000)), parameters=parameters
+    )
+    district.run_until(-1)
+    assert district.state.schedule.plan.power_w[1, HEAT] == pytest.approx(800_000, abs=TOLERANCE_W)
+    assert get_prices(district).max() < 0.25 and not district.flags
 
 
 @pytest.mark.parametrize("cost_per_kwh", [1.5, 3.5])

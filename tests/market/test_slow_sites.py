@@ -205,10 +205,10 @@ def test_repeat_of_an_overdue_solve_gives_way_to_drift():
     assert max(latencies_s) < 60
 
 
-@mark_known_bug("a meter without allowance waits for 45 s, which leaves too little time for a slow site")
-def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(monkeypatch):
+@pytest.mark.parametrize(("delay_ms", "step_s"), [(4500, 126), (4500, 140), (3000, 126), (1900, 126)])
+def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms, step_s, monkeypatch):
     monkeypatch.setattr(drift_trigger, "ALLOWANCE_BURST_COUNT", 1)
-    _, latencies_s = run_load_steps("grid", 4500, (120, 126))
+    _, latencies_s = run_load_steps("grid", delay_ms, (120, step_s))
     assert max(latencies_s) < 60
 
 

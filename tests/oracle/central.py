@@ -96,10 +96,12 @@ def build_district(scenario, inputs):
     return program, models, excesses_kw
 
 
-def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0)):
+def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0), price_spread=0.0):
     """Return the optimum for `inputs` (default: the first plan) within `imbalance_kw` of the target.
 
     The imbalance is bought at `imbalance_prices`, so among several optimal prices the result has the nearest.
+    It also costs `price_spread` of their magnitude in both directions. Where only a sum of prices is
+    determined, a difference is then shared among them, instead of falling on any one.
     """
     inputs = inputs or PlanInputs(scenario.start_interval)
     program, models, excesses_kw = build_district(scenario, inputs)
@@ -112,6 +114,11 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0
     for excess_kw, prices in zip(excesses_kw, imbalance_prices, strict=True):
         imbalance = program.add_variables(INTERVAL_COUNT, -imbalance_kw, imbalance_kw)
         program.add_cost(imbalance, DT * prices)
+        if price_spread:
+            magnitude = program.add_variables(INTERVAL_COUNT, 0.0, imbalance_kw)
+            program.add_cost(magnitude, DT * price_spread * np.abs(prices))
+            for sign in (1.0, -1.0):
+                program.require_between(imbalance * sign - magnitude, upper=0.0)
         balance_rows.append(program.require_zero(excess_kw - imbalance))
     solution = program.solve(SOLVER_TOLERANCE)
 

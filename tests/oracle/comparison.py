@@ -15,6 +15,8 @@ MAX_COST_GAP, MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR = 0.001, 0.002, 0.05
 ROUNDING_KW = 0.02
 # In units of account, in which a typical kWh costs 0.06 to 0.6. A price of 0 has no relative error.
 MIN_REFERENCE_PRICE = 0.06
+# Selects among the optimal prices. It counts towards MAX_PRICE_ERROR, and is not added to it.
+SHARED_PRICE_SPREAD = 0.01
 
 
 class Comparison(NamedTuple):
@@ -60,11 +62,12 @@ def measure_schedule(driver):
 def measure_price_error(driver, price_errors):
     """Return the largest of `price_errors`, unless that is a miss. Then return the distance from the nearest
     prices that are optimal for a target within the balance tolerance, since those are not unique."""
-    if price_errors.max() > MAX_PRICE_ERROR:
-        tolerance_kw = driver.scenario.balance_tolerance_kw
-        optimum = solve_central(driver.scenario, _describe_inputs(driver), tolerance_kw, _get_prices(driver))
-        price_errors = _compare_prices(driver, optimum)
-    return price_errors.max()
+    error, tolerance_kw = price_errors.max(), driver.scenario.balance_tolerance_kw
+    for spread in (0.0, SHARED_PRICE_SPREAD):
+        if error > MAX_PRICE_ERROR:
+            terms = _describe_inputs(driver), tolerance_kw, _get_prices(driver), spread
+            error = _compare_prices(driver, solve_central(driver.scenario, *terms)).max()
+    return error
 
 
 def _describe_inputs(driver):

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market import solve_lifecycle
-from gridquorum.market.solve_lifecycle import MAX_OVERDUE_REPEAT_COUNT
+from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
@@ -48,7 +48,9 @@ def test_search_does_not_end_at_inaccurate_prices(seed, solve_count):
         (39, 1000),
         (54, 1000),
         (31, 1000),
-        pytest.param(31, 1200, marks=mark_known_bug("every repeat is overdue")),
+        (31, 1200),
+        (31, 1500),
+        (225, 1500),
     ],
 )
 def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, round_ms, monkeypatch):
@@ -61,6 +63,7 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, round_ms,
         repeat_count += 1
         assert driver.run_solve("d", is_repeat=True).is_published
         assert repeat_count <= MAX_OVERDUE_REPEAT_COUNT
+    assert driver.state.warm_start.overdue_count == 0
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
 
 
@@ -79,8 +82,8 @@ def test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it(seed, solve
     assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
 
 
-@mark_known_bug("the error is an estimate, and misses one price that is 6.9% off here")
 def test_every_price_of_a_drift_solve_is_accurate():
+    """The premiums of the intervals that share a peak charge sum to slightly more than that charge."""
     assert [verdict for verdict in run_district(7017, 8, 40) if verdict.list_violations()] == []
 
 

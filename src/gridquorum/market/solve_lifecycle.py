@@ -56,6 +56,7 @@ from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.range_extensions import plan_scarcity_extension
+from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.requests import encode_terms
 from gridquorum.market.solve.shifts import (
     compute_price_thresholds,
@@ -74,8 +75,6 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
 SITES_PER_COLD_TIMEOUT: Final = 8000
-# An overdue solve's prices may be far off, so another goes on from them.
-MAX_OVERDUE_REPEAT_COUNT: Final = 3
 
 
 def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
@@ -85,11 +84,12 @@ def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int6
     if state.warm_start is None:
         timeout_ms *= 1 + len(state.standings) // SITES_PER_COLD_TIMEOUT
     task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
-    is_repeat = trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
+    if trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested:
+        task = _create_repeat_task(state, block, task)
     state = structs.replace(
         state, rolled_interval=first_interval, is_solve_requested=False, is_repeat_due=False
     )
-    state = _open_first_attempt(state, block, structs.replace(task, is_repeat=is_repeat))
+    state = _open_first_attempt(state, block, task)
     # The grace period would end before their first bids.
     return _await_sites(state, state.slow_sites, task.pacing_deadline_ms) if state.slow_sites else state
 
@@ -136,6 +136,18 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     return structs.replace(state, solve=solve)
 
 
+def _create_repeat_task(state: State, block: BlockInput, task: Task) -> Task:
+    repeat, is_trusted = state.repeat, _find_trusted_sites(state, block)[:, None, None]
+    return structs.replace(
+        task,
+        is_repeat=True,
+        search=repeat.search,
+        min_allowed_w=None if repeat.min_allowed_w is None else repeat.min_allowed_w * is_trusted,
+        overdue_count=state.warm_start.overdue_count if state.warm_start else 0,
+        range_extensions_w=tuple(item * is_trusted for item in repeat.range_extensions_w),
+    )
+
+
 def _open_first_attempt(state: State, block: BlockInput, task: Task) -> State:
     deadlines = None
     if state.warm_start is not None and not task.is_repeat:
@@ -166,6 +178,8 @@ def _open_solve(
         limits = _keep_ranges_in_force(state, block, limits, bounds_w, task.first_interval)
     for extension_w in task.range_extensions_w:
         limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
+    if task.min_allowed_w is not None:
+        limits = limits.add_excess((np.minimum(task.min_allowed_w, bounds_w) - limits.allowed_w).clip(0))
     contained_sites = get_quarantined_sites(cases)
     if task.containment is not None:
         np.copyto(standing_w, clip_to_range(standing_w, limits.metered_w), where=task.containment.is_clipped)
@@ -176,7 +190,7 @@ def _open_solve(
     margins = compute_margins(
         topology, list_limits(state, task.first_interval), errors_w, task.shift_w, task.margin_cuts
     )
-    correction, warm_start = None, state.warm_start
+    correction, warm_start = None, task.search or state.warm_start
     if task.correction is not None:
         correction, margins = plan_correction(
             state, task.correction, margins, limits, bounds_w, block.time_ms, task.deadline_ms
@@ -277,12 +291,14 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     if solve.correction is None and not state.roster.parameters.min_round_count:
         state = structs.replace(state, slow_sites=solve.list_overrunning_sites())
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
+    scarcity = _plan_scarcity_extension(state, solve, block)
     if lost_sites := list_lost_suppliers(solve):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
         # A restarted agent can answer only a solve with a new number.
         state = _open_solve(state, block, structs.replace(task, lost_sites=lost_sites))
-    elif scarcity := _plan_scarcity_extension(state, solve, block):
+    # A later retry might not finish, so the plan is then published and repeated.
+    elif scarcity and solve.time_ms < task.strict_deadline_ms:
         extension_w, failure = scarcity
         state = _retry_with_extension(state, block, task, extension_w)
     elif is_harmful.any():
@@ -305,8 +321,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
             state = structs.replace(
                 state, margin_cuts=task.margin_cuts, is_ramp_relaxed=task.ramp_retry_count > 0
             )
-            is_repeat_due = 0 < warm_start.overdue_count <= MAX_OVERDUE_REPEAT_COUNT
-            state = structs.replace(state, is_repeat_due=is_repeat_due)
+            repeat = plan_repeat(solve, warm_start.overdue_count, scarcity[0] if scarcity else None)
+            state = structs.replace(state, is_repeat_due=repeat is not None, repeat=repeat or Repeat())
         if plan.correction is None:
             state = _record_extensions(state, solve)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)

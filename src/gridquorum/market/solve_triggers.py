@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import find_due_correction, get_reading_deadline_ms, is_correction_expected
-from gridquorum.market.metering.drift_trigger import get_gathering_ms
+from gridquorum.market.metering.drift_trigger import SLOW_SOLVE_MS, get_gathering_ms, restore_allowances
 from gridquorum.market.metering.projection import MAX_READING_AGE_MS
 from gridquorum.market.solve.drift_deadlines import shorten_drift_deadlines
 from gridquorum.market.solve.solve import Solve
@@ -61,8 +61,21 @@ def start_due_solve(state: State, block: BlockInput) -> State:
     return start_shifted_solve(state, block, trigger)
 
 
+def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
+    """A slow solve leaves no time to wait for an allowance, and itself limits the rate of solves."""
+    metering = state.accounts.metering
+    # Only a large site paces a solve beyond its closing deadline.
+    is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.pacing.has_used_window
+    is_slow = is_paced or time_ms - solve.task.start_ms >= SLOW_SOLVE_MS
+    if not (is_slow and (metering.drift.trigger.allowance_times_ms > time_ms).any()):
+        return state
+    drift = replace(metering.drift, trigger=restore_allowances(metering.drift.trigger, time_ms))
+    return replace(state, accounts=replace(state.accounts, metering=replace(metering, drift=drift)))
+
+
 def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     """Replace the open `solve` if it is a repeat, and otherwise shorten it for the drift that is due."""
+    state = _restore_allowances(state, solve, block.time_ms)
     due_ms, task = state.accounts.metering.drift.trigger.due_ms, solve.task
     if due_ms is not None and due_ms <= block.time_ms and state.drift_wait_start_ms is None:
         state = replace(state, drift_wait_start_ms=block.time_ms)

@@ -18,6 +18,7 @@ from gridquorum.market.restrictions import Restrictions
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.market.verdicts import Histories
@@ -73,8 +74,9 @@ class State(Record, frozen=True):
     restrictions: Restrictions = ({},) * MARKET_COUNT
     histories: Histories = Histories()
     missed_solve: MissedSolve | None = None
-    # Whether the last solve was overdue, and is to be repeated.
+    # Whether the last solve ran out of time, and is to be repeated.
     is_repeat_due: bool = False
+    repeat: Repeat = Repeat()
     # Since when drift has been waiting for a solve that was open.
     drift_wait_start_ms: int | None = None
     # The slow sites of the last solve, if one of them missed a whole paced round.

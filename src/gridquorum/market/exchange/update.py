@@ -108,6 +108,8 @@ class WarmStart(Record, frozen=True):
     premiums: Premiums = ()
     # How many published solves in a row, up to this one, were overdue.
     overdue_count: int = 0
+    # The steps so far, if this is an unfinished search and no published plan.
+    step_count: int = 0
 
 
 class Requests(Struct, frozen=True):

@@ -6,6 +6,7 @@ passes the threshold. An energy in quarter Wh is also the power in W that causes
 
 Each solve spends the allowance of the meters that caused it. A meter without allowance is left out of the sum
 until it has one again, which takes ALLOWANCE_PERIOD_MS at most. It therefore delays no other meter's solve.
+That wait leaves no time for a slow solve, which therefore ends it (see `solve_triggers.py`).
 A meter with a backlog is left out in the same way, so that the backlog opens one solve and not one per block.
 
 In a large district the solve waits a moment for the other readings of the same step.
@@ -26,6 +27,7 @@ from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 ALLOWANCE_BURST_COUNT: Final = 24
 # Leaves 15 of the promised 60 s for the solve.
 ALLOWANCE_PERIOD_MS: Final = 45_000
+SLOW_SOLVE_MS: Final = 15_000
 # A backlog counts at the second multiple of this after its last part, so that many count together.
 BACKLOG_PERIOD_MS: Final = 10_000
 # A small fraction of what a second solve would cost; 0 below 1,000 sites.
@@ -110,6 +112,12 @@ def record_solve(trigger: DriftTrigger, time_ms: int) -> DriftTrigger:
         allowance_times_ms=trigger.allowance_times_ms.clip(full_ms) + ALLOWANCE_PERIOD_MS * is_charged,
         due_ms=None,
     )
+
+
+def restore_allowances(trigger: DriftTrigger, time_ms: int) -> DriftTrigger:
+    """Give each meter without allowance that for one solve."""
+    trigger = replace(trigger, allowance_times_ms=trigger.allowance_times_ms.clip(max=time_ms))
+    return replace(trigger, due_ms=_find_due_ms(trigger, time_ms))
 
 
 def record_trades(trigger: DriftTrigger, is_traded: Mask, power_w: Int64Array, time_ms: int) -> DriftTrigger:

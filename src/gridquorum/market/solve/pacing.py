@@ -59,6 +59,12 @@ class Pacing(Struct, frozen=True):
     def is_slow(self) -> Mask:
         return self.latencies_ms > 0
 
+    @property
+    def has_used_window(self) -> bool:
+        """Whether the last closed round lasted its whole collection window."""
+        times_ms = self.start_times_ms[-2:]
+        return times_ms[-1] - times_ms[0] >= PACED_ROUND_MS
+
     def is_active(self, time_ms: int) -> bool:
         return self.end_ms is not None and time_ms < self.end_ms
 

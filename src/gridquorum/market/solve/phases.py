@@ -27,7 +27,7 @@ Each block that closes a round admits its bids, measures the error of the standi
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, whatever the error, and admits no further site.
    Only a round with a smaller error still moves its prices.
-   Another solve then goes on from its prices (see `solve_lifecycle.py`). Drift that waits for a plan advances
+   Another solve then resumes its search (see `repeats.py`). Drift that waits for a plan advances
    that deadline (see `drift_deadlines.py`).
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
    maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
@@ -94,6 +94,7 @@ from gridquorum.market.solve.participation import (
     start_grace,
 )
 from gridquorum.market.solve.price_reset import find_unsupported_prices, reset_prices
+from gridquorum.market.solve.repeats import save_search
 from gridquorum.market.solve.solve import Phase, Progress, Solve
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
@@ -213,6 +214,8 @@ def close_round(
         progress = replace(progress, phase=Phase.SEARCHING)
     if reset := _plan_price_reset(solve, progress, accuracy, tolerance_w):
         progress = replace(progress, phase=Phase.SEARCHING)
+    if (solve.progress.phase, progress.phase) == (Phase.SEARCHING, Phase.OVERDUE):
+        solve = replace(solve, unfinished_search=save_search(solve))
     solve, admitted = replace(solve, progress=progress), solve.bids
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible
@@ -344,7 +347,7 @@ def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Sol
         return solve
     bids, is_adapted = solve.bids, is_step | ~_find_late_sites(solve)
     exchange = adapt_exchange(solve.exchange, observation, bids.previous, bids.has_previous, is_adapted)
-    if solve.progress.phase == Phase.SEARCHING and solve.progress.step_count >= DAMPED_STEP_COUNT:
+    if solve.progress.phase == Phase.SEARCHING and solve.total_step_count >= DAMPED_STEP_COUNT:
         exchange = replace(exchange, weights=damp_weights(solve.exchange.weights, exchange.weights))
     return replace(solve, exchange=exchange)
 

@@ -56,9 +56,7 @@ def plan_scarcity_extension(
     missed its rows, so its ranges only double, and only above `scarcity_price`.
     """
     prices = solve.progress.prices
-    # A later retry might not finish.
-    is_late = solve.time_ms >= solve.task.strict_deadline_ms
-    if solve.progress.phase != Phase.PUBLISHED or prices is None or is_late:
+    if solve.progress.phase != Phase.PUBLISHED or prices is None:
         return None
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():

@@ -94,8 +94,19 @@ class Task(Struct, frozen=True):
     ramp_retry_count: int = 0
     withdrawal_count: int = 0
     drift_deadlines: DriftDeadlines = DriftDeadlines()
-    # Whether it only refines an overdue solve, and gives way to any other.
+    # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
+    # The overdue search that it resumes, instead of starting from the last plan.
+    search: WarmStart | None = None
+    # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.
+    min_allowed_w: Int64Array | None = None
+    # How many published solves in a row before this repeat were overdue.
+    overdue_count: int = 0
+
+    @property
+    def start_ms(self) -> int:
+        """Of the first attempt, or of the last one that followed a withdrawal."""
+        return 2 * self.closing_deadline_ms - self.deadline_ms
 
     @property
     def strict_deadline_ms(self) -> int:
@@ -164,6 +175,8 @@ class Solve(Struct, frozen=True, dict=True):
     # Set by a failed publication check. Otherwise each further forger could restart the search once more.
     checks_signatures: bool = False
     failure_cause: FailureCause | None = None
+    # Where the search stood when it became overdue.
+    unfinished_search: WarmStart | None = None
 
     @property
     def site_count(self) -> int:
@@ -172,6 +185,11 @@ class Solve(Struct, frozen=True, dict=True):
     @property
     def is_cold(self) -> bool:
         return self.warm_start is None
+
+    @property
+    def total_step_count(self) -> int:
+        """Includes the steps of the search that it resumes."""
+        return self.progress.step_count + (self.task.search.step_count if self.task.search else 0)
 
     @property
     def is_slow(self) -> Mask:
@@ -336,8 +354,7 @@ class Solve(Struct, frozen=True, dict=True):
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
         is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
         terms = self.margins.published, self.correction, is_cut, curtailed_sites
-        earlier_count = self.warm_start.overdue_count if self.warm_start and task.is_repeat else 0
-        overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
+        overdue_count = (task.overdue_count + 1) * self.progress.is_published_overdue
         return (
             Plan(
                 self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms
