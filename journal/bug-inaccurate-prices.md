@@ -51,10 +51,11 @@ a bound with a quarter and then a sixteenth, and at 50% with an eighth and the h
 With an eighth of a scarcity price in the target, 1 of 1,800 solves of 150 fresh districts of up to 400 sites missed a bound (seed 6139): 2% of opportunity, where storage tied 12 intervals at a price of -40.
 With 1/32 it meets the bounds. With 1/64 it missed the cost by 0.17%, so that is partly chance.
 
-**Result:** Of 1,200 solves of 100 further districts of up to 40 sites, one missed a bound, so that run still exits 1. Eight warm solves of 400 sites took 25 rounds in the mean, and 34 before.
+**Result:** Of 1,200 solves of 100 further districts of up to 40 sites, one missed a bound. Eight warm solves of 400 sites took 25 rounds in the mean, and 34 before.
 
-**Still open:** In that one (seed 7017), a single price is 6.9% off, while the cost and the opportunity are within 0.003%. Its cause was not traced. Its test is expected to fail.
+That one (seed 7017) was the comparison's error. About 25 intervals shared a peak charge, and their prices summed to 0.15% more than an optimum allows. The central solver may take that difference from any of them,
+and took nearly all from one, which then seemed 6.9% off. `measure_price_error` now also asks for optimal prices that share such a difference. They are still the exact prices of a target within the tolerance, and the bound is unchanged.
 
 **Cost:** More rounds; see [the measurements](../docs/performance.md#accuracy). A correction waits for an open solve, so it can begin later.
 
-**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`. Seed 3099 is in `test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it`.
+**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`. Seed 3099 is in `test_scarcity_price_is_accurate_enough_for_the_site_that_sets_it`, and seed 7017 in `test_every_price_of_a_drift_solve_is_accurate`.

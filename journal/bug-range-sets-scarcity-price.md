@@ -12,14 +12,18 @@ the price is unusual (over 1.5 times the usual one plus the adder). A site that 
 doubled, and only at a scarcity price. Excluding sites with neither equipment nor credit was
 [undone](bug-repaired-standby-plant-locked-out.md).
 
+A solve that has used a quarter of its time cannot be retried safely, and its range shed load until the next solve: with rounds of 1 s, a works got 96 of 800 kW. Such a solve is now published and repeated at once with the wider range.
+The repeat keeps every site's range. Without that, the new works could draw only 143 kW, since its range followed the shed row.
+
 **Failed attempts:** Doubling at a scarcity price left a price of 0.8 instead of 0.07, and shed load where eight times the
 range was too little. Widening at an unusual price for every site let an energy centre that delivered nothing sell 718 kW again
 (`test_honest_site_that_misses_promises_obeys_its_cap`).
 
 **Cost:** Up to three more attempts per solve while that lasts. A supplier with equipment may then sell 64 times its range without
 credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pays.md) is charged. After missed rows a range can still
-set a price below the scarcity price, and any range can once the solve has used a quarter of its time.
+set a price below the scarcity price. A late solve's price is in force until its repeat is published.
 
-**Test:** `tests/market/test_imposed_limits.py`, `test_range_does_not_shed_load`.
+**Test:** `tests/market/test_imposed_limits.py`, `test_range_does_not_shed_load` and `test_range_does_not_shed_load_after_a_solve_that_had_no_time_to_retry`.
 
-What remains is shown by `test_range_does_not_set_the_price_after_missed_rows`, which is expected to fail.
+What remains is shown by `test_range_does_not_set_the_price_after_missed_rows`, which is expected to fail. At that roll, the boiler's meter has shown three missed rows and no repair, so its entries are those of a boiler that still delivers
+nothing. No rule can widen the one's range and not the other's.

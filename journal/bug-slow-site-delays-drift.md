@@ -18,10 +18,11 @@ quarter-hour, it was 56 s. On real processes, with a grid agent that took 4.5 s,
 
 **Rejected:** Restarting the open solve with the new shift discards the slow site's answers, and drift that keeps coming would postpone every plan.
 
-**Still open:** A meter that has spent its allowance of 24 solves waits up to 45 s before its drift is due, which leaves too little for a slow site. Counting that wait would let one lying meter make
-every drift solve overdue at once. Its test is expected to fail.
+A meter that had spent its allowance of 24 solves still waited up to 45 s before its drift was due, so a step took up to 85 s. That wait now ends once a solve has lasted 15 s, or a round has waited 2 s for a large site.
+In 24 runs with sites of 0.5 to 4.5 s, the slowest step then took 59 s. With the 15 s alone it took 65 s, and with 10 s alone 68 s. Counting the wait towards the deadlines would let one lying meter make
+every drift solve overdue at once.
 
 **Cost:** A shortened solve may be overdue, and its prices were up to 11% off until its repeat. That applies to any solve that needs over 15 s while drift is waiting. If a slow site falls silent, the next solve
-waits 10 s for it. The state has three more fields, and a failure one more cause.
+waits 10 s for it. The state has three more fields, and a failure one more cause. Where solves are slow, a lying meter can open one after another.
 
-**Test:** `tests/market/test_slow_sites.py`, `test_drift_is_planned_within_a_minute_although_a_solve_with_a_slow_site_is_open` and `test_repeat_of_an_overdue_solve_gives_way_to_drift`.
+**Test:** `tests/market/test_slow_sites.py`, `test_drift_is_planned_within_a_minute_although_a_solve_with_a_slow_site_is_open`, `test_drift_of_a_meter_without_allowance_is_planned_within_a_minute` and `test_repeat_of_an_overdue_solve_gives_way_to_drift`.
