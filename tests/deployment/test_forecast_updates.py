@@ -313,3 +313,66 @@ def test_refusal_of_a_stated_end_names_its_column(grid):
     forecasts.accept("test", create_forecast(START, 2000), START)
     with pytest.raises(InputError, match="remove the column 'contract end' if it is not the row's end"):
         forecasts.accept("test", b"start,contract end,base\n27.03.2027 23:00,31.12.2028,400", START)
+
+
+AUTUMN = int(datetime.datetime(2027, 10, 31, tzinfo=datetime.UTC).timestamp()) // INTERVAL_S
+
+
+def send_local_rows(grid, header, row, intervals):
+    """Berlin's repeated hour is from AUTUMN to AUTUMN + 8. Return the values of the four hours around it."""
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), AUTUMN - 8)
+    forecasts.accept("test", create_forecast(AUTUMN - 8, 2000), AUTUMN - 8)
+    times = ([datetime.datetime.fromtimestamp(n * INTERVAL_S, BERLIN) for n in (i, i + 1)] for i in intervals)
+    lines = (f"{row.format(*pair)},{400 + index}" for index, pair in enumerate(times))
+    forecasts.accept("test", "\n".join([f"{header},base", *lines]).encode(), AUTUMN - 8)
+    return list(forecasts.forecast.get_series("base", AUTUMN - 4, 16))
+
+
+@pytest.mark.parametrize(("header", "row"), [("start", "{0:%d.%m.%Y %R}"), ("end", "{1:%d.%m.%Y %R}")])
+def test_local_rows_may_begin_anywhere_in_a_repeated_hour(grid, header, row):
+    for offset in range(-2, 10):
+        values = send_local_rows(grid, header, row, range(AUTUMN + offset, AUTUMN + 48))
+        assert values == [2000] * (offset + 4) + list(range(400, 412 - offset)), offset
+
+
+@pytest.mark.parametrize("zone", ["%Z", "%z"])
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_zone_cells_settle_rows_within_a_repeated_hour(grid, zone, row_count):
+    for offset in range(8):
+        intervals = range(AUTUMN + offset, AUTUMN + offset + row_count)
+        values = send_local_rows(grid, "start,zone", f"{{0:%d.%m.%Y %R,{zone}}}", intervals)
+        assert values[offset + 3 : offset + 5 + row_count] == [2000, *range(400, 400 + row_count), 2000]
+
+
+@pytest.mark.parametrize("label", ["CET", "Europe/Berlin"])
+@pytest.mark.parametrize("row_count", [4, 12])
+def test_zone_cell_that_is_the_same_all_year_moves_no_row(grid, label, row_count):
+    intervals = range(AUTUMN - 2, AUTUMN - 2 + row_count)
+    values = send_local_rows(grid, "start,zone", f"{{0:%d.%m.%Y %R}},{label}", intervals)
+    assert values[2 : 3 + row_count] == [*range(400, 400 + row_count), 2000]
+
+
+def test_rows_that_could_be_in_either_repeated_hour_are_refused(grid):
+    with pytest.raises(InputError, match="occurs twice"):
+        send_local_rows(grid, "start", "{0:%d.%m.%Y %R}", range(AUTUMN + 4, AUTUMN + 8))
+
+
+@pytest.mark.parametrize("name", ["start", "end"])
+@pytest.mark.parametrize(
+    "cell", ["9999-12-31T23:45:00-05:00", "31/12/9999 00:00", "31.12.9999 23:45", "01.01.0001 00:00"]
+)
+def test_time_at_the_calendars_edge_is_refused(grid, name, cell):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    with pytest.raises(InputError, match="line 2"):
+        forecasts.accept("test", f"{name},base\n{cell},400".encode(), START)
+
+
+def test_date_order_of_a_clock_changes_day_follows_the_plan(grid):
+    zone = ZoneInfo("America/New_York")
+    start = int(datetime.datetime(2027, 11, 7, tzinfo=zone).timestamp()) // INTERVAL_S
+    forecasts = ForecastStore(replace(grid, timezone=zone), start - 1)
+    times = (datetime.datetime.fromtimestamp((start + 4 * n) * INTERVAL_S, zone) for n in range(25))
+    rows = (f"{time:%m/%d/%y %R},{400 + n}" for n, time in enumerate(times))
+    forecasts.accept("test", "\n".join(["timestamp,base", *rows]).encode(), start - 1)
+    assert list(forecasts.forecast.get_series("base", start, 100)[::4]) == list(range(400, 425))

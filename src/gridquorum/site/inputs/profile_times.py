@@ -2,7 +2,6 @@
 
 import datetime
 import re
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import pairwise
@@ -16,6 +15,7 @@ from gridquorum.config.text_files import quote_cell
 from gridquorum.config.times import load_timezone
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import FloatArray
+from gridquorum.site.inputs.local_times import SECOND, AmbiguousTimeError, convert_times, is_repeated
 from gridquorum.site.inputs.profile_format import DateOrder, ProfileFormat
 
 _DATE = re.compile(r"\s*(\d{4}[/.-]\d\d?[/.-]\d\d?|\d\d?[/.-]\d\d?[/.-]\d\d(\d\d)?\b|\d{8}T\d{4})")
@@ -48,7 +48,7 @@ _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": 
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
 _NAMED_OFFSET = re.compile(r"(?:UTC|GMT) ?([-+\N{MINUS SIGN}]) ?(\d\d?)(?::?(\d\d))?", re.IGNORECASE)
 _IANA_NAME = re.compile(r"[A-Z]\w+(?:/[A-Z][\w-]+)+")
-_SECOND, _DAY = datetime.timedelta(seconds=1), datetime.timedelta(days=1)
+_DAY = datetime.timedelta(days=1)
 
 
 class ZoneHint(NamedTuple):
@@ -285,14 +285,19 @@ class TimeParser:
             try:
                 times = self._resolve_midnights(self._parse_cells(order))
                 zone = self._choose_zone(times, local_zone, is_year_last)
-                self._check_zone_cells(times, zone)
+                readings.append(convert_times(times, self._read_zone_cells(times, zone), zone, self.is_end))
+            except AmbiguousTimeError:
+                problem = "occurs twice, since clocks go back; write ISO 8601 with an offset such as +01:00"
+                errors.append(self._build_error(0, problem))
             except InputError as error:
                 errors.append(error)
-                continue
-            readings.append(_convert_times(times, zone, self.is_end))
         if not readings:
             raise errors[0]
-        return min(readings, key=lambda seconds: (np.ptp(seconds), np.abs(seconds - plan_seconds).min()))
+        # One date's rows span an hour more or less if an order takes it for the day of a clock change.
+        min_span_s = 2 * _DAY.total_seconds()
+        return min(
+            readings, key=lambda item: (max(np.ptp(item), min_span_s), np.abs(item - plan_seconds).min())
+        )
 
     def _parse_cells(self, order: DateOrder) -> list[datetime.datetime]:
         times = []
@@ -302,6 +307,9 @@ class TimeParser:
             except (ValueError, OverflowError):
                 problem = "is not a timestamp; write ISO 8601 with an offset, such as 2027-01-11T07:30:00Z"
                 raise self._build_error(index, problem) from None
+            # A conversion between zones could overflow.
+            if times[-1].year in (datetime.MINYEAR, datetime.MAXYEAR):
+                raise self._build_error(index, "is in the calendar's first or last year; remove the row")
         return times
 
     def _resolve_midnights(self, times: list[datetime.datetime]) -> list[datetime.datetime]:
@@ -337,23 +345,34 @@ class TimeParser:
                 )
         return local_zone
 
-    def _check_zone_cells(self, times: Sequence[datetime.datetime], zone: datetime.tzinfo) -> None:
-        """Refuse a row whose own zone contradicts the default one."""
+    def _read_zone_cells(self, times: Sequence[datetime.datetime], zone: datetime.tzinfo) -> list[int | None]:
+        """Refuse a row whose own zone contradicts the default one. Return the folds that the cells settle."""
         stated_zones = {cell: _list_stated_zones(cell) for cell in set(self._zone_cells) - {""}}
+        folds: list[int | None] = [None] * len(times)
+        # CET names standard time, unless the file also has it in summer.
+        rows = zip(times, self._zone_cells, strict=True)
+        summer_cells = {cell for time, cell in rows if cell and time.replace(tzinfo=zone, fold=1).dst()}
         for index, (time, cell) in enumerate(zip(times, self._zone_cells, strict=True)):
             if time.tzinfo is not None or not stated_zones.get(cell):
                 continue
-            hints = [
-                ZoneHint(cell, set(), load_timezone(self._path, stated).utcoffset(time))
-                if isinstance(stated, str)
-                else stated
-                for stated in stated_zones[cell]
+            hints = [item for item in stated_zones[cell] if isinstance(item, ZoneHint)]
+            hints += [
+                ZoneHint(cell, set(), load_timezone(self._path, name).utcoffset(time.replace(fold=fold)))
+                for name in stated_zones[cell]
+                if isinstance(name, str)
+                for fold in ((0, 1) if "/" in name or cell in summer_cells else (1,))
             ]
             # A row that ends at a clock change may have the zone of either side.
-            candidates = (time, time.replace(fold=1), time - _SECOND)
-            if not any(hint.matches(item.replace(tzinfo=zone)) for item in candidates for hint in hints):
+            is_first, is_second, is_before = (
+                any(hint.matches(item.replace(tzinfo=zone)) for hint in hints)
+                for item in (time, time.replace(fold=1), time - SECOND)
+            )
+            if not (is_first or is_second or is_before):
                 problem = f"is in {quote_cell(cell)}, which is not {zone} time; declare the file's `timezone`"
                 raise self._build_error(index, problem)
+            if is_first != is_second and is_repeated(time, zone):
+                folds[index] = int(is_second)
+        return folds
 
     def _require_utc(self, times: Sequence[datetime.datetime], local_zone: ZoneInfo) -> datetime.tzinfo:
         for index, time in enumerate(times):
@@ -389,20 +408,3 @@ def _parse_time(text: str, order: DateOrder) -> datetime.datetime:
     offset = "Z" if match["offset"] in ("UTC", "GMT") else match["offset"] or ""
     midnight = f"{year}-{int(month):02}-{int(day):02}T00:{match['minutes'] or '00'}{offset}"
     return datetime.datetime.fromisoformat(midnight) + datetime.timedelta(hours=hour)
-
-
-def _convert_times(times: Sequence[datetime.datetime], zone: datetime.tzinfo, is_end: bool) -> FloatArray:
-    """Where clocks go back, the second row with a local time is the later instant."""
-    step = -1 if times[-1].replace(tzinfo=None) < times[0].replace(tzinfo=None) else 1
-    seen_times, counts = set(), Counter(times)
-    seconds = []
-    for time in times[::step]:
-        lead = datetime.timedelta()
-        if time.tzinfo is None:
-            is_repeated = time in seen_times
-            seen_times.add(time)
-            # The first row that ends at 03:00 may do so at the instant at which clocks go back to 02:00.
-            lead = _SECOND * (is_end and counts[time] > 1 and not is_repeated)
-            time = (time - lead).replace(tzinfo=zone, fold=is_repeated)
-        seconds.append(time.timestamp() + lead.total_seconds())
-    return np.array(seconds[::step])
