@@ -8,10 +8,15 @@ import pytest
 from gridquorum.protocol.encoding import encode_vector32, encode_vector64
 from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.site import specification as spec
+from gridquorum.site.control.records import write_site_record
+from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.live.savings_log import list_savings, prepare_day_write
 from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
 from tests.client.fake_ledger import create_genesis
 from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
-from tests.site.random_sites import START_INTERVAL
+from tests.site.random_sites import START_INTERVAL, UTC
+from tests.site.test_control import Site
+from tests.site.test_member_devices import create_session
 
 LOAD = spec.FixedLoad("electricity", 1.0, 100)
 TARIFF = Tariff(0.3, 0.05)
@@ -71,3 +76,29 @@ def test_day_is_stored_with_the_states_that_its_row_was_bid_from(is_held):
     header = SimpleNamespace(outcome=SimpleNamespace(schedule=None, open_solve=None, prices=b""))
     day = create_day_plan(create_genesis([1] * 4), planner, SimpleNamespace(row=row, header=header), None)
     assert (day and day.states) == (None if is_held else list(states))
+
+
+@pytest.mark.parametrize("is_bid", [False, True])
+def test_day_is_stored_with_the_reported_sessions(is_bid, tmp_path):
+    site, sessions = Site(spec.EvCharger(100, ())), (create_session(30, 180, 60),)
+    site.measure("ev_charger", sessions=sessions)
+    site.publish(START_INTERVAL + 1)
+    planner = site.controller.planner
+    planner.bid_problem = planner.bid_problem if is_bid else None
+    power_w = encode_vector32(planner.compute_draw_w(START_INTERVAL + 1))
+    prices = encode_vector64(create_vector(round(0.2 * PRICE_SCALE)))
+    row = SimpleNamespace(
+        first_interval=START_INTERVAL + 1, power_w=power_w, add_premiums=bytes, is_held=False
+    )
+    header = SimpleNamespace(outcome=SimpleNamespace(schedule=None, open_solve=None, prices=prices))
+    setup = SimpleNamespace(
+        genesis=create_genesis([1] * 4),
+        state_directory=tmp_path,
+        specification=planner.specification,
+        config=SimpleNamespace(optimizer=None, forecast=ProfileFormat()),
+        timezone=UTC,
+    )
+    write_site_record(tmp_path, site.controller.update_record())
+    prepare_day_write(setup, planner, SimpleNamespace(row=row, header=header))()
+    [day] = list_savings(setup, Tariff(0.2, 0.0), None, 1)
+    assert (day.cost, day.standalone_cost) == (12, 12)

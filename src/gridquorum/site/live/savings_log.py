@@ -60,7 +60,10 @@ def prepare_day_write(
     columns = {
         key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
     }
-    data = encode_versioned_file(_KIND, _StoredDay(plan, planner.specification, columns))
+    # Only the models have the sessions that were reported.
+    inputs = planner.timelines if planner.bid_problem is None else planner.bid_problem.devices
+    site = msgspec.structs.replace(planner.specification, devices=tuple(item.model.device for item in inputs))
+    data = encode_versioned_file(_KIND, _StoredDay(plan, site, columns))
     return partial(_write_day, path, data, paths[:-MAX_STORED_DAY_COUNT])
 
 
