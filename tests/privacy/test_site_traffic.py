@@ -96,7 +96,7 @@ async def test_site_sends_only_its_net_power_and_no_cost_device_or_load():
     assert {record: record.__struct_fields__ for record in records} == {
         Subscribe: ("site", "is_relay", "preferred_validators"),
         Submit: ("entry", "authenticator", "needs_receipt"),
-        SolveRequest: ("site", "sequence", "withdrawn_solve"),
+        SolveRequest: ("site", "sequence", "withdrawn_solve", "is_urgent"),
         Fallback: ("site", "sequence", "first_interval", "power_w"),
         Bid: ("site", "solve", "round", "power_w", "has_notice"),
     }

@@ -388,3 +388,14 @@ def test_mask_begins_when_the_district_has_grown(ledger):
         core.adopt_row(*publish_row(ledger))
         factors.append(core.planner.demand_cost_factor)
     assert factors[0] == 1 != factors[1] == factors[2]
+
+
+def test_outage_is_announced_after_a_request_that_no_solve_has_answered(ledger):
+    core = create_core(ledger, devices=[spec.FixedLoad("electricity", 1.0, 100)])
+    ledger.pending += core.answer_request(*open_round(ledger))
+    core.adopt_row(*publish_row(ledger))
+    core.controller.set_forecast(core.planner.forecast, is_material=True)
+    assert not core.request_solve(ledger.finalize()).payload.is_urgent
+    report_outage(core, "fixed_load")
+    assert core.request_solve(ledger.finalize()).payload.is_urgent
+    assert core.request_solve(ledger.finalize()) is None

@@ -580,3 +580,31 @@ def test_corrected_arrival_counts_the_energy_since_the_measurement_once():
     expected = site.controller.planner.project_states(START + 2)
     site.measure("ev_charger", sessions=(create_session(1, 60, 100),))
     assert site.controller.planner.project_states(START + 2) == pytest.approx(expected, abs=0.01)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_later_of_an_edit_and_a_report_sets_the_sessions(is_edited):
+    charger = spec.EvCharger(100, (create_session(30, 180, 10),))
+    site = Site(charger)
+    site.measure("ev_charger", sessions=(create_session(30, 180, 20),))
+    sessions = (create_session(30, 180, 60),) if is_edited else charger.sessions
+    site._devices = (spec.EvCharger(90, sessions),)
+    site.restart()
+    assert plan_charge_kwh(site) == pytest.approx(60 if is_edited else 20, abs=0.01)
+
+
+@pytest.mark.parametrize("minute", [59, 60, 600])
+def test_spike_is_refused_however_old_the_previous_measurement_is(minute):
+    site = Site(FREEZER)
+    site.measure("thermal_zone", temperature_c=-22)
+    site.set_minute(minute)
+    with pytest.raises(InputError, match="jumped from -22 to 85"):
+        site.measure("thermal_zone", temperature_c=85)
+
+
+def test_large_change_that_the_model_expects_is_no_spike():
+    site = Site(msgspec.structs.replace(FREEZER, capacitance_kwh_per_k=20))
+    site.measure("thermal_zone", temperature_c=-22, in_service=False)
+    site.set_minute(600)
+    site.measure("thermal_zone", temperature_c=9)
+    assert site.controller.record.devices["thermal_zone"].measured_state[0] == 9

@@ -36,7 +36,7 @@ def apply_declarations(
             if reason == Reason.OUT_OF_BOUNDS:
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
-                standings[site], reason = limit_request_rate(standings[site], time_ms)
+                standings[site], reason = limit_request_rate(standings[site], time_ms, payload.is_urgent)
                 state = _expect_site(state, site)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
                 if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:

@@ -15,6 +15,8 @@ Declaration = Fallback | BoundsChange | SolveRequest
 # A site may ask for this many solves at once, and then for one per period.
 MAX_REQUEST_BURST_COUNT: Final = 6
 REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
+# Only urgent requests have these in addition, so that routine ones never keep an outage from being planned.
+RESERVED_REQUEST_COUNT: Final = 2
 
 
 class SiteDeclarations(Record, frozen=True):
@@ -39,9 +41,11 @@ def apply_declaration(
     return standing, None
 
 
-def limit_request_rate(standing: SiteDeclarations, time_ms: int) -> tuple[SiteDeclarations, Reason | None]:
+def limit_request_rate(
+    standing: SiteDeclarations, time_ms: int, is_urgent: bool
+) -> tuple[SiteDeclarations, Reason | None]:
     end_ms = max(standing.request_debt_end_ms, time_ms) + REQUEST_PERIOD_MS
-    if end_ms > time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS:
+    if end_ms > time_ms + (MAX_REQUEST_BURST_COUNT + is_urgent * RESERVED_REQUEST_COUNT) * REQUEST_PERIOD_MS:
         return standing, Reason.RATE_LIMITED
     return structs.replace(standing, request_debt_end_ms=end_ms), None
 

@@ -60,6 +60,8 @@ class SolveRequest(Record, frozen=True, tag=4):
     sequence: Counter
     # The open solve, if the site can no longer follow its bids in it.
     withdrawn_solve: Counter | None = None
+    # Whether the site can no longer follow its row or bids, and may use the reserve of its allowance.
+    is_urgent: bool = False
 
 
 class Reading(Record, frozen=True, tag=5):

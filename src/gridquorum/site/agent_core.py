@@ -113,7 +113,7 @@ class AgentCore:
         self._offer_controls_kw: dict[int, FloatArray] = {}
         self._tariff_forecast: Forecast | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
-        self._is_change_announced = False
+        self._is_change_announced = self._is_outage_announced = False
         self._withdrawn_solve = 0
         self._held_request_times_ms: list[int] = []
         # The missed solve, or else the schedule in force, at the latest of those requests.
@@ -183,7 +183,7 @@ class AgentCore:
                 self.controller.record_correction_bid(
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
-            self._is_change_announced = False
+            self._is_change_announced = self._is_outage_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
@@ -260,15 +260,17 @@ class AgentCore:
         """Return a request if an input has changed or the site is held. `header` is the latest one."""
         if self.planner.has_left:
             return None
+        record, withdrawn_solve = self.controller.record, None
+        is_urgent = record.has_new_outage and not self._is_outage_announced
         if (solve := header.outcome.open_solve) is not None and self._must_withdraw(solve):
+            self._withdrawn_solve = withdrawn_solve = solve.solve
+            is_urgent = True
+        if is_urgent or (record.needs_solve and not self._is_change_announced):
             self._is_change_announced, self._fallback_review_interval = True, 0
-            self._withdrawn_solve = solve.solve
-            return self.sign_payload(SolveRequest(self.site, self.take_sequence(), solve.solve))
-        if self.controller.record.needs_solve and not self._is_change_announced:
-            self._is_change_announced, self._fallback_review_interval = True, 0
+            self._is_outage_announced |= is_urgent
         elif not self._request_solve_if_held(header):
             return None
-        return self.sign_payload(SolveRequest(self.site, self.take_sequence()))
+        return self.sign_payload(SolveRequest(self.site, self.take_sequence(), withdrawn_solve, is_urgent))
 
     def update_fallback(self) -> Entry | None:
         """Return a new fallback at the start, and when it has changed materially."""

@@ -33,7 +33,7 @@ from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
-from gridquorum.site.specification import Device, SiteSpecification, ThermalZone
+from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
@@ -140,7 +140,8 @@ class Controller:
 
     def freeze_inputs(self) -> None:
         """Call when a solve's problem is built, which then reflects every input so far."""
-        self.record.needs_solve, self.frozen_forecast = False, self.planner.forecast
+        self.record.needs_solve = self.record.has_new_outage = False
+        self.frozen_forecast = self.planner.forecast
         self._measurements.clear_surprises()
 
     def record_correction_bid(self, bid: CorrectionBid) -> None:
@@ -398,6 +399,9 @@ def _end_expired_outage(record: DeviceRecord, interval: int) -> None:
 
 def _set_definition(record: DeviceRecord, device: Device) -> None:
     """An override and an enforced hard limit follow an edit of the device's limits or rating."""
+    old = record.definition
+    if isinstance(device, EvCharger) and isinstance(old, EvCharger) and device.sessions != old.sessions:
+        record.sessions = None  # The edit is later than the report.
     if record.override is not None:
         record.override = device_inputs.limit_override(device, record.override)
     if isinstance(device, ThermalZone) and record.definition != device and record.protection is not None:

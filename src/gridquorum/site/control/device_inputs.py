@@ -21,9 +21,8 @@ MAX_CHARGE_PER_CAPACITY: Final = 1.05
 MAX_PEAK_PER_LIMIT: Final = 2.0
 # How far inside a hard limit the temperature must be before its enforcement ends.
 HYSTERESIS_K: Final = 0.25
-# A zone does not change this much within this time, but a sensor that resets reports 85 or 0.
+# A zone stays this near to its last measurement or its model, but a sensor that resets reports 85 or 0.
 SPIKE_K: Final = 20.0
-SPIKE_PERIOD_MS: Final = 4 * INTERVAL_MS
 
 _STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw")
 
@@ -111,16 +110,15 @@ def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bo
 def is_spike(
     temperature_c: float,
     time_ms: int,
-    previous: tuple[float, int],
+    known_c: tuple[float, float],
     unconfirmed: tuple[float, int] | None,
     band_c: Sequence[float],
 ) -> bool:
     """A jump needs a second measurement that agrees, unless it leads back to the comfort band."""
-    previous_c, previous_ms = previous
-    plausible_c, nearest_c = [previous_c], min(max(temperature_c, min(band_c)), max(band_c))
+    previous_c, modelled_c = known_c
+    plausible_c, nearest_c = [previous_c, modelled_c], min(max(temperature_c, min(band_c)), max(band_c))
     if abs(temperature_c - nearest_c) < max(min(band_c) - previous_c, previous_c - max(band_c)):
         plausible_c.append(nearest_c)
     if unconfirmed is not None and unconfirmed[1] < time_ms:  # A second delivery confirms nothing.
         plausible_c.append(unconfirmed[0])
-    is_jump = all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)
-    return is_jump and time_ms - previous_ms < SPIKE_PERIOD_MS
+    return all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)

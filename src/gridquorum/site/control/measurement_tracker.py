@@ -106,6 +106,7 @@ class MeasurementTracker:
             record.is_in_service, record.return_interval = is_in_service, return_interval
             self.planner.timelines[index].set_service(self.interval, is_in_service, return_interval)
             self.record.needs_solve = True
+            self.record.has_new_outage |= not is_in_service
 
     def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:
         timeline = self.planner.timelines[index]
@@ -146,7 +147,11 @@ class MeasurementTracker:
         unconfirmed = self._unconfirmed_states.pop(index, None)
         if isinstance(zone, ThermalZone) and record.measured_state is not None:
             band_c = [forecast.get_series(item, self.interval, 1)[0] for item in (zone.min_c, zone.max_c)]
-            if device_inputs.is_spike(temperature_c, measured_ms, record.measured_state, unconfirmed, band_c):
+            known_c = (
+                record.measured_state[0],
+                require_state(self.planner.project_states(self.interval)[index]),
+            )
+            if device_inputs.is_spike(temperature_c, measured_ms, known_c, unconfirmed, band_c):
                 self._unconfirmed_states[index] = temperature_c, measured_ms
                 raise InputError(
                     f"{location}: `temperature_c` jumped from {record.measured_state[0]:g} to "

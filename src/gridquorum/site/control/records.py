@@ -142,6 +142,8 @@ class SiteRecord(msgspec.Struct):
     devices_digest: bytes = b""
     # Whether an input has changed so much since the latest solve that it should not wait for the next roll.
     needs_solve: bool = False
+    # Whether such an input has taken a device out of service, or has changed its return.
+    has_new_outage: bool = False
     # The site has missed no schedule up to this height that still binds.
     complete_height: int = 0
     # From before a large step that no schedule has confirmed.
