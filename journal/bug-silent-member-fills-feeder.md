@@ -1,22 +1,21 @@
-# A silent member on a congested feeder fails every roll
+# A silent member on a congested feeder failed every roll
 
 **Found by** the core tester, a model.
 
 **Symptom.** A curtailable load took what its neighbour left of a feeder's limit, and then its agent fell silent.
 The neighbour's fixed load was 5 kW higher on the next day. Every roll of the district failed as `infeasible`,
-over an interval that was 24 hours ahead. The last schedule stayed in force, and each failure named the silent site.
+over an interval that was 24 hours ahead. At the grid's limit, an overload within the tolerance was published at 256 instead.
 
-**Cause.** The fallback repeats a row that filled the feeder. Both sites are within their metered ranges, so no
-retry cuts either.
+**Cause.** The fallback repeats a row that filled the limit. Both sites are within their metered ranges, so no retry cut either.
 
-**Open.** No fix was implemented, because each candidate breaks another rule:
-- Cutting either row refuses a value within a signed meter history. The silent site would not learn of its cut, so
-  the schedule would keep the limit only nominally, and a neighbour's false need could take its capacity.
-- Cutting only the fallback, which is not traded yet, has the same defects a day later. It does not help if the
-  neighbour's load rises within the last schedule.
-- A tolerance for feeders publishes a schedule beyond a signed limit.
+**Fix.** A retry cuts the silent sites' fallbacks by 9/8 of the overload, in the intervals that no schedule has covered (`solve/fallback_cuts.py`).
+The values are marked as cut, so they bear no fee, and the site's first bid replaces them.
 
-A site would have to sign its flexibility in advance, as the grid connection does with its offer.
+**Cost.** One to three more attempts per roll. A site that stays silent for the whole day does not learn of its cut, so the schedule then keeps
+the limit only nominally. A failed roll would not have kept it either, and would have left the other sites without a plan.
 
-**Test.** `test_silent_member_on_a_congested_feeder_fails_no_roll` in `tests/market/test_missed_solves.py`. Its
-silent case is expected to fail.
+**Still open.** A traded row is not cut, since the site will follow it. A silent generator's fallback is not raised: that would sell supply
+which nobody has offered. In both cases the limit really cannot be kept without that agent, and the failure names it.
+
+**Tests.** `tests/market/test_missed_solves.py`: `test_silent_member_on_a_congested_feeder_fails_no_roll`,
+`test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns`, and `test_silent_generator_on_a_congested_feeder_fails_no_roll`, which is expected to fail.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.simulation.events import SiteSilent
+from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
 from tests.market.limited_district import GRID, LIMIT_KW, create_limited_scenario, list_imports_kw
 from tests.market.test_correction_bills import create_step_scenario
@@ -55,3 +56,16 @@ def test_grid_limit_out_of_reach_is_given_up_beside_a_given_up_feeder():
     scenario = replace(create_step_scenario(610, 30), events=(create_step(500, 16, 30),))
     ends = list_corrections(run_step(scenario, 16, 18))
     assert any(end.failure and end.failure.feeder is None and not end.is_retried for end in ends)
+
+
+def test_feeder_at_its_limit_gets_no_scarcity_price_in_a_correction_of_the_grid():
+    """The step takes the rigid feeder to 100 W below its limit, and the grid beyond its own."""
+    district = run_step(create_step_scenario(900.1, 30), 16, 18)
+    assert [end.failure for end in list_corrections(district)] == [None]
+    assert district.state.schedule.plan.premiums == ()
+
+
+def test_load_within_the_slack_of_its_feeder_s_limit_gets_no_scarcity_price():
+    district = InProcessDistrict(create_limited_scenario("feeder", (), plant_kw=LIMIT_KW - 0.2))
+    district.run_until(1)
+    assert district.state.schedule.plan.premiums == ()

@@ -6,12 +6,18 @@ from msgspec.structs import replace
 
 from gridquorum.market.exchange import accuracy
 from gridquorum.protocol.outcome import FailureCause, Trigger
-from gridquorum.protocol.units import ELECTRICITY, HORIZON
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, SiteSilent, SiteSlow
-from gridquorum.site.specification import CurtailableLoad, Generator
+from gridquorum.site.specification import CurtailableLoad, Generator, Storage
 from tests.known_bugs import mark_known_bug
-from tests.market.limited_district import create_limited_scenario
+from tests.market.limited_district import (
+    FLEXIBLE_SITE,
+    LIMIT_KINDS,
+    LIMIT_KW,
+    create_limited_scenario,
+    get_planned_flows_kw,
+)
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -22,6 +28,7 @@ from tests.market.plant_district import (
 )
 
 GRID, WORKS = range(2)
+PROCESS = CurtailableLoad("electricity", 1.0, 600, 0.0, cost_per_kwh=0.6)
 OUTAGE = DeviceOutage(sites=("works",), device_type="generator", at_minute=2)
 
 
@@ -113,18 +120,49 @@ def test_solve_without_any_bid_ends_early_and_is_repeated_with_every_site():
     assert district.state.schedule.plan.first_interval == district.state.rolled_interval
 
 
-@pytest.mark.parametrize(
-    "is_silent",
-    [False, pytest.param(True, marks=mark_known_bug("no retry cuts a fallback within its metered range"))],
-)
+def start_congested_district(kind, silence, rise_kw=5.0, neighbour_devices=(), device=PROCESS):
+    """The flexible site takes what the plant leaves of the limit. The plant's load rises on the next day."""
+    scenario = create_limited_scenario(kind, [device], events=silence)
+    scenario.forecast.columns["load"] = np.where(np.arange(3 * HORIZON) <= HORIZON, 500.0, 500.0 + rise_kw)
+    plant = replace(scenario.sites[0], devices=(create_load(1, profile="load"), *neighbour_devices))
+    return in_process.InProcessDistrict(replace(scenario, sites=(plant, *scenario.sites[1:])))
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
 def test_silent_member_on_a_congested_feeder_fails_no_roll(is_silent):
-    scenario = create_limited_scenario(
-        "feeder",
-        [CurtailableLoad("electricity", 1.0, 600, 0.0, cost_per_kwh=0.6)],
-        events=(SiteSilent(sites=("flexible",), at_minute=5),) * is_silent,
-    )
-    scenario.forecast.columns["load"] = np.where(np.arange(3 * HORIZON) <= HORIZON, 500.0, 505.0)
-    plant = replace(scenario.sites[0], devices=(create_load(1, profile="load"),))
-    district = in_process.InProcessDistrict(replace(scenario, sites=(plant, *scenario.sites[1:])))
+    district = start_congested_district("feeder", (SiteSilent(sites=("flexible",), at_minute=5),) * is_silent)
     district.run_until(32)
+    assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize("devices", [(), (Storage("electricity", 5, 100, 2),)], ids=["rigid", "store"])
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize("rise_kw", [9.5, 60])
+def test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns(kind, devices, rise_kw):
+    silence = SiteSilent(sites=("flexible",), at_minute=5, duration_minutes=60)
+    district = start_congested_district(kind, (silence,), rise_kw, devices)
+    for minute in (16, 31, 46, 61):
+        district.run_until(minute)
+        plan = district.state.schedule.plan
+        is_risen = np.arange(HORIZON) >= HORIZON - minute // 15
+        row_kw = plan.power_w[FLEXIBLE_SITE, 0] / 1000
+        assert row_kw[~is_risen] == pytest.approx(500, abs=25)
+        assert (row_kw[is_risen] > 480 - rise_kw).all()
+        assert get_planned_flows_kw(district).max() <= LIMIT_KW + 10 * (kind == "grid")
+        is_cut = np.zeros(HORIZON, np.bool_) if plan.is_cut is None else plan.is_cut[FLEXIBLE_SITE, 0]
+        # A store can cover the first intervals of a small rise.
+        assert not is_cut[~is_risen].any() and (is_cut[is_risen].all() or (devices and rise_kw < 20))
+        assert max(np.abs(prices).max() for _, prices in (*plan.premiums, (0, plan.prices))) < PRICE_SCALE
+    district.run_until(66)
+    assert district.state.schedule.plan.is_cut is None
+    assert list_final_failures(district) == []
+
+
+@mark_known_bug("no retry may raise a silent site's supply")
+def test_silent_generator_on_a_congested_feeder_fails_no_roll():
+    silence = SiteSilent(sites=("flexible",), at_minute=5)
+    district = start_congested_district(
+        "feeder", (silence,), 60, [create_load(600)], Generator("electricity", 400, 0.6)
+    )
+    district.run_until(16)
     assert list_final_failures(district) == []

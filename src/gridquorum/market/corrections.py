@@ -27,7 +27,7 @@ from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import get_flagged_sites
 from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, find_excesses, measure_range
-from gridquorum.market.exchange.zones import UNLIMITED_W
+from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W
 from gridquorum.market.limits import list_current_limits
 from gridquorum.market.margins import Margins
 from gridquorum.market.members.topology import Topology
@@ -174,10 +174,13 @@ def plan_correction(
     excess_w = projection.flows_w + finite_w // GUARD_DIVISOR * guard_ms // FULL_GUARD_MS - scheduled_w
     # Of a limit that has fallen below the rows in force, what is out of reach stays exceeded.
     overloads_w = (scheduled_w - limits_w).clip(0) * (PPM - task.share_ppm * task.is_threatened) // PPM
+    # A feeder that needs no relief must not have to clear a solve's slack, which would set its price.
+    slack_w = np.maximum(finite_w // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W)
+    slack_w[GRID_LIMIT] = 0
     margins_w = np.where(
         task.is_threatened,
         scheduled_w + excess_w * task.share_ppm // PPM - sums_w - overloads_w,
-        np.minimum(projection.flows_w, limits_w) - sums_w,
+        np.minimum(projection.flows_w, limits_w - slack_w) - sums_w,
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
     margins = margins.replace_first_interval(limits_w, margins_w.clip(-overloads_w, finite_w))

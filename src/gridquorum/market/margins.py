@@ -29,6 +29,8 @@ class MarginCuts(Record, frozen=True):
     removed_limits: tuple[int, ...] = ()
     # These keep their allowance for losses and for the shift.
     reduced_limits: tuple[int, ...] = ()
+    # The feeders whose sites cannot leave the usual slack of `exchange/zones.py`.
+    full_feeders: tuple[int, ...] = ()
 
 
 class Margins(Struct, frozen=True):
@@ -40,6 +42,7 @@ class Margins(Struct, frozen=True):
     published: tuple[Margin, ...]
     # The part of `margins_w` that the usual error adds to the losses.
     errors_w: Int64Array
+    full_feeders: tuple[int, ...]
 
     @property
     def grid_margins_w(self) -> Int64Array:
@@ -50,7 +53,7 @@ class Margins(Struct, frozen=True):
     def create_zones(self, topology: Topology) -> Zones:
         ranges_w = (self.limits_w - self.margins_w) * DIRECTION_SIGNS[:, None]
         by_feeder = dict(zip((self.limits[1:] - 1).tolist(), ranges_w[1:].swapaxes(1, 2), strict=True))
-        return Zones.create(topology.meter_feeders[: topology.site_count], by_feeder)
+        return Zones.create(topology.meter_feeders[: topology.site_count], by_feeder, self.full_feeders)
 
     def find_excesses(self, topology: Topology, power_w: Int64Array) -> Int64Array:
         """Return how far the sites' vectors reach into each margin; negative where they leave room."""
@@ -104,4 +107,4 @@ def compute_margins(
         Margin(int(limits[row]) - 1 if row else None, market, *usual_w[row, market, [DRAW, SUPPLY]].tolist())
         for row, market in np.argwhere(margins_w.any((2, 3))).tolist()
     )
-    return Margins(limits, stacked_w, margins_w, published, uncertain_w)
+    return Margins(limits, stacked_w, margins_w, published, uncertain_w, cuts.full_feeders)

@@ -51,6 +51,7 @@ from gridquorum.market.solve.failures import (
     plan_range_extension,
     relax_ramps,
 )
+from gridquorum.market.solve.fallback_cuts import apply_fallback_cuts, plan_fallback_cuts
 from gridquorum.market.solve.margin_retries import plan_margin_reduction, plan_margin_removal
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
@@ -201,6 +202,7 @@ def _open_solve(
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
     held_w = clip_to_range(standing_w, limits.held_w, out=standing_w)
+    apply_fallback_cuts(task, held_w)
     if correction is not None:
         held_w[..., 0] = correction.expected_w
     bids = BidTable.create(bounds_w, held_w, limits, correction is not None and correction.is_single_interval)
@@ -307,6 +309,13 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     elif reduction := plan_margin_reduction(state.roster.topology, solve):
         cuts, failure = reduction
         state = _open_solve(state, block, structs.replace(task, margin_cuts=cuts))
+    elif (
+        solve.failure_cause is None
+        and solve.has_time_for_retry
+        and (fallback_cuts := _plan_fallback_cuts(state, solve))
+    ):
+        retry, failure = fallback_cuts
+        state = _open_solve(state, block, retry)
     elif result := solve.get_result():
         plan, warm_start = result
         if state.schedule is not None:
@@ -408,9 +417,7 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         state, retry = relax_correction(state, task.correction, solve, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
-    covered_count = (
-        state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
-    )
+    covered_count = _count_covered_intervals(state, task)
     is_unannounced = find_unannounced_departures(solve, state.standings, covered_count, tolerance_w)
     is_suspended = find_suspended_sites(accounts.credit, interval)
     containment = plan_containment(solve, is_suspended, is_unannounced, tolerance_w)
@@ -429,6 +436,8 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         return _open_solve(state, block, relaxed_task)
     if containment is not None:
         return _open_solve(state, block, structs.replace(task, containment=containment))
+    if fallback_cuts := _plan_fallback_cuts(state, solve):
+        return _open_solve(state, block, fallback_cuts[0])
     if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
         return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
@@ -439,6 +448,17 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         state.roster.topology, accounts, failure, task.first_interval, *vectors_w, prices, imbalances_w
     )
     return structs.replace(state, accounts=accounts)
+
+
+def _count_covered_intervals(state: State, task: Task) -> int:
+    """Return how many of the first intervals of `task` the last schedule covers."""
+    return state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
+
+
+def _plan_fallback_cuts(state: State, solve: Solve) -> tuple[Task, SolveFailure] | None:
+    return plan_fallback_cuts(
+        solve, state.roster.topology.grid_sites, _count_covered_intervals(state, solve.task)
+    )
 
 
 def _find_trusted_sites(state: State, block: BlockInput) -> Mask:

@@ -95,6 +95,10 @@ def _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict):
         if is_within_range(row.power_w[0], offered_w):
             verdict.count("offered rows")
             expected_w[0] = row.power_w[0]
+        if previous_row and row.is_cut is not None:  # A retry may cut a fallback, but no traded interval.
+            is_untraded = np.arange(-wire.HORIZON, 0) >= previous_row.first_interval - row.first_interval
+            is_reduced = row.power_w == row.power_w.clip(expected_w.clip(max=0), expected_w.clip(0))
+            expected_w = np.where(row.is_cut & is_untraded & is_reduced, row.power_w, expected_w)
         if solve.is_correction:  # `check_corrections` checks that value.
             expected_w[:, 0] = row.power_w[:, 0]
             expected_w[:, 1:] *= not solve.is_amendment

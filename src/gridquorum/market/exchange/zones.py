@@ -6,7 +6,7 @@ price, and that limit as its target. All other zones form one *pool*, with the r
 Arrays by zone begin with the zone, and a pool's value stands in each of its zones.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, Final, TypeVar, cast
 
 import numpy as np
@@ -21,6 +21,8 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_
 UNLIMITED_W: Final = 1 << 60
 # A solve aims this share of a limit below it, so that it can end without an overload.
 LIMIT_SLACK_DIVISOR: Final = 2000
+# A retry divides that slack by this where it has set the price.
+SLACK_REDUCTION_DIVISOR: Final = 8
 # It aims at least this far below. The rounding of the rows may pass a smaller limit, such as 0, by the rest.
 MIN_TOLERANCE_W: Final = 100
 MAX_CLEARING_ITERATION_COUNT: Final = 16
@@ -42,14 +44,21 @@ class Zones(Struct, frozen=True):
     upper_tolerance_w: Int64Array
 
     @classmethod
-    def create(cls, site_feeders: Int64Array, limits_w: Mapping[int, Int64Array]) -> "Zones":
-        """`limits_w` has each limited feeder's lowest and highest flow. A site without a feeder has -1."""
+    def create(
+        cls, site_feeders: Int64Array, limits_w: Mapping[int, Int64Array], full_feeders: Collection[int] = ()
+    ) -> "Zones":
+        """`limits_w` has each limited feeder's lowest and highest flow. A site without a feeder has -1.
+
+        `full_feeders` get the reduced slack.
+        """
         feeders = tuple(sorted(limits_w))
         unlimited_w = np.broadcast_to(
             np.array([-UNLIMITED_W, UNLIMITED_W])[:, None, None], (2, *VECTOR_SHAPE)
         )
         bounds_w = np.stack([unlimited_w, *(limits_w[feeder] for feeder in feeders)], 1)
-        slack_w = np.maximum(np.abs(bounds_w) // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W * (bounds_w != 0))
+        slack_w = np.abs(bounds_w) // LIMIT_SLACK_DIVISOR
+        slack_w[:, np.array([False, *(item in full_feeders for item in feeders)])] //= SLACK_REDUCTION_DIVISOR
+        slack_w = np.maximum(slack_w, MIN_TOLERANCE_W * (bounds_w != 0))
         slack_w = np.minimum(slack_w, np.abs(bounds_w))
         zone_by_feeder = np.zeros(max((int(site_feeders.max()), *feeders)) + 2, np.int64)
         zone_by_feeder[list(feeders)] = np.arange(1, len(feeders) + 1)

@@ -9,6 +9,7 @@ from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS
 from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.units import Int64Array
 
 
 def plan_margin_removal(topology: Topology, solve: Solve) -> MarginCuts | None:
@@ -28,14 +29,44 @@ def plan_margin_removal(topology: Topology, solve: Solve) -> MarginCuts | None:
 
 
 def plan_margin_reduction(topology: Topology, solve: Solve) -> tuple[MarginCuts, SolveFailure] | None:
-    """Return the cuts and the failure of a balanced solve, if an allowance for errors binds in scarcity.
-
-    The allowance for losses stays, since they are certain.
-    """
-    task, margins, prices = solve.task, solve.margins, solve.progress.prices
-    if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.correction:
+    """Return the cuts and the failure of a balanced solve, if an allowance binds in scarcity."""
+    prices = solve.progress.prices
+    if (
+        solve.progress.phase != Phase.PUBLISHED
+        or prices is None
+        or solve.correction
+        or not solve.has_time_for_retry
+    ):
         return None
-    if task.margin_cuts.reduced_limits or not solve.has_time_for_retry or not margins.errors_w.any():
+    return _plan_error_removal(topology, solve, prices) or _plan_slack_reduction(topology, solve, prices)
+
+
+def _plan_slack_reduction(
+    topology: Topology, solve: Solve, prices: Int64Array
+) -> tuple[MarginCuts, SolveFailure] | None:
+    """A flow that cannot leave a feeder's slack raises the price to its maximum, within the limit."""
+    zones, cuts = solve.exchange.zones, solve.task.margin_cuts
+    flow_w = zones.sum_rows(solve.bids.answers.power_w)
+    excess_w = flow_w - flow_w.clip(zones.lower_w, zones.upper_w)
+    threshold, cap = compute_price_thresholds(topology)
+    # A real cost could otherwise cause a retry of every solve.
+    if solve.warm_start and any(np.abs(item).max() > threshold for _, item in solve.warm_start.premiums):
+        threshold = cap
+    excess_w *= (prices - prices[0]) * np.sign(excess_w) > threshold
+    if cuts.full_feeders or not excess_w.any():
+        return None
+    feeders = tuple(zones.feeders[zone - 1] for zone in np.flatnonzero(excess_w.any((1, 2))).tolist())
+    zone, market, offset = map(int, np.unravel_index(np.abs(excess_w).argmax(), excess_w.shape))
+    failure = SolveFailure(market, solve.task.first_interval + offset, int(excess_w[zone, market, offset]))
+    return replace(cuts, full_feeders=feeders), failure
+
+
+def _plan_error_removal(
+    topology: Topology, solve: Solve, prices: Int64Array
+) -> tuple[MarginCuts, SolveFailure] | None:
+    """The allowance for losses stays, since they are certain."""
+    task, margins = solve.task, solve.margins
+    if task.margin_cuts.reduced_limits or not margins.errors_w.any():
         return None
     zones = {1 + feeder: zone for zone, feeder in enumerate(solve.exchange.zones.feeders, 1)}
     limit_prices = prices[[zones.get(limit, 0) for limit in margins.limits.tolist()]]

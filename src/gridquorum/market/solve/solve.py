@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
@@ -92,6 +92,9 @@ class Task(Struct, frozen=True):
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
     ramp_retry_count: int = 0
+    # By silent site: what the retries so far have taken off its held vector.
+    fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
+    fallback_cut_count: int = 0
     withdrawal_count: int = 0
     drift_deadlines: DriftDeadlines = DriftDeadlines()
     # Whether it only refines a published solve, and gives way to any other.
@@ -353,6 +356,10 @@ class Solve(Struct, frozen=True, dict=True):
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
         is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
+        for site, cut_w in task.fallback_cuts_w.items():
+            if self.bids.is_silent[site]:
+                is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
+                is_cut[site] |= cut_w != 0
         terms = self.margins.published, self.correction, is_cut, curtailed_sites
         overdue_count = (task.overdue_count + 1) * self.progress.is_published_overdue
         return (

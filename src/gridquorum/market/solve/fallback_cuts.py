@@ -1,0 +1,81 @@
+"""A silent site's fallback is no trade yet, so it gives way before it fails every roll at a limit.
+
+The site does not learn of the cut. But without a new schedule it would follow its fallback too, and no other
+site would relieve the limit. Its first bid replaces the cut row.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.solve.failures import find_failing_excesses
+from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.units import HEAT, HORIZON, Int64Array
+
+MAX_FALLBACK_CUT_COUNT: Final = 3
+# A cut exceeds the overload by this fraction. With no room to spare, the price would stay at its maximum.
+RESERVE_DIVISOR: Final = 8
+
+
+def plan_fallback_cuts(
+    solve: Solve, grid_sites: Sequence[int], covered_count: int
+) -> tuple[Task, SolveFailure] | None:
+    """Return a retry that cuts the fallbacks which overload a feeder or the grid connection, and its cause.
+
+    An overload within the balance tolerance counts too, since it would be published at the maximum price.
+    The last schedule covers the solve's first `covered_count` intervals.
+    """
+    task, bids, zones = solve.task, solve.bids, solve.exchange.zones
+    if task.fallback_cut_count >= MAX_FALLBACK_CUT_COUNT or solve.correction or not bids.is_silent.any():
+        return None
+    excess_w = find_failing_excesses(solve, 0)
+    excess_w *= 2 * solve.exchange.requests.zone_prices * np.sign(excess_w) > solve.exchange.max_price
+    # The shift gives way first.
+    excess_w[0] = (excess_w[0] + task.shift_w).clip(excess_w[0].clip(max=0), excess_w[0].clip(0))
+    # An imbalance beside a held grid connection, or in heat, is no overload.
+    excess_w[0] *= bool(((bids.accepted_rounds > 0) | solve.is_at_offer)[list(grid_sites)].any())
+    excess_w[0, HEAT] = 0
+    is_eligible = bids.is_silent
+    is_eligible[list(grid_sites)] = False
+    cuts_w = dict(task.fallback_cuts_w)
+    is_cut = np.zeros(excess_w.shape, np.bool_)
+    for zone in np.flatnonzero(excess_w.any((1, 2))).tolist():
+        sites = np.flatnonzero(is_eligible & ((zones.site_zones == zone) | (zone == 0)))
+        fallbacks_w = bids.held_w[sites] * (np.arange(HORIZON) >= covered_count)
+        for site, cut_w in zip(sites.tolist(), _share_excess(excess_w[zone], fallbacks_w), strict=True):
+            if cut_w.any():
+                cuts_w[site] = cuts_w.get(site, 0) + cut_w
+                is_cut[zone] |= cut_w != 0
+    if not is_cut.any():
+        return None
+    zone, market, offset = map(int, np.unravel_index(np.abs(excess_w * is_cut).argmax(), excess_w.shape))
+    failure = SolveFailure(market, task.first_interval + offset, int(excess_w[zone, market, offset]))
+    return replace(task, fallback_cuts_w=cuts_w, fallback_cut_count=task.fallback_cut_count + 1), failure
+
+
+def apply_fallback_cuts(task: Task, held_w: Int64Array) -> None:
+    """Subtract the cuts in place. None changes the sign of a value, which a range may have reduced since."""
+    for site, cut_w in task.fallback_cuts_w.items():
+        held_w[site] -= cut_w.clip(held_w[site].clip(max=0), held_w[site].clip(0))
+
+
+def _share_excess(excess_w: Int64Array, fallbacks_w: Int64Array) -> Int64Array:
+    """Return each site's cut, in proportion to what its fallback adds to `excess_w`.
+
+    A store spreads an overload over other intervals, so their excesses count too.
+    """
+    signs = np.sign(excess_w)
+    added_w = (fallbacks_w * signs).clip(0)
+    total_w, needed_w = added_w.sum(0), np.abs(excess_w)
+    for is_in_direction in (signs > 0, signs < 0):
+        is_cut = is_in_direction & (total_w > 0)
+        spread_w = (np.abs(excess_w) * (is_in_direction & ~is_cut)).sum(-1, keepdims=True)
+        needed_w += is_cut * (spread_w // is_cut.sum(-1, keepdims=True).clip(1))
+    needed_w += needed_w // RESERVE_DIVISOR + MIN_TOLERANCE_W
+    shares_ppm = -(-np.minimum(needed_w, total_w) * PPM // total_w.clip(1))
+    return np.asarray(-(-added_w * shares_ppm // PPM) * signs)
