@@ -173,7 +173,7 @@ def check_rejections(scenario, report):
         for event, result in zip(scenario.events, report.events, strict=True)
         if isinstance(event, ValidatorFault) and event.mode == "pause"
     )
-    counts = {item.site: item.count for item in report.rejections if item.reason == "wrong_solve"}
+    counts = {item.site_id: item.count for item in report.rejections if item.reason == "wrong_solve"}
     name = (
         f"Most `wrong_solve` rejections of one site ({sum(counts.values()):,} in all, {pause_count} pauses)"
     )
