@@ -276,11 +276,12 @@ def test_overrides_that_a_restored_broker_has_queued(setup, inputs, queued_count
     run_with_site(setup, check)
 
 
-@pytest.mark.parametrize("is_reachable", [False, True])
-def test_agent_starts_within_its_card_while_a_higher_limit_awaits_approval(setup, monkeypatch, is_reachable):
+# A key that is not in the genesis gets an InputError if no validator answers.
+@pytest.mark.parametrize("error_type", [None, ServiceError, InputError])
+def test_agent_starts_within_its_card_while_a_higher_limit_awaits_approval(setup, monkeypatch, error_type):
     def read_members(*_):
-        if not is_reachable:
-            raise ServiceError("no validator answers")
+        if error_type:
+            raise error_type("no validator answers")
         return setup.members
 
     monkeypatch.setattr("gridquorum.cli.site.read_members", read_members)

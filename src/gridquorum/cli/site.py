@@ -128,7 +128,7 @@ def _load_setup(
     except LimitMismatchError as mismatch:
         try:
             members = read_members(config_path, load_credentials(config_path, None, None))
-        except ServiceError as error:
+        except (InputError, ServiceError) as error:  # The former, if the key is not in the genesis.
             if may_await_increase:
                 return load_site_setup(config_path, members, may_await_increase)
             raise InputError(f"{mismatch}. No validator could show an increase: {error}") from error

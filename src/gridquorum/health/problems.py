@@ -125,7 +125,7 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.REJOINING: (
         "its data directory is new, old or damaged, so it must rejoin before it votes",
-        "wait; at the founding, stop it, remove the directory and run "
+        "wait; if `init` was skipped at the founding, stop it, remove the directory and run "
         "`gridquorum validator init validator.toml`",
     ),
     ProblemCode.ALL_VALIDATORS_NEEDED: (
@@ -136,9 +136,10 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.LOSS_POSSIBLE: (
         "a quorum of validators has lost votes, so the latest blocks may be on no disk any more",
-        "bring back their latest data directories. If there are none, create the file `accept-loss` in the "
-        "data directory of each validator that reports this; at the founding, stop each, remove its "
-        "directory and run `gridquorum validator init validator.toml`",
+        "bring back their latest data directories, even if only `init` has written those. If there are "
+        "none, create the file `accept-loss` in the data directory of each validator that reports this; if "
+        "`init` was skipped at the founding, stop each, remove its directory and run "
+        "`gridquorum validator init validator.toml`",
     ),
     ProblemCode.BLOCK_LOST: (
         "it holds blocks above a damaged one that no validator has",
