@@ -80,7 +80,7 @@ def check_penalties(ledger, documents, verdict):
 
 
 def check_holds(district, ledger, documents, verdict):
-    """A hold needs a flag of its site, or a gap of which it can be a suspect."""
+    """A hold needs a flag of its site, or a meter's case or a gap of which it can be a suspect."""
     held_micros = {}
     flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
     for document in documents:
@@ -89,8 +89,7 @@ def check_holds(district, ledger, documents, verdict):
             feeder = district.sites[bill.site].feeder
             has_cause = any(
                 flag.site == bill.site
-                or flag.rule == "district_gap"
-                or (flag.rule in ("feeder_gap", "false_meter") and flag.feeder in (None, feeder))
+                or (("gap" in flag.rule or "meter" in flag.rule) and flag.feeder in (None, feeder))
                 for flag in raised_flags
             )
             if bill.held < 0 or (bill.held and not has_cause):

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering import drift_trigger
+from gridquorum.market.metering import drift_trigger, estimates
 from gridquorum.market.metering.confirmed_drift import confirm_drift
 from gridquorum.market.metering.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.metering.deliveries import Deliveries
@@ -275,6 +275,26 @@ def restore_confirmed_drift(
         published_accounts=accounts,
         capped_qwh={drift.interval: rest_qwh} if rest_qwh.any() else {},
     )
+
+
+def count_late_drift(
+    topology: Topology,
+    drift: Drift,
+    corrections: estimates.Corrections,
+    positions: Positions,
+    flagged_sites: Collection[int],
+) -> Drift:
+    """Add what late readings change in the settled intervals that had a plan. The next solve spreads it."""
+    rows, meters = corrections.estimates, corrections.estimates[:, METER]
+    is_planned = rows[:, estimates.ROW_W].any(1) | (rows[:, estimates.ADDER] > 0)
+    energy_wh = corrections.energy_wh * (is_planned & topology.is_member_meter[meters])[:, None]
+    late_qwh = QWH_PER_WH * corrections.sum_meters(energy_wh, len(topology.is_member_meter))
+    if not len(sites := np.flatnonzero(late_qwh.any(1))):
+        return drift
+    believed_qwh = late_qwh[sites] * ~np.isin(sites, list(flagged_sites))[:, None]
+    counted = _add_drift(topology, drift, positions, sites, believed_qwh, late_qwh.sum(0))
+    # The other meters of a later interval cannot confirm what the caps write off.
+    return replace(counted, published_accounts=counted.accounts, capped_qwh=drift.capped_qwh)
 
 
 def record_repayment(

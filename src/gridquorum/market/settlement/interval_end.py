@@ -6,11 +6,11 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.credit.cases import flag_overdue_calls
+from gridquorum.market.credit.cases import flag_overdue_calls, get_flagged_sites
 from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.drift import restore_confirmed_drift
+from gridquorum.market.metering.drift import count_late_drift, restore_confirmed_drift
 from gridquorum.market.metering.metering import has_all_readings, measure_interval
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.settlement.billing import bill_interval, get_position
@@ -59,6 +59,8 @@ def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -
     metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
     row_w = position.power_w.astype(np.int64)
     drift = restore_confirmed_drift(topology, metering.drift, interval, row_w, measured.deliveries)
+    corrections, flagged_sites = measured.deliveries.corrections, get_flagged_sites(accounts.cases)
+    drift = count_late_drift(topology, drift, corrections, accounts.positions, flagged_sites)
     metering = replace(metering, drift=drift)
     cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
     # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
