@@ -8,6 +8,11 @@ Found by a reader of the project's records, a model. No wrong result had shown, 
 | | Any liar's missing row and any flag, for the rest of the run | A missing row only during false bids or a quarantine; a flag that fits the lie | `test_liar_may_be_held_only_during_its_false_bids_or_its_quarantine`, `test_flag_of_a_liar_for_an_ended_or_another_lie` |
 | | A correction that sheds nothing | The limit's meter ends the interval within the limit | `test_correction_that_sheds_too_little_or_nothing` |
 | | Any amount in most kinds of bill line, any mark of a cut, and any drift | [The amount, or its cause](../tests/promises/README.md#tampering) | `tests/promises/test_accounts.py` |
+| | Any row of a silent grid connection within its tariff's limits | The power that the tariff would choose at the published prices | `tests/promises/test_offers.py` |
+| | A violation without its fee, and any hold or `feeder_shortfall` | At least the fee; a flag, or a feeder with limits | `test_violation_without_its_fee`, `test_hold_without_a_flag` |
+| Trial | An outage that only a drift solve has planned | A solve with the trigger `request`, for one of three outages | None in the suite |
+| Dashboard | A halt's start anywhere in three minutes, if validators withhold | Also a duration between the 10 s that make a halt and the wall time since the run began | None in the suite |
+| Retries | Two rules whose tests of release 0.1.0 were deleted | No withdrawn supply is restored, and a request counts until its row is signed | `tests/market/test_retry_limits.py` |
 | Byzantine campaign | A first solve that flags no forged bid, if a later one does | A flag for every forged last bid, and one in the first solve | `test_forged_last_bid_needs_a_flag_in_its_own_solve` |
 | Attacks | Requests of a held attacker, which no mode sent | At most the allowance opens solves, and none fails | `tests/attacks/test_held_requests.py` |
 | Fault injector | More than `f` lost disks, by postponing faults | No lost disk is postponed, and `lost_disks` loses up to one fewer than a quorum | None in the suite |
@@ -25,7 +30,7 @@ A check of a correction's rows alone is empty: rows that ignore the deviation ke
 ## Left as it was
 
 - A crash or a Byzantine fault still waits while validators rejoin with lost disks. More than `f` would be faulty, and a fault that ends with its solve would never end.
-- The amounts of penalties and silent premiums depend on state that no block shows, so only their causes are checked.
+- The amounts of penalties beyond their fees, of holds and of silent premiums depend on state that no block shows, so only their causes are checked.
 - The oracle's driver counts a retry that it cannot justify as an unpublished solve.
 - Above 15,000 sites, replicas get more than 60 s to catch up before they are compared. No promise bounds that lag, and one that is still behind fails the run.
 - `test_more_than_f_equivocators_fork_a_real_district` needs the deceived validator to vote before it fetches the real block. Once behind, it stays behind
