@@ -394,7 +394,9 @@ def test_retry_has_the_deadline_of_its_first_solve(history):
 
 
 def test_receipt_that_arrives_after_60_seconds(history):
-    digest = history["EntrySent"][-1].entry_digest
+    # The run can end before the last entries have their receipts.
+    saved_digests = {receipt.entry_digest for receipt in history["ReceiptAccepted"]}
+    *_, digest = (entry.entry_digest for entry in history["EntrySent"] if entry.entry_digest in saved_digests)
     history["ReceiptAccepted"] = [
         receipt._replace(time_ms=receipt.time_ms + 60_000) if receipt.entry_digest == digest else receipt
         for receipt in history["ReceiptAccepted"]
