@@ -1,4 +1,4 @@
-"""A retry publishes no power that a site has withdrawn with a request, and refuses none within its history."""
+"""A retry restores no supply that a request has withdrawn, and refuses no draw within the history."""
 
 import pytest
 
