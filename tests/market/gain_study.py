@@ -16,7 +16,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.metering import gap_checks
-from gridquorum.market.metering.deferred_gaps import check_lasting_gaps
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
 from gridquorum.simulation.scenario import load_scenario
@@ -48,7 +47,6 @@ def record_intervals(scenario, day_count):
 
 
 def check_interval(topology, checks, deliveries, scheduled_w, table, suspended_site=None):
-    """`checks` is a pair of the `GapChecks` and the deferred gaps."""
     is_suspended = np.arange(len(scheduled_w)) == suspended_site
     net_wh = np.where(is_suspended[:, None], scheduled_w // QWH_PER_WH, deliveries.net_wh)
     deliveries = deliveries._replace(
@@ -61,18 +59,17 @@ def check_interval(topology, checks, deliveries, scheduled_w, table, suspended_s
         uncertain_wh=net_wh * is_suspended[:, None],
     )
     table[:, IS_SUSPENDED] = is_suspended
-    deferred, (checks, findings, _) = check_lasting_gaps(topology, *checks, deliveries, scheduled_w, table, 1)
-    return (checks, deferred), findings
+    return gap_checks.check_gaps(topology, checks, deliveries, scheduled_w, table, 1)[:2]
 
 
 def replay_honestly(topology, intervals):
     """Return the checks before each interval, the number of findings, and the highest share of the alarm."""
-    history, finding_count, peak = [(gap_checks.create_gap_checks(topology), ())], 0, 0.0
+    history, finding_count, peak = [gap_checks.create_gap_checks(topology)], 0, 0.0
     for interval in intervals:
         checks, findings = check_interval(topology, history[-1], *interval)
         history.append(checks)
         finding_count += len(findings)
-        for monitor in (checks[0].feeders, checks[0].district):
+        for monitor in (checks.feeders, checks.district):
             peak = max(peak, (monitor.excess_wh * (monitor.alarm_wh > 0) / monitor.alarm_wh.clip(1)).max())
     return history, finding_count, peak
 

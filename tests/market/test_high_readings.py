@@ -91,7 +91,6 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     assert billed_wh[:3] == [60_000] * 3
 
 
-@mark_known_bug("an estimate's slack hides one of a glitch's two opposite gaps")
 @pytest.mark.parametrize(
     ("meter_index", "high_minutes", "faults"),
     [

@@ -1,121 +1,150 @@
-"""Defers a gap that a high register value may explain, since a later interval then shows the opposite gap.
+"""Judges the two opposite gaps of a high register value together, although they are in different intervals.
 
-The gap's energy is withheld from the checks. It is added back if it offsets the balance's next finding,
-or once no glitch can last. A lasting theft is therefore found one interval later.
+- A gap of about the size of a register's spike is *deferred*: that much of the excess raises no alarm. If the
+  excess outlasts every glitch, it does. A gap that recurs raises one regardless.
+- An excess is never negative, so it would forget the first gap, or the slack that hid it. That is kept as a
+  *credit*, which only a gap of about the size of an earlier, opposite spike can use.
+
+No energy is ignored, so a meter gains nothing from a spike but a later finding.
 """
 
-from typing import Final
+from collections.abc import Callable
+from typing import Final, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering import gap_checks
-from gridquorum.market.metering.deliveries import Deliveries
-from gridquorum.market.metering.gap_checks import Finding, GapChecks
-from gridquorum.market.metering.register_checks import MAX_GLITCH_MS, get_recent_spike_wh
+from gridquorum.market.metering.gaps import ALARM_NOISE_MULTIPLE, CUMULATIVE, Monitor, Result
+from gridquorum.market.metering.register_checks import MAX_GLITCH_MS, MAX_STEP_WH
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.outcome import Flag
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 DEFERRAL_INTERVAL_COUNT: Final = MAX_GLITCH_MS // INTERVAL_MS + 1
+# A lost reading can delay the second gap, and an estimate can advance the first.
+CREDIT_INTERVAL_COUNT: Final = DEFERRAL_INTERVAL_COUNT + 2
+
+
+class Side(NamedTuple):
+    """One sign of one balance's residual, as indexes into the last three dimensions of its excess."""
+
+    sign: int
+    balance: int
+    market: int
+
+    @property
+    def opposite(self) -> "Side":
+        return self._replace(sign=1 - self.sign)
 
 
 class DeferredGap(Record, frozen=True):
-    # A site, or -1 - feeder for a check meter, whose index changes with each join.
-    meter: int
-    market: int
-    # By how much the meter's net energy may have been too high.
-    excess_wh: int
+    side: Side
+    allowance_wh: int
     end_interval: int
 
 
-DeferredGaps = tuple[DeferredGap, ...]
-CheckResult = tuple[GapChecks, list[Finding], set[int | None]]
+class GapCredit(Record, frozen=True):
+    side: Side
+    # By mode and reference.
+    credits_wh: Int64Array
+    end_interval: int
+    # Of a deferred gap on the opposite side. Its meter may have forgotten it when late readings arrive.
+    spike_wh: int = 0
 
 
-def check_lasting_gaps(
-    topology: Topology,
-    checks: GapChecks,
-    old: DeferredGaps,
-    deliveries: Deliveries,
-    scheduled_w: Int64Array,
-    meter_table: Int64Array,
-    height: int,
-) -> tuple[DeferredGaps, CheckResult]:
-    """Return the gaps that are deferred after this interval, and the result of `check_gaps` without them."""
-
-    def check_without(deferred: DeferredGaps) -> CheckResult:
-        net_wh = deliveries.net_wh.copy()
-        for sign, gaps in ((1, old), (-1, deferred)):
-            for gap in gaps:
-                net_wh[_get_meter_index(topology, gap), gap.market] += sign * gap.excess_wh
-        adjusted = deliveries._replace(net_wh=net_wh)
-        return gap_checks.check_gaps(topology, checks, adjusted, scheduled_w, meter_table, height)
-
-    deferred = tuple(gap for gap in old if gap.end_interval > deliveries.interval)
-    result = unrevised = check_without(deferred)
-    for finding in result[1]:
-        if finding.flag.feeder not in _list_feeders(result):
-            continue
-        excesses_wh = _compute_excesses_wh(topology, finding.flag)
-        if released := [gap for gap in old if _get_meter_index(topology, gap) in excesses_wh]:
-            deferred = tuple(gap for gap in deferred if gap not in released)
-            # A gap that recurs needs no addition, which would not match its thief's readings.
-            if finding.flag.feeder not in _list_feeders(revised := check_without(deferred)):
-                result = revised
-            else:
-                old = tuple(gap for gap in old if gap not in released)
-        elif new_gap := _explain_gap(topology, finding.flag, excesses_wh, meter_table, deliveries.interval):
-            revised = check_without((*deferred, new_gap))
-            # A check meter is in two balances, and the other one may show that it is true.
-            if (
-                _list_feeders(revised) <= _list_feeders(result) - {finding.flag.feeder}
-                and revised[2] <= result[2]
-            ):
-                deferred, result = (*deferred, new_gap), revised
-    # The value of a deferred gap waits, so that no neighbour pays for it.
-    for meter in (_get_meter_index(topology, gap) for gap in deferred if gap.excess_wh):
-        feeder = int(topology.meter_feeders[meter])
-        result[2].update([feeder] * (feeder >= 0), [None] * (feeder < 0 or meter >= topology.site_count))
-    # The baselines and the suspects' evidence follow the readings as they are.
-    feeders, district = (
-        replace(monitor, excess_wh=other.excess_wh, alarm_wh=other.alarm_wh)
-        for monitor, other in (
-            (unrevised[0].feeders, result[0].feeders),
-            (unrevised[0].district, result[0].district),
-        )
-    )
-    return deferred, (replace(unrevised[0], feeders=feeders, district=district), *result[1:])
+class Deferrals(Record, frozen=True):
+    gaps: tuple[DeferredGap, ...] = ()
+    credits: tuple[GapCredit, ...] = ()
 
 
-def _list_feeders(result: CheckResult) -> set[int | None]:
-    return {finding.flag.feeder for finding in result[1]}
+# Returns the spikes since a time that would cause a gap on a side. The last argument is whether that gap is
+# the current interval's.
+SpikeLister = Callable[[Side, int, bool], Int64Array]
 
 
-def _get_meter_index(topology: Topology, gap: DeferredGap) -> int:
-    return gap.meter if gap.meter >= 0 else topology.site_count - 1 - gap.meter
+def defer_gaps(
+    old: Deferrals, monitor: Monitor, result: Result, interval: int, list_spikes_wh: SpikeLister
+) -> tuple[Deferrals, Monitor, Result]:
+    """Revise the `monitor` and `result` that `check_balances` has returned for `interval`."""
+    excess_wh, score = monitor.excess_wh.copy(), result.score.copy()
+    old_gaps = {gap.side: gap for gap in old.gaps if not result.is_ruled[gap.side[1:]]}
+    credits = {item.side: item for item in old.credits if not result.is_ruled[item.side[1:]]}
+    certain_wh = (result.uncapped_wh - result.margin_wh).max(axis=(0, 1))
+    has_alarm, gaps = certain_wh >= result.alarm_wh, []
+    for side in sorted({*old_gaps, *map(Side._make, np.argwhere(has_alarm).tolist())}):
+        index, gap = np.index_exp[:, :] + side, old_gaps.get(side)
+        values_wh, margin_wh = result.uncapped_wh[index], result.margin_wh[index]
+        alarm_wh = int(result.alarm_wh[side[1:]])
+        # An interpolated boundary delays a gap by one interval, and late readings by any time.
+        is_current = not result.has_late_evidence[side[1:]]
+        start_ms = (interval - 1) * INTERVAL_MS * is_current
+        if has_alarm[side] and side in credits:
+            spikes_wh = list_spikes_wh(side.opposite, start_ms - MAX_GLITCH_MS, False)
+            used_wh, credits[side] = _use_credit(credits[side], spikes_wh, result)
+            values_wh = values_wh - used_wh
+        gap_wh = int((values_wh - margin_wh).max())
+        if gap is None and gap_wh >= alarm_wh:
+            spikes_wh = list_spikes_wh(side, start_ms, is_current)
+            max_wh = _bound_spike_wh(result, side, gap_wh)
+            # An excess that has not grown is the rest of an earlier gap, whose size it no longer shows.
+            spikes_wh = (
+                spikes_wh[spikes_wh <= max_wh] if result.has_grown[side] else spikes_wh.clip(max=max_wh)
+            )
+            if spike_wh := _find_largest_spike_wh(spikes_wh, gap_wh):
+                gap = DeferredGap(side, spike_wh, interval + DEFERRAL_INTERVAL_COUNT)
+        elif gap and values_wh[CUMULATIVE].max() <= 0 and not result.has_open_slack[side[1:]]:
+            # The immediate mode does not see an opposite gap that a correction brings.
+            gap, gap_wh, values_wh = None, 0, values_wh.clip(max=0)
+        if gap and gap.end_interval <= interval:
+            gap, gap_wh = None, alarm_wh * (gap_wh > 0)
+        elif gap and gap_wh - gap.allowance_wh >= alarm_wh:
+            gap = None
+        allowance_wh = gap.allowance_wh if gap else 0
+        gaps += [gap] if gap else []
+        excess_wh[index] = np.minimum(values_wh, margin_wh + alarm_wh + allowance_wh)
+        certain_wh[side] = min(gap_wh - allowance_wh, alarm_wh)
+        score[side[1:]] = max(certain_wh[:, *side[1:]].max(), 0) * ALARM_NOISE_MULTIPLE // alarm_wh
+    credits = _add_credits(credits, result, interval)
+    for gap in gaps:
+        if gap.side not in old_gaps and (credit := credits.get(gap.side.opposite)) is not None:
+            credits[credit.side] = replace(credit, spike_wh=gap.allowance_wh)
+    deferrals = Deferrals(tuple(gaps), tuple(credits[side] for side in sorted(credits)))
+    return deferrals, replace(monitor, excess_wh=excess_wh), result._replace(score=score)
 
 
-def _compute_excesses_wh(topology: Topology, flag: Flag) -> dict[int, int]:
-    """Return by meter of the balance the error in its net energy that would cause the gap of `flag`."""
-    numbers = dict(flag.numbers)
-    # The rest of the residual is the meters' usual error.
-    gap_wh = numbers["residual_wh"] * numbers["step_ppm"] // (numbers["residual_ppm"] or 1)
-    if flag.feeder is None:
-        return dict.fromkeys(topology.grid_sites + topology.district_meters, -gap_wh)
-    return dict.fromkeys(topology.feeder_sites[flag.feeder], -gap_wh) | {
-        topology.site_count + flag.feeder: gap_wh
+def _use_credit(credit: GapCredit, spikes_wh: Int64Array, result: Result) -> tuple[Int64Array, GapCredit]:
+    """Return by mode and reference the part of the excess that `credit` offsets, and what remains of it."""
+    index = np.index_exp[:, :] + credit.side
+    excess_wh = (result.uncapped_wh[index] - result.margin_wh[index]).clip(0)
+    gap_wh = int(excess_wh.max())
+    spike_wh = min(_find_largest_spike_wh(spikes_wh, gap_wh), _bound_spike_wh(result, credit.side, gap_wh))
+    if not (spike_wh := max(spike_wh, credit.spike_wh)):
+        return 0 * excess_wh, credit
+    # The rest is dropped, so that one spike does not excuse the gaps of many intervals.
+    credits_wh = credit.credits_wh.clip(max=spike_wh)
+    used_wh = np.minimum(credits_wh, excess_wh)
+    return used_wh, replace(credit, credits_wh=credits_wh - used_wh, spike_wh=0)
+
+
+def _find_largest_spike_wh(spikes_wh: Int64Array, gap_wh: int) -> int:
+    """Return 0 if none is large enough to have caused `gap_wh`."""
+    return int(spikes_wh[spikes_wh > 3 * gap_wh // 4].max(initial=0))
+
+
+def _bound_spike_wh(result: Result, side: Side, gap_wh: int) -> int:
+    """Return the largest spike that can have left only `gap_wh` on `side`. A larger one is a change of load."""
+    return 2 * (max(abs(int(result.step_wh[side[1:]])), gap_wh) + int(result.slack_wh[side[1:]]))
+
+
+def _add_credits(old: dict[Side, GapCredit], result: Result, interval: int) -> dict[Side, GapCredit]:
+    """A credit does not expire while late readings can still bring the second gap."""
+    credits = {
+        side: item
+        for side, item in old.items()
+        if item.credits_wh.any() and (interval < item.end_interval or result.has_open_slack[side[1:]])
     }
-
-
-def _explain_gap(
-    topology: Topology, flag: Flag, excesses_wh: dict[int, int], meter_table: Int64Array, interval: int
-) -> DeferredGap | None:
-    """Return the gap of `flag` if a register has had a spike of about its size since `interval` began."""
-    market, time_ms = dict(flag.numbers)["market"], interval * INTERVAL_MS + MAX_GLITCH_MS + 1
-    for meter, excess_wh in excesses_wh.items():
-        spike_wh = get_recent_spike_wh(meter_table[meter], 2 * market + (excess_wh < 0), time_ms)
-        if 3 * abs(excess_wh) // 4 < spike_wh <= 2 * abs(excess_wh):
-            number = meter if meter < topology.site_count else topology.site_count - 1 - meter
-            return DeferredGap(number, market, excess_wh, interval + DEFERRAL_INTERVAL_COUNT)
-    return None
+    for side in map(Side._make, np.argwhere(result.forgotten_wh.any(axis=(0, 1))).tolist()):
+        added_wh = result.forgotten_wh[np.index_exp[:, :] + side]
+        item = credits.get(side) or GapCredit(side, 0 * added_wh, 0)
+        credits_wh = (item.credits_wh + added_wh).clip(max=MAX_STEP_WH)
+        credits[side] = replace(item, credits_wh=credits_wh, end_interval=interval + CREDIT_INTERVAL_COUNT)
+    return credits

@@ -8,12 +8,15 @@ from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import gaps, suspects
+from gridquorum.market.metering.deferred_gaps import Deferrals, defer_gaps
 from gridquorum.market.metering.deliveries import DEPARTED_BACKLOG_INTERVAL_COUNT, Deliveries
+from gridquorum.market.metering.gap_spikes import GapSpikes
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, IS_SUSPENDED
 from gridquorum.market.metering.register_checks import compute_rounding_wh, get_rating_w
@@ -37,6 +40,8 @@ class GapChecks(Record, frozen=True):
     district_evidence: Evidence
     # The loss that the feeders' baselines are net of; None before the first check.
     feeder_loss_ppm: int | None = None
+    feeder_deferrals: Deferrals = field(default_factory=Deferrals)
+    district_deferrals: Deferrals = field(default_factory=Deferrals)
 
 
 class Finding(NamedTuple):
@@ -96,6 +101,17 @@ def check_gaps(
     doubts_wh = (result.step_bound_wh + steps_wh) * (result.has_excess & (steps_wh > 0))
     doubt_wh = doubts_wh.sum(axis=1, keepdims=True)
     district_monitor, witness = gaps.check_balances(checks.district, district, sample, parameters, doubt_wh)
+    spikes = GapSpikes(topology, meter_table, deliveries, result, witness)
+    feeder_deferrals, feeder_monitor, result = defer_gaps(
+        checks.feeder_deferrals, feeder_monitor, result, deliveries.interval, spikes.list_feeder_spikes_wh
+    )
+    district_deferrals, district_monitor, witness = defer_gaps(
+        checks.district_deferrals,
+        district_monitor,
+        witness,
+        deliveries.interval,
+        spikes.list_district_spikes_wh,
+    )
 
     checks = GapChecks(
         feeder_monitor,
@@ -103,6 +119,8 @@ def check_gaps(
         suspects.add_evidence(checks.feeder_evidence, feeders, result, witness, has_witness, height),
         suspects.add_evidence(checks.district_evidence, district, witness, None, has_witness, height),
         parameters.feeder_loss_ppm,
+        feeder_deferrals,
+        district_deferrals,
     )
     findings = [
         *_list_findings(topology, checks.feeder_evidence, result, deliveries, height),

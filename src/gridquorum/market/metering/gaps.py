@@ -33,6 +33,8 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # Rows of a sample, and of its baseline. A site's shortfall is its scheduled less its metered energy.
 NET, GROSS, SHORTFALL = range(3)
+# The modes.
+IMMEDIATE, CUMULATIVE = range(2)
 SIGNS: Final = np.array([1, -1], np.int64).reshape(2, 1, 1)
 
 LOSS_UNCERTAINTY_PPM: Final = 5_000
@@ -111,6 +113,19 @@ class Result(NamedTuple):
     has_excess: Mask
     # In any market: whether the residual may yet be corrected, or raise an alarm.
     is_undecided: Mask
+    # The rest is for `deferred_gaps.py`. As `Monitor.excess_wh`: the excess without its upper limit; the part
+    # that open slack and rounding can explain; and what its lower limit has cut off, unless that is ordinary.
+    uncapped_wh: Int64Array
+    margin_wh: Int64Array
+    forgotten_wh: Int64Array
+    # By sign: whether this interval has added to the excess.
+    has_grown: Mask
+    alarm_wh: Int64Array
+    slack_wh: Int64Array
+    has_open_slack: Mask
+    # Whether late readings have added evidence on earlier intervals.
+    has_late_evidence: Mask
+    is_ruled: Mask
 
 
 def create_monitor(meter_count: int, balance_count: int) -> Monitor:
@@ -191,11 +206,14 @@ def check_balances(
     adjustments_wh = np.stack((-immediate_wh, SIGNS * correction_wh - lost_wh))[:, None] - doubt_wh
     pending_wh = np.stack((np.zeros_like(open_wh), open_wh))[:, None]
     alarm_wh = np.maximum(ALARM_NOISE_MULTIPLE * noise_wh, monitor.alarm_wh)
-    excess_wh = monitor.excess_wh + increments_wh + adjustments_wh
-    excess_wh = (
-        excess_wh.clip(-pending_wh[:, :, ::-1], pending_wh + rounding_wh + alarm_wh) * ~monitor.is_ruled
-    )
-    certain_wh = (excess_wh - pending_wh).max(axis=(0, 1, 2)) - rounding_wh
+    sums_wh = (monitor.excess_wh + increments_wh + adjustments_wh) * ~monitor.is_ruled
+    uncapped_wh = sums_wh.clip(-pending_wh[:, :, ::-1])
+    margin_wh = np.broadcast_to(pending_wh + rounding_wh, sums_wh.shape)
+    # The increments of both signs sum to minus twice the bound, which is the most that honest meters lose here.
+    forgotten_wh = uncapped_wh - sums_wh
+    forgotten_wh *= forgotten_wh > -increments_wh.sum(axis=1, keepdims=True)
+    excess_wh = np.minimum(uncapped_wh, margin_wh + alarm_wh)
+    certain_wh = (excess_wh - margin_wh).max(axis=(0, 1, 2))
     has_excess = certain_wh > 0
 
     # A sample with slack blurs the baseline, so it is used only if the baseline's age costs more.
@@ -223,6 +241,15 @@ def check_balances(
         certain_wh.clip(0) * ALARM_NOISE_MULTIPLE // alarm_wh,
         has_excess,
         (has_excess + balances.sum_meters(is_awaited.astype(np.int64))).sum(axis=1) > 0,
+        uncapped_wh,
+        margin_wh,
+        forgotten_wh,
+        (sums_wh > monitor.excess_wh).any(axis=(0, 1)),
+        alarm_wh,
+        immediate_wh.max(axis=0),
+        open_wh.any(axis=0),
+        balances.sum_meters(monitor.open_slack_wh.sum(axis=0) + np.abs(corrections_wh)) > 0,
+        monitor.is_ruled,
     )
 
 

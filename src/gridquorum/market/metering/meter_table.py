@@ -46,10 +46,10 @@ GLITCH_FALL_WH, GLITCH_DEFICIT_WH = GLITCH_REGISTER + 1, GLITCH_REGISTER + 2
 # Of that register's latest span: its power, the change from the previous one's, and its length if the glitch
 # may have ended in it.
 GLITCH_POWER_W, GLITCH_CHANGE_W, GLITCH_SPAN_MS = range(GLITCH_DEFICIT_WH + 1, GLITCH_DEFICIT_WH + 4)
-# The latest spike of supplied electricity that was taken back, and the time of its fall.
-UNDONE_SUPPLY_WH, UNDONE_SUPPLY_MS = GLITCH_SPAN_MS + 1, GLITCH_SPAN_MS + 2
+# By register: its latest spike that was taken back, and the time of its fall.
+UNDONE_WH, UNDONE_TIMES_MS = GLITCH_SPAN_MS + 1, GLITCH_SPAN_MS + 1 + REGISTER_COUNT
 # The span that ends at the base, or zeros.
-LAST_SPAN: Final = UNDONE_SUPPLY_MS + 1
+LAST_SPAN: Final = UNDONE_TIMES_MS + REGISTER_COUNT
 # For `overtaken_readings.py`. Bit i is set if the i-th number before the latest is unused. Then a sample.
 SKIPPED_NUMBERS: Final = LAST_SPAN + SPAN_COLUMN_COUNT
 RUN_START: Final = SKIPPED_NUMBERS + 1

@@ -13,7 +13,6 @@ from gridquorum.market.columns import BY_METER
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks
-from gridquorum.market.metering.deferred_gaps import DeferredGaps, check_lasting_gaps
 from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
 from gridquorum.market.metering.estimates import DistrictMeters, Feeders
@@ -67,7 +66,6 @@ class Metering(Record, frozen=True, dict=True):
     retired_meters: RetiredMeters = field(default_factory=dict)
     holds: Holds = field(default_factory=dict)
     uninstalled_meters: UninstalledMeters = field(default_factory=UninstalledMeters)
-    deferred_gaps: DeferredGaps = ()
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
@@ -262,8 +260,8 @@ def measure_interval(
         metering = replace(metering, table=metering.table.copy())
         metering.table[(departed_counts > 0) & ~deliveries.is_awaited, IS_SUSPENDED] = True
     scheduled_w = gap_checks.compute_feeder_flows(topology, power_w)
-    deferred_gaps, (checks, findings, undecided_feeders) = check_lasting_gaps(
-        topology, metering.gap_checks, metering.deferred_gaps, deliveries, scheduled_w, metering.table, height
+    checks, findings, undecided_feeders = gap_checks.check_gaps(
+        topology, metering.gap_checks, deliveries, scheduled_w, metering.table, height
     )
     errors_w = metering.flow_errors_w
     if any(position.draw_w):  # An interval without a plan has no forecast.
@@ -274,7 +272,6 @@ def measure_interval(
         drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         holds=holds,
         gap_checks=checks,
-        deferred_gaps=deferred_gaps,
         flow_errors_w=errors_w,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),
         retired_meters=remove_expired_meters(metering.retired_meters, interval),

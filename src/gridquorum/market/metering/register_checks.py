@@ -42,8 +42,8 @@ from gridquorum.market.metering.meter_table import (
     SPIKE_TIMES_MS,
     SPIKES_WH,
     TIME_MS,
-    UNDONE_SUPPLY_MS,
-    UNDONE_SUPPLY_WH,
+    UNDONE_TIMES_MS,
+    UNDONE_WH,
     copy_columns,
     has_sample,
 )
@@ -57,7 +57,6 @@ from gridquorum.protocol.registers import (
     limit_resolution_wh,
 )
 from gridquorum.protocol.units import (
-    ELECTRICITY,
     HOUR_MS,
     MARKET_COUNT,
     MAX_CLOCK_STEP_MS,
@@ -85,7 +84,6 @@ ASSUMED_RESOLUTION_WH: Final = 1_000
 # The most that a transformer's ratio adds to a resolution's factors of 2 and 5.
 MAX_RESOLUTION_FACTOR: Final = 1_000
 _NO_REGISTER: Final = -1
-_SUPPLIED_ELECTRICITY: Final = 2 * ELECTRICITY + 1
 # The results of `judge_registers`.
 BELIEVED, REFUSED, ROLLED_BACK = range(3)
 
@@ -153,9 +151,8 @@ def _rebase_on_refused(meter: Int64Array) -> None:
     for register in range(REGISTER_COUNT):
         fall_wh = -_compute_step_wh(meter, base, refused, register)
         if fall_wh > 0:
-            if register == _SUPPLIED_ELECTRICITY:
-                spike_wh = get_recent_spike_wh(meter, register, refused[TIME_MS])
-                meter[UNDONE_SUPPLY_WH], meter[UNDONE_SUPPLY_MS] = max(spike_wh, fall_wh), refused[TIME_MS]
+            meter[UNDONE_WH + register] = max(get_recent_spike_wh(meter, register, refused[TIME_MS]), fall_wh)
+            meter[UNDONE_TIMES_MS + register] = refused[TIME_MS]
             meter[RISES_WH + register] = 0
             for slot in range(register * SPIKE_SLOT_COUNT, (register + 1) * SPIKE_SLOT_COUNT):
                 meter[SPIKES_WH + slot] = 0

@@ -14,7 +14,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.gap_checks import bound_import_wh
-from gridquorum.market.metering.meter_table import GLITCH_START_MS, UNDONE_SUPPLY_MS, UNDONE_SUPPLY_WH
+from gridquorum.market.metering.meter_table import GLITCH_START_MS, UNDONE_TIMES_MS, UNDONE_WH
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.register_checks import MAX_GLITCH_MS, compute_rounding_wh
 from gridquorum.market.metering.usage import METER, START_MS, Usage
@@ -25,6 +25,7 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, QWH_PER
 
 # After this, a meter without readings counts with its whole connection, so that it withholds no charge.
 MAX_WAIT_INTERVAL_COUNT: Final = HORIZON // 2
+_SUPPLY_REGISTER: Final = 2 * ELECTRICITY + 1
 
 
 class PeakLimits(NamedTuple):
@@ -82,9 +83,11 @@ def confirm_import(
     topology: Topology, imports: Imports, metering: Metering, item: Import, interval: int
 ) -> tuple[int, bool]:
     """Return the confirmed power of `item` at the bills of `interval`, and whether that is final."""
-    start_ms, undone_ms = item.interval * INTERVAL_MS, metering.table[:, UNDONE_SUPPLY_MS]
+    start_ms, undone_ms = item.interval * INTERVAL_MS, metering.table[:, UNDONE_TIMES_MS + _SUPPLY_REGISTER]
     is_undone = (start_ms < undone_ms) & (undone_ms <= start_ms + INTERVAL_MS + MAX_GLITCH_MS)
-    undone_wh = int((metering.table[:, UNDONE_SUPPLY_WH] * is_undone)[topology.district_meters].sum())
+    undone_wh = int(
+        (metering.table[:, UNDONE_WH + _SUPPLY_REGISTER] * is_undone)[topology.district_meters].sum()
+    )
     drawn_w = item.limits.drawn_w - imports.slacks_w.get(item.interval, 0) + QWH_PER_WH * undone_wh
     is_awaited = item.interval in imports.awaited_intervals
     if item.power_w <= drawn_w + item.limits.tolerance_w + QWH_PER_WH * _sum_rounding_wh(topology, metering):
