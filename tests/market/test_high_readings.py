@@ -1,8 +1,10 @@
 """One reading of an exact meter that is too high opens no case."""
 
+import numpy as np
 import pytest
 
 from gridquorum.market.metering.deferred_gaps import DEFERRAL_INTERVAL_COUNT
+from gridquorum.market.metering.gap_checks import GapChecks
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.known_bugs import mark_known_bug
@@ -79,7 +81,7 @@ def test_high_value_that_stays_opens_a_case(meter_index):
     assert run_with_offset(meter_index, 1, range(85, 999), 5) == 5 + DEFERRAL_INTERVAL_COUNT
 
 
-@mark_known_bug("only a jump in an interval's last span is held")
+@mark_known_bug("a register that never falls has the readings of a true peak and a later pause")
 def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     """The register is 10 kWh high from minute 20 to minute 35."""
     bench = Bench()
@@ -91,20 +93,80 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     assert billed_wh[:3] == [60_000] * 3
 
 
-@pytest.mark.parametrize(
-    ("meter_index", "high_minutes", "faults"),
-    [
-        (GRID, range(51, 90), {}),
-        (0, range(54, 102), {index: {"dead_meters": [CHECK_METER]} for index in range(3, 9)}),
-    ],
-    ids=["boundary reading refused", "check meter's readings lost"],
-)
-def test_high_value_beside_an_estimate_opens_no_case(meter_index, high_minutes, faults):
-    """`faults` has the arguments of `run_interval` by interval index."""
-    district = ExactDistrict(0)
+def start_steady_district(seed=0):
+    district = ExactDistrict(seed)
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
+    return district
+
+
+def run_with_outages(district, period_minutes, interval_count, lost=(), late=()):
+    """`lost` and `late` have pairs of a meter and its interval indexes. Return the rules of the cases."""
+    for index in range(interval_count):
+        district.run_interval(
+            {meter: 0 for meter, indexes in late if index in indexes},
+            [meter for meter, indexes in lost if index in indexes],
+            range(0, INTERVAL_MS, period_minutes * MINUTE_MS)[1:],
+        )
+    return {flag.rule for flag in district.flags} - {"meter_silent"}
+
+
+@pytest.mark.parametrize(
+    ("meter_index", "high_minutes", "period_minutes", "lost"),
+    [
+        (GRID, range(51, 90), 1, []),
+        (0, range(54, 102), 1, [(CHECK_METER, range(3, 9))]),
+        (0, range(45, 120), 1, []),
+        (CHECK_METER, range(82, 105), 1, []),
+        (CHECK_METER, range(85, 126), 5, [(0, [5])]),
+        pytest.param(
+            0,
+            range(55, 128),
+            5,
+            [(0, range(9, 11)), (CHECK_METER, range(7, 10))],
+            marks=mark_known_bug("the long spans of two meters divide the second gap differently"),
+        ),
+    ],
+    ids=str,
+)
+def test_high_value_beside_an_estimate_opens_no_case(meter_index, high_minutes, period_minutes, lost):
+    district = start_steady_district()
     add_glitch(district, meter_index, int(meter_index == GRID), 32_768, high_minutes)
-    for index in range(16):
-        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS), **faults.get(index, {}))
-    assert {flag.rule for flag in district.flags} <= {"meter_silent"}
+    assert not run_with_outages(district, period_minutes, 20, lost)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_high_value_beside_an_outage_opens_no_case(seed):
+    district, generator = start_steady_district(seed), np.random.default_rng(seed)
+    district.true_wh[:GRID] = generator.integers(45_000, 65_000, district.true_wh[:GRID].shape)
+    district.true_wh[GRID:] = district.true_wh[:GRID].sum(0)
+    meter_index, other_index = generator.choice([0, GRID, CHECK_METER], 2).tolist()
+    first_minute, minute_count, first_index, count = generator.integers(
+        (35, 1, 2, 0), (80, 80, 9, 4)
+    ).tolist()
+    high_minutes = range(first_minute, first_minute + minute_count)
+    add_glitch(district, meter_index, int(meter_index == GRID), 32_768, high_minutes)
+    outage = {"lost" if seed % 2 else "late": [(other_index, range(first_index, first_index + count))]}
+    assert not run_with_outages(district, 5 if seed % 4 < 2 else 1, 18, **outage)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_high_values_hide_no_lasting_theft(seed):
+    """Site 0 bypasses 15 kWh in each interval from index 4 on, and fakes a high value every 30 minutes."""
+    district, generator = start_steady_district(seed), np.random.default_rng(seed)
+    district.true_wh[GRID:, 4:] += 15_000
+    for minute in range(50, 170, 30):
+        first_minute, minute_count = generator.integers((minute, 5), (minute + 10, 20)).tolist()
+        high_minutes = range(first_minute, first_minute + minute_count)
+        add_glitch(district, 0, seed % 2, int(generator.integers(10_000, 30_000)), high_minutes)
+    assert "feeder_gap" in run_with_outages(district, 5, 10)
+
+
+def test_deferred_gap_survives_a_snapshot():
+    district = start_steady_district()
+    add_glitch(district, 0, 0, 32_768, range(50, 90))
+    run_with_outages(district, 5, 5)
+    checks = district.accounts.metering.gap_checks
+    assert checks.feeder_deferrals.gaps and checks.feeder_deferrals.credits
+    district.accounts = decode_snapshot(district.genesis, encode_accounts(district.accounts), Accounts)
+    assert not run_with_outages(district, 5, 10)

@@ -125,15 +125,23 @@ def test_import_that_late_readings_refute_is_no_peak(check_late_count, grid_late
 
 
 @pytest.mark.parametrize(
-    "glitch_wh",
-    [0, pytest.param(200_000, marks=mark_known_bug("a dead meter refutes no import within its connection"))],
+    ("dead_meter", "glitch_wh"),
+    [
+        (CHECK_METER, 0),
+        (CHECK_METER, 200_000),
+        (0, 0),
+        pytest.param(
+            0, 200_000, marks=mark_known_bug("a dead site meter refutes no import within its range")
+        ),
+    ],
 )
-def test_true_peak_is_paid_beside_a_dead_meter(glitch_wh):
-    district = start_district(0, PRICE_MICROS_PER_KW)
+def test_true_peak_is_paid_beside_a_dead_meter(dead_meter, glitch_wh):
+    """If site 0 has the dead meter, it is on no feeder."""
+    district = start_district(0, PRICE_MICROS_PER_KW, has_direct_site=dead_meter == 0)
     cost_micros, district.true_wh[:, INTERVAL_COUNT:] = compute_cost_micros(district), 0
     district.true_wh[GRID, 0] += glitch_wh
     for _ in range(INTERVAL_COUNT + MAX_WAIT_INTERVAL_COUNT):
-        district.run_interval(dead_meters=[CHECK_METER])
+        district.run_interval(dead_meters=[dead_meter])
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
     assert district.accounts.peak_charges.imports.queue == ()
 

@@ -11,6 +11,7 @@ from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.known_bugs import mark_known_bug
 from tests.market import plant_district
 from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+from tests.market.test_late_readings import GRID, ExactDistrict
 
 SITE_COUNT, LOAD_KW = 10, 500
 FLAT_LOADS, CHANGED_LOADS = np.ones(SITE_COUNT), np.array([1, 1, *[-2, 2] * 4])
@@ -122,3 +123,25 @@ def test_theft_at_a_change_in_the_mix_of_loads_has_the_readings_of_honest_meters
     # The error with which both phases balance.
     error = 5 / 347
     check_honest_twin(phases, 1 / (1 + error * np.sign(CHANGED_LOADS)) - 1)
+
+
+def run_beside_coarse_meter(is_theft):
+    """Site 2's register stays at 21 MWh. From index 4 on, it or a bypass draws 50 kWh in each interval."""
+    district = ExactDistrict(0, (), np.array([1, 1, 1000 if is_theft else 1_000_000, 1, 1]))
+    district.true_wh[2] = 0
+    district.true_wh[GRID:] = district.true_wh[:GRID].sum(0)
+    district.true_wh[GRID:, 4:] += 50_000
+    district.true_wh[2, 4:] += 50_000 * (not is_theft)
+    for _ in range(12):
+        district.run_interval()
+    return district
+
+
+@mark_known_bug("an idle register with a round value may be a coarse one that has not stepped yet")
+def test_theft_beside_an_idle_meter_opens_a_case_within_two_hours():
+    assert run_beside_coarse_meter(is_theft=True).flags
+
+
+def test_theft_beside_an_idle_meter_has_the_readings_of_a_coarse_register():
+    tables = [run_beside_coarse_meter(is_theft).accounts.metering.table for is_theft in (False, True)]
+    assert np.array_equal(*tables)

@@ -74,23 +74,14 @@ def defer_gaps(
         index, gap = np.index_exp[:, :] + side, old_gaps.get(side)
         values_wh, margin_wh = result.uncapped_wh[index], result.margin_wh[index]
         alarm_wh = int(result.alarm_wh[side[1:]])
-        # An interpolated boundary delays a gap by one interval, and late readings by any time.
-        is_current = not result.has_late_evidence[side[1:]]
-        start_ms = (interval - 1) * INTERVAL_MS * is_current
         if has_alarm[side] and side in credits:
-            spikes_wh = list_spikes_wh(side.opposite, start_ms - MAX_GLITCH_MS, False)
+            start_ms = _find_start_ms(result, side, interval) - MAX_GLITCH_MS
+            spikes_wh = list_spikes_wh(side.opposite, start_ms, False)
             used_wh, credits[side] = _use_credit(credits[side], spikes_wh, result)
             values_wh = values_wh - used_wh
         gap_wh = int((values_wh - margin_wh).max())
         if gap is None and gap_wh >= alarm_wh:
-            spikes_wh = list_spikes_wh(side, start_ms, is_current)
-            max_wh = _bound_spike_wh(result, side, gap_wh)
-            # An excess that has not grown is the rest of an earlier gap, whose size it no longer shows.
-            spikes_wh = (
-                spikes_wh[spikes_wh <= max_wh] if result.has_grown[side] else spikes_wh.clip(max=max_wh)
-            )
-            if spike_wh := _find_largest_spike_wh(spikes_wh, gap_wh):
-                gap = DeferredGap(side, spike_wh, interval + DEFERRAL_INTERVAL_COUNT)
+            gap = _explain_gap(result, side, gap_wh, interval, list_spikes_wh)
         elif gap and values_wh[CUMULATIVE].max() <= 0 and not result.has_open_slack[side[1:]]:
             # The immediate mode does not see an opposite gap that a correction brings.
             gap, gap_wh, values_wh = None, 0, values_wh.clip(max=0)
@@ -111,12 +102,31 @@ def defer_gaps(
     return deferrals, replace(monitor, excess_wh=excess_wh), result._replace(score=score)
 
 
+def _explain_gap(
+    result: Result, side: Side, gap_wh: int, interval: int, list_spikes_wh: SpikeLister
+) -> DeferredGap | None:
+    """A spike of over twice the gap is a change of load, unless the excess is the rest of an earlier gap."""
+    is_current, max_gap_wh = not result.has_late_evidence[side[1:]], _bound_gap_wh(result, side, gap_wh)
+    spikes_wh = list_spikes_wh(side, _find_start_ms(result, side, interval), is_current)
+    if result.has_grown[side]:
+        spikes_wh = spikes_wh[spikes_wh <= 2 * max_gap_wh]
+    allowance_wh = min(_find_largest_spike_wh(spikes_wh, gap_wh), max_gap_wh)
+    return DeferredGap(side, allowance_wh, interval + DEFERRAL_INTERVAL_COUNT) if allowance_wh else None
+
+
+def _find_start_ms(result: Result, side: Side, interval: int) -> int:
+    """An interpolated boundary delays an alarm by one interval, and late readings by any time."""
+    if result.has_late_evidence[side[1:]]:
+        return 0
+    return (interval if result.has_grown[side] else interval - 1) * INTERVAL_MS
+
+
 def _use_credit(credit: GapCredit, spikes_wh: Int64Array, result: Result) -> tuple[Int64Array, GapCredit]:
     """Return by mode and reference the part of the excess that `credit` offsets, and what remains of it."""
     index = np.index_exp[:, :] + credit.side
     excess_wh = (result.uncapped_wh[index] - result.margin_wh[index]).clip(0)
     gap_wh = int(excess_wh.max())
-    spike_wh = min(_find_largest_spike_wh(spikes_wh, gap_wh), _bound_spike_wh(result, credit.side, gap_wh))
+    spike_wh = min(_find_largest_spike_wh(spikes_wh, gap_wh), 2 * _bound_gap_wh(result, credit.side, gap_wh))
     if not (spike_wh := max(spike_wh, credit.spike_wh)):
         return 0 * excess_wh, credit
     # The rest is dropped, so that one spike does not excuse the gaps of many intervals.
@@ -130,9 +140,9 @@ def _find_largest_spike_wh(spikes_wh: Int64Array, gap_wh: int) -> int:
     return int(spikes_wh[spikes_wh > 3 * gap_wh // 4].max(initial=0))
 
 
-def _bound_spike_wh(result: Result, side: Side, gap_wh: int) -> int:
-    """Return the largest spike that can have left only `gap_wh` on `side`. A larger one is a change of load."""
-    return 2 * (max(abs(int(result.step_wh[side[1:]])), gap_wh) + int(result.slack_wh[side[1:]]))
+def _bound_gap_wh(result: Result, side: Side, gap_wh: int) -> int:
+    """Return the largest error of a meter that can have left an excess of only `gap_wh` on `side`."""
+    return max(abs(int(result.step_wh[side[1:]])), gap_wh) + int(result.slack_wh[side[1:]])
 
 
 def _add_credits(old: dict[Side, GapCredit], result: Result, interval: int) -> dict[Side, GapCredit]:

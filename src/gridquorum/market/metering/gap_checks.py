@@ -95,7 +95,9 @@ def check_gaps(
     feeder_monitor, result = gaps.check_balances(
         _restate_losses(checks, feeders, parameters.feeder_loss_ppm), feeders, sample, parameters
     )
-    sample = sample._replace(slack_wh=_narrow_check_meter_slack(topology, feeders, sample))
+    sample = sample._replace(
+        slack_wh=_narrow_check_meter_slack(topology, feeders, deliveries, slack_wh, rounding_wh)
+    )
     # A feeder's gap may be its check meter's error, which has the opposite sign in the district's balance.
     has_witness, steps_wh = district.signs.sum(axis=0) < 0, -SIGNS * result.step_wh
     doubts_wh = (result.step_bound_wh + steps_wh) * (result.has_excess & (steps_wh > 0))
@@ -141,7 +143,9 @@ def bound_import_wh(
         uncertain_ms=np.where(has_glitch, INTERVAL_MS, deliveries.uncertain_ms),
         uncertain_wh=np.where(has_glitch[:, None], deliveries.net_wh, deliveries.uncertain_wh),
     )
-    slack_wh = _compute_slack_wh(topology, _create_feeder_balances(topology), deliveries, meter_table)[0]
+    feeders, rounding_wh = _create_feeder_balances(topology), compute_rounding_wh(meter_table)
+    slack_wh = _compute_slack_wh(topology, feeders, deliveries, meter_table)
+    slack_wh = _narrow_check_meter_slack(topology, feeders, deliveries, slack_wh, rounding_wh)[0]
     meters, parameters = topology.district_meters + topology.grid_sites, topology.parameters
     other_meters = [meter for meter in meters if meter != grid_site]
     drawn_wh, throughput_wh = (
@@ -149,8 +153,7 @@ def bound_import_wh(
         for energy_wh in (deliveries.net_wh, deliveries.gross_wh)
     )
     error_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + gaps.LOSS_UNCERTAINTY_PPM
-    rounding_wh = int(compute_rounding_wh(meter_table)[meters, ELECTRICITY].sum())
-    return drawn_wh, throughput_wh * error_ppm // PPM + rounding_wh
+    return drawn_wh, throughput_wh * error_ppm // PPM + int(rounding_wh[meters, ELECTRICITY].sum())
 
 
 def record_ruling(checks: GapChecks, feeder: int | None, includes_district: bool) -> GapChecks:
@@ -218,13 +221,19 @@ def _compute_slack_wh(
     return slack_wh + slack_wh * (feeders.losses_ppm + 2 * topology.parameters.meter_tolerance_ppm) // PPM
 
 
-def _narrow_check_meter_slack(topology: Topology, feeders: Balances, sample: Sample) -> Int64Array:
+def _narrow_check_meter_slack(
+    topology: Topology,
+    feeders: Balances,
+    deliveries: Deliveries,
+    slack_wh: Int64Array,
+    rounding_wh: Int64Array,
+) -> Int64Array:
     """The sites' meters bound an absent check meter's energy more tightly than their connections do."""
-    deliveries, count, slack_wh = sample.deliveries, topology.site_count, sample.slack_wh.copy()
+    count, slack_wh = topology.site_count, slack_wh.copy()
     error_ppm = 2 * topology.parameters.meter_tolerance_ppm + gaps.LOSS_UNCERTAINTY_PPM
     bounds_wh = feeders.sum_meters((slack_wh + deliveries.gross_wh * error_ppm // PPM) * (feeders.signs < 0))
     # Its estimate has its sites' rounding, and breaks the run of intervals in which its own cancels.
-    bounds_wh += feeders.sum_meters(sample.rounding_wh)
+    bounds_wh += feeders.sum_meters(rounding_wh)
     errors_wh = (compute_feeder_flows(topology, deliveries.net_wh[:count]) - deliveries.net_wh)[count:]
     slack_wh[:, count:] = (bounds_wh[:, 1:] + SIGNS * errors_wh).clip(0, slack_wh[:, count:])
     return slack_wh

@@ -209,9 +209,9 @@ def check_balances(
     sums_wh = (monitor.excess_wh + increments_wh + adjustments_wh) * ~monitor.is_ruled
     uncapped_wh = sums_wh.clip(-pending_wh[:, :, ::-1])
     margin_wh = np.broadcast_to(pending_wh + rounding_wh, sums_wh.shape)
-    # The increments of both signs sum to minus twice the bound, which is the most that honest meters lose here.
+    # The increments of both signs sum to minus twice the bound. Noise rarely adds half an alarm to that.
     forgotten_wh = uncapped_wh - sums_wh
-    forgotten_wh *= forgotten_wh > -increments_wh.sum(axis=1, keepdims=True)
+    forgotten_wh *= forgotten_wh > alarm_wh // 2 - increments_wh.sum(axis=1, keepdims=True)
     excess_wh = np.minimum(uncapped_wh, margin_wh + alarm_wh)
     certain_wh = (excess_wh - margin_wh).max(axis=(0, 1, 2))
     has_excess = certain_wh > 0

@@ -85,9 +85,9 @@ def confirm_import(
     """Return the confirmed power of `item` at the bills of `interval`, and whether that is final."""
     start_ms, undone_ms = item.interval * INTERVAL_MS, metering.table[:, UNDONE_TIMES_MS + _SUPPLY_REGISTER]
     is_undone = (start_ms < undone_ms) & (undone_ms <= start_ms + INTERVAL_MS + MAX_GLITCH_MS)
-    undone_wh = int(
-        (metering.table[:, UNDONE_WH + _SUPPLY_REGISTER] * is_undone)[topology.district_meters].sum()
-    )
+    # The sites of a feeder count too, because they bound a check meter without readings.
+    is_undone[topology.grid_sites] = False
+    undone_wh = int(metering.table[is_undone, UNDONE_WH + _SUPPLY_REGISTER].sum())
     drawn_w = item.limits.drawn_w - imports.slacks_w.get(item.interval, 0) + QWH_PER_WH * undone_wh
     is_awaited = item.interval in imports.awaited_intervals
     if item.power_w <= drawn_w + item.limits.tolerance_w + QWH_PER_WH * _sum_rounding_wh(topology, metering):
