@@ -1,10 +1,12 @@
-"""One reading of an exact meter that is too high opens no case."""
+"""A register value of an exact meter that is too high for a while opens no case."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from gridquorum.market.metering.deferred_gaps import DEFERRAL_INTERVAL_COUNT
-from gridquorum.market.metering.gap_checks import GapChecks
+from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.state import _encode_custom_value, decode_snapshot
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.known_bugs import mark_known_bug
@@ -155,11 +157,11 @@ def test_high_values_hide_no_lasting_theft(seed):
     """Site 0 bypasses 15 kWh in each interval from index 4 on, and fakes a high value every 30 minutes."""
     district, generator = start_steady_district(seed), np.random.default_rng(seed)
     district.true_wh[GRID:, 4:] += 15_000
-    for minute in range(50, 170, 30):
+    for minute in range(50, 210, 30):
         first_minute, minute_count = generator.integers((minute, 5), (minute + 10, 20)).tolist()
         high_minutes = range(first_minute, first_minute + minute_count)
         add_glitch(district, 0, seed % 2, int(generator.integers(10_000, 30_000)), high_minutes)
-    assert "feeder_gap" in run_with_outages(district, 5, 10)
+    assert "feeder_gap" in run_with_outages(district, 5, 14)
 
 
 def test_deferred_gap_survives_a_snapshot():
@@ -168,5 +170,6 @@ def test_deferred_gap_survives_a_snapshot():
     run_with_outages(district, 5, 5)
     checks = district.accounts.metering.gap_checks
     assert checks.feeder_deferrals.gaps and checks.feeder_deferrals.credits
-    district.accounts = decode_snapshot(district.genesis, encode_accounts(district.accounts), Accounts)
+    data = msgspec.msgpack.encode(district.accounts, enc_hook=_encode_custom_value)
+    district.accounts = decode_snapshot(district.genesis, data, Accounts)
     assert not run_with_outages(district, 5, 10)

@@ -47,7 +47,7 @@ class GapCredit(Record, frozen=True):
     # By mode and reference.
     credits_wh: Int64Array
     end_interval: int
-    # Of a deferred gap on the opposite side. Its meter may have forgotten it when late readings arrive.
+    # Of an explained gap on the opposite side. Its meter may have forgotten it when late readings arrive.
     spike_wh: int = 0
 
 
@@ -70,6 +70,8 @@ def defer_gaps(
     credits = {item.side: item for item in old.credits if not result.is_ruled[item.side[1:]]}
     certain_wh = (result.uncapped_wh - result.margin_wh).max(axis=(0, 1))
     has_alarm, gaps = certain_wh >= result.alarm_wh, []
+    # By side: the gap that a spike explains in this interval.
+    explained_wh: dict[Side, int] = {}
     for side in sorted({*old_gaps, *map(Side._make, np.argwhere(has_alarm).tolist())}):
         index, gap = np.index_exp[:, :] + side, old_gaps.get(side)
         values_wh, margin_wh = result.uncapped_wh[index], result.margin_wh[index]
@@ -78,10 +80,11 @@ def defer_gaps(
             start_ms = _find_start_ms(result, side, interval) - MAX_GLITCH_MS
             spikes_wh = list_spikes_wh(side.opposite, start_ms, False)
             used_wh, credits[side] = _use_credit(credits[side], spikes_wh, result)
-            values_wh = values_wh - used_wh
+            values_wh, explained_wh[side] = values_wh - used_wh, int(used_wh.max())
         gap_wh = int((values_wh - margin_wh).max())
         if gap is None and gap_wh >= alarm_wh:
             gap = _explain_gap(result, side, gap_wh, interval, list_spikes_wh)
+            explained_wh[side] = explained_wh.get(side, 0) + (gap.allowance_wh if gap else 0)
         elif gap and values_wh[CUMULATIVE].max() <= 0 and not result.has_open_slack[side[1:]]:
             # The immediate mode does not see an opposite gap that a correction brings.
             gap, gap_wh, values_wh = None, 0, values_wh.clip(max=0)
@@ -95,9 +98,9 @@ def defer_gaps(
         certain_wh[side] = min(gap_wh - allowance_wh, alarm_wh)
         score[side[1:]] = max(certain_wh[:, *side[1:]].max(), 0) * ALARM_NOISE_MULTIPLE // alarm_wh
     credits = _add_credits(credits, result, interval)
-    for gap in gaps:
-        if gap.side not in old_gaps and (credit := credits.get(gap.side.opposite)) is not None:
-            credits[credit.side] = replace(credit, spike_wh=gap.allowance_wh)
+    for side, gap_wh in explained_wh.items():
+        if gap_wh and (credit := credits.get(side.opposite)) is not None:
+            credits[side.opposite] = replace(credit, spike_wh=gap_wh)
     deferrals = Deferrals(tuple(gaps), tuple(credits[side] for side in sorted(credits)))
     return deferrals, replace(monitor, excess_wh=excess_wh), result._replace(score=score)
 

@@ -55,11 +55,11 @@ class GapSpikes(NamedTuple):
         slots = register * SPIKE_SLOT_COUNT + np.arange(SPIKE_SLOT_COUNT)
         sizes_wh = table[:, [*(SPIKES_WH + slots), UNDONE_WH + register]]
         is_recent = table[:, [*(SPIKE_TIMES_MS + slots), UNDONE_TIMES_MS + register]] >= start_ms
-        return np.maximum((sizes_wh * is_recent).max(1), table[:, RISES_WH + register])
+        return np.asarray(np.maximum((sizes_wh * is_recent).max(1), table[:, RISES_WH + register]))
 
 
 def _find_confirmed_steps(result: Result, witness: Result, sign: int) -> Mask:
-    """Return by feeder balance whether `witness` lacks the opposite of half the step of `result` on `sign`."""
+    """Return by feeder whether `witness` lacks the opposite of half the step of `result` on `sign`."""
     direction = int(SIGNS[sign, 0, 0])
     steps_wh = (direction * result.step_wh).clip(0) // 2 + direction * witness.step_wh
     return np.asarray((steps_wh > witness.step_bound_wh)[:, ELECTRICITY])

@@ -244,10 +244,10 @@ def check_balances(
         uncapped_wh,
         margin_wh,
         forgotten_wh,
-        (sums_wh > monitor.excess_wh).any(axis=(0, 1)),
+        (sums_wh - monitor.excess_wh).max(axis=(0, 1)) > 0,
         alarm_wh,
         immediate_wh.max(axis=0),
-        open_wh.any(axis=0),
+        open_wh.max(axis=0) > 0,
         balances.sum_meters(monitor.open_slack_wh.sum(axis=0) + np.abs(corrections_wh)) > 0,
         monitor.is_ruled,
     )
