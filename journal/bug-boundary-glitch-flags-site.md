@@ -18,4 +18,6 @@
 
 **Tests.** `tests/market/test_late_readings.py`: `test_high_reading_at_a_boundary_has_no_lasting_effect`, `test_high_reading_of_a_gateway_at_a_boundary_changes_no_total` and `test_jump_in_a_meters_last_reading_is_billed`.
 
-What remains is shown by `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy`, which is expected to fail.
+**Still open.** If the load adds more than the error between two readings, the register never falls. The test's meter then shows 30 kWh in one span and 10 kWh in a later one, exactly as for a true peak and pause, so no rule on its readings can bill both right. A register that does fall proves the glitch, but correcting it needs the terms of each measured interval for 90 minutes, also in `statement`. That was not built. The error costs its energy times the two prices' difference and two fees.
+
+It is shown by `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy`, which is expected to fail.

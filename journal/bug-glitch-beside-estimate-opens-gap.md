@@ -1,11 +1,17 @@
-# A lasting glitch beside an estimate opens a case
+# A lasting glitch opened a case among honest meters
 
-**Found by** the meter tester, a model. Still open.
+**Found by** the meter tester, a model. Open in part.
 
-**How it shows.** The grid's register is 32,768 Wh high for 39 minutes, and its first true value is a boundary's reading. Seven intervals after the rise, a `district_gap` case opens among honest meters. A glitch that ends a minute earlier or later opens none. Of 120 random runs with one glitch and up to four outages, 7 opened a case, one of them after a low value. The total billed energy was right in all.
+**How it showed.** The grid's register was 32,768 Wh high for 39 minutes, and its first true value was a boundary's reading. A `district_gap` case opened among honest meters. Of 300 random runs with one such glitch and up to three outages, 88 opened a case, many of them without any outage.
 
-**Cause.** The boundary's reading is refused, so its interval is estimated. That slack hides the opposite gap. `deferred_gaps.py` offsets a deferred gap only against a finding, and otherwise adds it back. The cases with outages were not traced.
+**Cause.** A glitch makes two opposite gaps. The first was withheld from the checks as energy, which was added back at the next finding. That failed whenever an estimate split or hid either gap, or moved it to the other balance. And the accumulated excess is never negative, so a first gap without a finding was forgotten.
 
-**Fix.** None was attempted.
+**Fix.** `deferred_gaps.py` no longer moves energy. A gap of about a spike's size raises the alarm's level by that much, until the excess is gone or 7 intervals have passed. What the excess forgets at its lower limit is kept as a credit, which only the opposite gap of a spike can use. The sites behind an estimated check meter can explain a gap of the district. Now 3 of 1,000 runs open a case.
 
-**Test.** `test_high_value_beside_an_estimate_opens_no_case` in `tests/market/test_high_readings.py`, which is expected to fail.
+**Failed attempts.** With a credit for every interval beyond the bounds, and a whole spike as the allowance, the study found 93% of the thefts beside a suspended meter within two hours, instead of 99%. Waiting for the register to fall was not built, since it does not fall if its load adds more between two readings.
+
+**Cost.** Small thefts are found later: within two hours, 83% of those by a site with 5-10% of its feeder instead of 86%, and 97.6% of the false check meters instead of 99.5%. A thief that fakes a spike every 30 minutes delays its case by at most 10 intervals instead of 8, in 60 runs. A single gap with a spike opens no case if it is within the bounds of 8 intervals. A meter's row has six more columns.
+
+**Still open.** Those 3 runs had at least two outages during the glitch. In one, the first gap was in the feeder's balance under a neighbour's slack, and the second in the district's, which has no credit for it. A low value that the ledger believes is not deferred, since it begins like a theft.
+
+**Tests.** `tests/market/test_high_readings.py`, from `test_high_value_beside_an_estimate_opens_no_case` on. One of its cases is expected to fail.

@@ -12,6 +12,8 @@
 
 **Second fix.** A meter without readings at the interval's bill counted with its whole connection, so a simultaneous glitch was billed. An import that would raise the peak now waits up to 12 hours for those readings (`peak_imports.py`). Later imports wait behind it, because a declared base follows the earlier peaks.
 
-**Still open.** A meter that stays silent, has lost the interval's readings, or has [a glitch of its own](bug-glitch-refutes-true-peak.md) still counts with its whole connection. Its energy in that interval is then unknown, and any lower bound would refute some true peak.
+**Third fix.** A check meter without readings now counts with its sites' meters and their tolerance. Its cost: a theft on that feeder in the peak's interval, or a site's glitch that ends in it, can [refute a true peak](bug-low-meters-refute-true-peak.md).
 
-**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it. The case of a glitch beside a dead meter is expected to fail.
+**Still open.** A site that stays silent, has lost the interval's readings, or has [a glitch of its own](bug-glitch-refutes-true-peak.md) still counts with its whole connection, unless a check meter has measured it. Its energy in that interval is then unknown, so a jump of the grid's register has the readings of that site's true peak. Only a register that later falls would tell them apart, and that rule was not built.
+
+**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it. The case of a glitch beside a site's dead meter is expected to fail.

@@ -11,7 +11,7 @@
 
 **Cost.** A theft that begins as a meter's outage ends may be flagged one interval later.
 
-**Second fix.** A high value in an interval's only reading, or one that lasts beyond the interval, is checked before anything can contradict it. Holding every rise would turn many bills into estimates. Instead, a gap of about the size of a register's spike is withheld from the checks until the balance's next finding, which it offsets or confirms, or for 7 intervals (`deferred_gaps.py`). Its value waits meanwhile.
+**Second fix.** A high value in an interval's only reading, or one that lasts beyond the interval, is checked before anything can contradict it. Holding every rise would turn many bills into estimates. Instead, a gap of about the size of a register's spike waits up to 7 intervals for its opposite, and so does its value. A [third fix](bug-glitch-beside-estimate-opens-gap.md) has today's rule.
 
 **Failed attempt.** Deferring for any spike of at least half the gap let ordinary changes of load hide thieves in three tests. Withholding the gap from the baselines and the evidence too doubled the honest suspects of the detection study.
 

@@ -14,6 +14,8 @@ import, also from late readings, and a `peak_charge` line pays for each rise. Th
 the members, without a price that they could avoid. So beyond the district's `peak_charge_micros_per_kw`, which
 is 0 by default, the holder only gets back rent that it has paid. That covers a planned peak below the price
 cap. An unplanned or capped one waits for later rent, unless the district has approved the rate.
+No rule can do better: a true rate and an invented one are the same entry, and the test of a false charge forbids
+the payment that the failing test expects, on the same readings.
 
 **Limits.** A holder with several `grid` devices declares no charge, since its one meter does not show their
 peaks. Its own devices count with their planned power.
