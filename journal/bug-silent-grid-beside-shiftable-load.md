@@ -18,8 +18,12 @@ agent only if prices changed left out a slow one, since the offer keeps the pric
 **Cost:** A field in the tariff. The first solve of a silence always waits 10 s. The offer has no rescheduling cost, so
 the grid takes the shifts while its agent is down.
 
-**Still open:** A tariff cannot express several `grid` devices, or own devices that reverse the grid's flow, without
-showing more of the site. Such a connection is still held. The case `held` of the test is expected to fail.
+**Second fix:** With several `grid` devices, or own devices that reverse the grid's flow, the tariff only bounds the marginal
+cost, and the connection was still held. Its offer now has the last plan's prices, within those bounds. An offer that a
+solve has made outdated is renewed once the agent has its row.
 
-**Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll`,
-and `tests/market/test_grid_offer.py`.
+**Still open:** Such an offer cannot know where the marginal cost changes, without showing more of the site: new demand got
+0.10 instead of 0.30. An agent that stops between withdrawing its offer and renewing it is held.
+
+**Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll` and the two
+tests after it, and `tests/market/test_grid_offer.py`. The case `held` and the test of new demand are expected to fail.

@@ -5,7 +5,7 @@ from gridquorum.site import tariff
 
 @pytest.fixture
 def disable_grid_offer(monkeypatch):
-    """A silent grid connection is then held at its row, as one with several `grid` devices is."""
+    """A silent grid connection is then held at its row, as one that has just withdrawn its offer is."""
     monkeypatch.setattr(tariff, "_is_offer", lambda *_: False)
 
 

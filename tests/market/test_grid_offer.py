@@ -127,6 +127,13 @@ def test_silent_grid_connection_sells_no_power_of_a_generator_that_it_has_just_s
     assert -get_grid_row_w(district).min() <= 500_000
 
 
+def test_grid_connection_renews_its_offer_after_a_solve_has_started_its_generator():
+    outage = DeviceOutage(("works",), "generator", at_minute=2, duration_minutes=12.9)
+    district = start_own_generator_district(outage, SiteSilent(("grid",), at_minute=2.5))
+    district.run_until(16)
+    assert get_grid_row_w(district)[HORIZON // 2] == pytest.approx(-400_000, abs=10_000)
+
+
 def test_grid_connection_whose_generator_stays_idle_keeps_its_offer():
     district = start_own_generator_district()
     district.run_until(16)

@@ -1,5 +1,6 @@
 """While the marginal supplier's agent is silent and no load changes, every roll is published."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -8,9 +9,9 @@ from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
-from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator
+from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator, Pv
 from tests.known_bugs import mark_known_bug
-from tests.market.limited_district import create_limited_scenario
+from tests.market.limited_district import GRID, create_limited_scenario
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
     create_boiler_site,
@@ -113,3 +114,37 @@ def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(a
 @pytest.mark.usefixtures("vary_grid_offer")
 def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute):
     assert list_failures_beside_shiftable_load(at_minute) == []
+
+
+def create_price_range_scenario(kind, *events):
+    """The grid site's tariff only bounds its marginal cost. The plant needs less on the next day."""
+    scenario = create_limited_scenario("feeder", events=events)
+    scenario.forecast.columns["load"] = np.repeat([600.0, 540.0, 540.0], 96)
+    plant, depot, site = scenario.sites
+    plant = replace(plant, devices=(create_load(1, profile="load"),))
+    devices = {
+        "two grids": replace(site.devices[0], max_import_kw=500, import_price=0.5),
+        "reversed flow": Pv(profile=1.0, peak_kw=1500),
+    }
+    return replace(scenario, sites=(plant, depot, replace(site, devices=(*site.devices, devices[kind]))))
+
+
+@pytest.mark.parametrize("kind", ["two grids", "reversed flow"])
+def test_silent_grid_connection_with_further_devices_keeps_the_rolls_and_their_prices(kind):
+    expected = InProcessDistrict(create_price_range_scenario(kind))
+    district = InProcessDistrict(create_price_range_scenario(kind, SiteSilent(sites=("grid",), at_minute=16)))
+    for item in (expected, district):
+        item.run_until(76)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.rounds[GRID] == 0
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(get_prices(expected)[ELECTRICITY], rel=0.05)
+
+
+@mark_known_bug("the offer keeps the last price, although the cheaper grid is full")
+def test_silent_grid_connection_with_two_grids_sells_new_demand_at_the_dearer_one_s_price():
+    cheap, dear = (create_grid_site(500, 0, import_price=price).devices[0] for price in (0.1, 0.3))
+    works = create_site("works", create_load(700), Generator("electricity", 300, 0.01), electricity=(1000, 0))
+    events = SiteSilent(sites=("grid",), at_minute=2), DeviceOutage(("works",), "generator", at_minute=14.9)
+    district = start_district((create_site("grid", cheap, dear, electricity=(0, 1000)), works), events)
+    district.run_until(16)
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(0.3, rel=0.05)

@@ -24,6 +24,13 @@ def create_grid_offer(
     terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
     prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
     import_prices, export_prices = prices_micros * PRICE_SCALE // MICROS_PER_CURRENCY
+    if tariff.is_price_range and (warm_start := state.warm_start) is not None:
+        # The last plan's prices show the site's marginal cost, in the direction of its row.
+        columns = (np.arange(HORIZON) + first_interval - warm_start.first_interval).clip(0) % HORIZON
+        last_prices = warm_start.prices[ELECTRICITY, columns].clip(export_prices, import_prices)
+        row_w = warm_start.reference_w[site, ELECTRICITY, columns]
+        import_prices = np.where(row_w < 0, last_prices, import_prices)
+        export_prices = np.where(row_w > 0, last_prices, export_prices)
     limits_w = margins.limits_w[GRID_LIMIT, ELECTRICITY] - margins.grid_margins_w
     limits_w = limits_w.clip(0, bids.limits.allowed_w[site, ELECTRICITY, ::-1, None])
     limits_w[:, 1:] *= not bids.is_single_interval

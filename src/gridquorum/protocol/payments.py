@@ -72,3 +72,5 @@ class Tariff(Record, frozen=True, tag=31):
     is_offer: bool = False
     # Two rows: the parts of `limits_w` that the site's other devices supply and draw. They pay no rent.
     own_flows_w: PowerVector | None = None
+    # Whether the two prices only bound the site's marginal cost, as with several grids.
+    is_price_range: bool = False

@@ -311,6 +311,7 @@ class AgentCore:
         if tariff is None or not tariff.is_offer or not has_changed_controls(plan, self._offer_controls_kw):
             return None
         self._tariff = tariff = replace(tariff, is_offer=False)
+        self._tariff_forecast = None  # `declare_limits` renews the offer after the solve.
         return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
 
     def declare_limits(self, header: Header) -> Entry | None:
@@ -320,6 +321,8 @@ class AgentCore:
         """
         schedule, planner = header.outcome.schedule, self.planner
         if schedule is None or self.row is None or header.outcome.open_solve is not None or planner.has_left:
+            return None
+        if schedule.solve != self._schedule_solve:  # The set-points are about to change.
             return None
         return (
             None if planner.forecast is self._tariff_forecast else self._sign_tariff(None, schedule.solve + 1)

@@ -68,8 +68,9 @@ def create_tariff(
         encode_power_vector(_convert_limits(limits_kw)),
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
-        is_offer=_is_offer(planner, current_interval, planned_kw, own_use_kw[0], limits_kw),
+        is_offer=_is_offer(planner, current_interval, limits_kw),
         own_flows_w=_encode_own_flows(planner, planned_kw, own_use_kw),
+        is_price_range=len(grids) > 1 or _is_flow_reversed(planner, planned_kw, own_use_kw[0]),
     )
 
 
@@ -95,30 +96,31 @@ def _encode_own_flows(
     planner: SitePlanner, planned_kw: Sequence[FloatArray], own_use_kw: FloatArray
 ) -> bytes | None:
     """Only a flow in the direction of the site's row affects the rent, so no other is revealed."""
+    supply_kw = _sum_imports_kw(planner, planned_kw) - own_use_kw[0]
+    flows_w = _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
+    return encode_power_vector(flows_w) if flows_w.any() else None
+
+
+def _sum_imports_kw(planner: SitePlanner, planned_kw: Sequence[FloatArray]) -> FloatArray:
     import_kw = sum(
         controls_kw[0] - controls_kw[1]
         for timeline, controls_kw in zip(planner.timelines, planned_kw, strict=True)
         if isinstance(timeline.model.device, Grid)
     )
-    supply_kw = import_kw - own_use_kw[0]
-    flows_w = _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
-    return encode_power_vector(flows_w) if flows_w.any() else None
+    return np.asarray(import_kw)
 
 
-def _is_offer(
-    planner: SitePlanner,
-    current_interval: int,
-    planned_kw: Sequence[FloatArray],
-    own_draw_kw: FloatArray,
-    limits_kw: FloatArray,
+def _is_offer(planner: SitePlanner, current_interval: int, limits_kw: FloatArray) -> bool:
+    """A tariff cannot express an outage, or a limit below 0."""
+    return planner.has_available_grids(current_interval) and not (np.rint(limits_kw) < 0).any()
+
+
+def _is_flow_reversed(
+    planner: SitePlanner, planned_kw: Sequence[FloatArray], own_draw_kw: FloatArray
 ) -> bool:
-    """A tariff cannot express several grids' prices, an outage, a limit below 0, or a site whose own devices
-    reverse the direction of its grid's flow."""
-    index, *others = (i for i, item in enumerate(planner.timelines) if isinstance(item.model.device, Grid))
-    import_kw = planned_kw[index][0] - planned_kw[index][1]
-    is_reversed = np.rint(import_kw) * np.rint(import_kw - own_draw_kw) < 0
-    has_outage = planner.timelines[index].get_outage_length(current_interval) > 0
-    return not (others or has_outage or (np.rint(limits_kw) < 0).any() or is_reversed.any())
+    """Whether the site's own devices make it supply while its grid exports, or draw while that imports."""
+    import_kw = _sum_imports_kw(planner, planned_kw)
+    return bool((np.rint(import_kw) * np.rint(import_kw - own_draw_kw) < 0).any())
 
 
 def _create_peak_charge(
