@@ -412,6 +412,30 @@ def test_generators_together_pass_their_ramps_only_by_the_share_that_another_can
     assert -district.state.schedule.plan.power_w[2:5, HEAT, 0].sum() <= 240_000 + 2 * TOLERANCE_W
 
 
+@pytest.mark.parametrize(
+    ("small_kws", "rising_count"), [((40, 130), 0), ((25, 40, 110, 150), 0), ((), 3), ((40,), 2)]
+)
+def test_later_retries_pass_the_ramps_only_by_the_shortage(small_kws, rising_count):
+    """Small boilers reach their maximum in turn. A site whose fixed supply rises only seems to ramp."""
+    standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
+    first, *others = (
+        create_site(f"boiler-{index}", *create_boiler_site(max_kw, ramp_kw=20).devices, heat=(0, 1000))
+        for index, max_kw in enumerate((1000, 1000, *small_kws))
+    )
+    rising = [
+        create_site(f"waste-{index}", create_load(-20, "heat", "rise"), heat=(0, 100))
+        for index in range(rising_count)
+    ]
+    sites = (*create_heat_sites(first, 1100), *others, standby, *rising)
+    district = start_district(sites, columns={"rise": np.arange(HORIZON) > 0})
+    boilers = slice(2, 3 + len(others))
+    for agent in district.agents[boilers]:
+        agent.planner.record_state(0, agent.controller.interval, 0.0)
+    district.run_until(0)
+    assert list_final_failures(district) == []
+    assert -district.state.schedule.plan.power_w[boilers, HEAT, 0].sum() <= 700_000 + 2 * TOLERANCE_W
+
+
 @mark_known_bug("after missed rows, a range is widened only at a scarcity price")
 def test_range_does_not_set_the_price_after_missed_rows():
     process = CurtailableLoad(market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=0.3)

@@ -26,7 +26,7 @@ CHANGED_PRICE_DIVISOR: Final = 20
 # A site counts as ramping if its change is more than this fraction of the largest.
 RAMPING_SITE_DIVISOR: Final = 8
 # This many retries divide an imbalance among the sites that are still ramping.
-SHARED_RAMP_RETRY_COUNT: Final = 2
+SHARED_RAMP_RETRY_COUNT: Final = 4
 
 
 def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
@@ -42,14 +42,28 @@ def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
     largest_w = excess_w[np.abs(excess_w).argmax(0), np.arange(MARKET_COUNT)]
     signs = np.sign(largest_w)
     task, help_w = solve.task, (power_w[..., 0] - power_w[..., 1]) * signs
-    site_counts = (help_w > np.maximum(help_w.max(0) // RAMPING_SITE_DIVISOR, MIN_TOLERANCE_W)).sum(0)
+    is_ramping = _find_large_changes(help_w)
+    if task.unrelaxed_w is not None:
+        # A site that has left its last share unused only seems to ramp, because of its load.
+        has_used_share = _find_large_changes((task.unrelaxed_w - power_w[..., 0]) * signs)
+        is_ramping &= has_used_share | (signs * task.ramp_excesses_w <= 0)
+    site_counts = is_ramping.sum(0)
     if task.ramp_retry_count > SHARED_RAMP_RETRY_COUNT or not site_counts.any():
         return None
     # With no room to spare, the price would stay at its maximum.
     added_w = (largest_w + signs * tolerance_w) * (site_counts > 0)
     added_w //= site_counts.clip(1) if task.ramp_retry_count < SHARED_RAMP_RETRY_COUNT else 1
     electricity_w, heat_w = (added_w + task.ramp_excesses_w).tolist()
-    return replace(task, ramp_excesses_w=(electricity_w, heat_w), ramp_retry_count=task.ramp_retry_count + 1)
+    return replace(
+        task,
+        ramp_excesses_w=(electricity_w, heat_w),
+        ramp_retry_count=task.ramp_retry_count + 1,
+        unrelaxed_w=power_w[..., 0].astype(np.int64),
+    )
+
+
+def _find_large_changes(change_w: Int64Array) -> Mask:
+    return np.asarray(change_w > np.maximum(change_w.max(0) // RAMPING_SITE_DIVISOR, MIN_TOLERANCE_W))
 
 
 def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:

@@ -92,6 +92,8 @@ class Task(Struct, frozen=True):
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
     ramp_retry_count: int = 0
+    # By site and market: the first interval's power before the latest of those retries.
+    unrelaxed_w: Int64Array | None = None
     # By silent site: what the retries so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
     fallback_cut_count: int = 0
