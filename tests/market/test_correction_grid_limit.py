@@ -3,10 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.simulation.events import SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
-from tests.market.limited_district import GRID, LIMIT_KW, create_limited_scenario, list_imports_kw
+from tests.market.limited_district import (
+    GRID,
+    LIMIT_KW,
+    create_limited_scenario,
+    list_imports_kw,
+    start_district,
+)
 from tests.market.test_correction_bills import create_step_scenario
 from tests.market.test_correction_retries import PROCESS, run_step
 from tests.market.test_corrections import create_step, list_corrections, restart_agent, run_until
@@ -69,3 +76,25 @@ def test_load_within_the_slack_of_its_feeder_s_limit_gets_no_scarcity_price():
     district = InProcessDistrict(create_limited_scenario("feeder", (), plant_kw=LIMIT_KW - 0.2))
     district.run_until(1)
     assert district.state.schedule.plan.premiums == ()
+
+
+@pytest.mark.parametrize("step_kw", [396, 400, 404, 408, 412])
+def test_correction_that_lacks_less_than_the_tolerance_publishes_no_scarcity_price(step_kw):
+    """The process can shed 390 kW, and the plan leaves 10 kW."""
+    prices = []
+
+    def record_price(_, transition):
+        if schedule := transition.state.schedule:
+            prices.append(schedule.plan.prices.max() / PRICE_SCALE)
+
+    district = start_district("grid", (PROCESS,), events=(create_step(step_kw),), on_block=record_price)
+    district.run_until(19.9)
+    run_until(run_until(district, 21), 31, spacing_s=30)
+    assert max(prices) < 1
+    assert list_imports_kw(district)[1] <= LIMIT_KW + max(step_kw - 395, 0) * 2 / 3
+
+
+def test_small_excess_is_corrected_although_the_guard_is_out_of_reach():
+    process, step = replace(PROCESS, scale_kw=3), create_step(4, 15.5)
+    district = run_step(create_limited_scenario("grid", (process,), plant_kw=994.5, events=(step,)), 15.5, 31)
+    assert list_imports_kw(district)[1] <= LIMIT_KW

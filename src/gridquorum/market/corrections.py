@@ -36,7 +36,7 @@ from gridquorum.market.metering.limit_flows import GRID_LIMIT, split_directions,
 from gridquorum.market.metering.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.failures import find_failing_excesses
-from gridquorum.market.solve.solve import CorrectionTask, Solve
+from gridquorum.market.solve.solve import CorrectionTask, Phase, Solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
@@ -193,6 +193,29 @@ def plan_correction(
     return correction, margins.remove_later_limits() if is_single_interval else margins
 
 
+def describe_shortage(solve: Solve, time_ms: int) -> SolveFailure | None:
+    """Return the failure of a correction that is balanced only within the tolerance, at the maximum price.
+
+    Without time for a retry, its relief is worth that price.
+    """
+    task, prices, zones = solve.task.correction, solve.progress.prices, solve.exchange.zones
+    if task is None or prices is None or solve.failure_cause is not None:
+        return None
+    if task.retry_count >= MAX_RETRY_COUNT or _is_too_late(solve.task.first_interval, time_ms):
+        return None
+    flow_w = zones.sum_rows(solve.bids.answers.power_w)
+    excess_w = flow_w - flow_w.clip(zones.lower_w, zones.upper_w)
+    excess_w[0] = solve.imbalance_w
+    limits = [GRID_LIMIT, *(1 + feeder for feeder in zones.feeders)]
+    is_threatened = ((split_directions(excess_w[..., 0]) > 0) & task.is_threatened[limits]).any(-1)
+    is_scarce = 2 * prices[..., 0] * np.sign(excess_w[..., 0]) > solve.exchange.max_price
+    if not (shortages_w := excess_w[..., 0] * (is_threatened & is_scarce)).any():
+        return None
+    zone, market = map(int, np.unravel_index(np.abs(shortages_w).argmax(), shortages_w.shape))
+    feeder = zones.feeders[zone - 1] if zone else None
+    return SolveFailure(market, solve.task.first_interval, int(shortages_w[zone, market]), feeder=feeder)
+
+
 def relax_correction(
     state: State, task: CorrectionTask, solve: Solve, failure: SolveFailure, time_ms: int
 ) -> tuple[State, CorrectionTask | None]:
@@ -213,6 +236,9 @@ def relax_correction(
         limits_w = list_current_limits(state, interval)
         excesses_w = _project_interval(state, interval, time_ms).flows_w - np.minimum(scheduled_w, limits_w)
         excess_w = max(int(excesses_w[limit, failure.market, direction]), 1)
+        guard_w = int(limits_w[limit, failure.market, direction]) // GUARD_DIVISOR
+        # If only the guard is out of reach, even a small excess can be corrected.
+        excess_w += guard_w * (abs(failure.imbalance_w) < guard_w)
         share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w
         redispatch = state.accounts.credit.redispatches.get(interval)
         if redispatch and redispatch.projected_w and (limit, failure.market) == (GRID_LIMIT, ELECTRICITY):
@@ -220,6 +246,11 @@ def relax_correction(
             untraded_w = split_directions(redispatch.compute_unused_relief(row_w, row_w).sum())
             relief_w = np.minimum(untraded_w, (limits_w - scheduled_w)[GRID_LIMIT, ELECTRICITY]).clip(0)
             min_share_ppm += int(relief_w[direction]) * PPM // excess_w
+        if solve.correction and solve.progress.phase == Phase.PUBLISHED:
+            # The retry has less of the interval left, and would again balance only within the tolerance.
+            interval_end_ms = (interval + 1) * INTERVAL_MS
+            share_ppm *= max(interval_end_ms - time_ms - LEAD_MS, 0)
+            share_ppm //= max(interval_end_ms - solve.correction.start_ms, 1)
         share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
         retry, lost_limits = replace(retry, share_ppm=share_ppm), [[limit, failure.market]]
     else:

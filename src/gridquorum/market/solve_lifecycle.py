@@ -10,6 +10,7 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import (
     LEAD_MS,
     MIN_REMAINING_MS,
+    describe_shortage,
     open_correction,
     plan_correction,
     project_delivered_ranges,
@@ -316,6 +317,11 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     ):
         retry, failure = fallback_cuts
         state = _open_solve(state, block, retry)
+    elif shortage := describe_shortage(solve, block.time_ms):
+        failure, solve = _name_feeder(state, shortage), structs.replace(solve, failure_cause=shortage.cause)
+        state = _retry_infeasible(
+            structs.replace(state, after_failure_ms=block.time_ms + 1), solve, failure, block
+        )
     elif result := solve.get_result():
         plan, warm_start = result
         if state.schedule is not None:
@@ -374,7 +380,11 @@ def _keep_held_cuts(old: Plan, new: Plan, is_silent: Mask) -> Plan:
 def _describe_failure(state: State, solve: Solve) -> SolveFailure | None:
     tolerance_w = state.roster.parameters.balance_tolerance_w
     failure = describe_failure(solve, _compute_standing_vectors(state, solve.task), tolerance_w)
-    if failure is None or failure.feeder is None:
+    return failure and _name_feeder(state, failure)
+
+
+def _name_feeder(state: State, failure: SolveFailure) -> SolveFailure:
+    if failure.feeder is None:
         return failure
     return structs.replace(failure, feeder_name=state.roster.members.feeders[failure.feeder].feeder)
 
