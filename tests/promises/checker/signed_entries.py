@@ -229,7 +229,7 @@ class SignedEntries:
                 if tariff[8]:
                     rate, bases_w, months, masked_base_w = tariff[8]
                     charge = PeakCharge(rate, bases_w[column], months[interval >= months[1]], masked_base_w)
-                own_w = wire.decode_vector(tariff[10])[:, column].tolist() if any(tariff[10:]) else [0, 0]
+                own_w = wire.decode_vector(tariff[10])[:, column].tolist() if any(tariff[10:11]) else [0, 0]
                 tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge, *own_w]))
         return tariffs
 
