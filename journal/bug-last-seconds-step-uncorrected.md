@@ -7,6 +7,7 @@
 **Cause.** A meter needs 4 s to show a power, and no correction begins in the last 8 s, since it could not take effect in time.
 
 **Still open.** Shorter times would only move the boundary: some step always comes too late for a reading, a solve and its finality. A margin for it would have to cover every site's whole connection.
+In the test, 2 s remain after the reading and the solve. They would need 1,350 kW of relief, and the sites have 900 kW.
 The step adds at most 1.3% of its size to the mean.
 
 **Test.** `test_step_in_the_last_15_seconds_is_corrected` is expected to fail for 9 s.

@@ -10,6 +10,6 @@
 
 **Failed attempt.** A fixed reserve of 1/192 was too small for that time, so three retries ended at 256 again.
 
-**Cost.** One or two more attempts, during which about 3 kW more enter the interval's mean. With no retry left, or in the interval's last 8 s, the relief is still published at the maximum price.
+**Cost.** One or two more attempts, during which about 3 kW more enter the interval's mean. With no retry left, in the interval's last 8 s, or if the shortage is at a limit that is given up, any relief is still published at the maximum price.
 
 **Test.** `tests/market/test_correction_grid_limit.py`, `test_correction_that_lacks_less_than_the_tolerance_publishes_no_scarcity_price`.

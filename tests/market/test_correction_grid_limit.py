@@ -66,10 +66,17 @@ def test_grid_limit_out_of_reach_is_given_up_beside_a_given_up_feeder():
 
 
 def test_feeder_at_its_limit_gets_no_scarcity_price_in_a_correction_of_the_grid():
-    """The step takes the rigid feeder to 100 W below its limit, and the grid beyond its own."""
-    district = run_step(create_step_scenario(900.1, 30), 16, 18)
-    assert [end.failure for end in list_corrections(district)] == [None]
-    assert district.state.schedule.plan.premiums == ()
+    """The rigid feeder is given up, so its rows stay at its limit."""
+    premiums = []
+
+    def record_premiums(_, transition):
+        if schedule := transition.state.schedule:
+            premiums.extend(item.max() / PRICE_SCALE for _, item in schedule.plan.premiums)
+
+    district = InProcessDistrict(create_step_scenario(610, 30), on_block=record_premiums)
+    district.run_until(15.9)
+    run_until(district, 17)
+    assert max(premiums, default=0) < 1
 
 
 def test_load_within_the_slack_of_its_feeder_s_limit_gets_no_scarcity_price():
@@ -98,3 +105,12 @@ def test_small_excess_is_corrected_although_the_guard_is_out_of_reach():
     process, step = replace(PROCESS, scale_kw=3), create_step(4, 15.5)
     district = run_step(create_limited_scenario("grid", (process,), plant_kw=994.5, events=(step,)), 15.5, 31)
     assert list_imports_kw(district)[1] <= LIMIT_KW
+
+
+def test_correction_without_any_relief_publishes_no_scarcity_price():
+    """Both limits are out of reach, so the retries halve the share until it is within the tolerance."""
+    events = create_step(179, 7.1), create_step(77, 7.5)
+    scenario = create_limited_scenario("feeder", (), plant_kw=928, events=events)
+    scenario.forecast.columns["contract"][:] = 950
+    district = run_step(scenario, 7.1, 9)
+    assert district.state.accounts.positions[scenario.start_interval].power_w[0, 0] <= 950_000

@@ -193,27 +193,8 @@ def plan_correction(
     return correction, margins.remove_later_limits() if is_single_interval else margins
 
 
-def describe_shortage(solve: Solve, time_ms: int) -> SolveFailure | None:
-    """Return the failure of a correction that is balanced only within the tolerance, at the maximum price.
-
-    Without time for a retry, its relief is worth that price.
-    """
-    task, prices, zones = solve.task.correction, solve.progress.prices, solve.exchange.zones
-    if task is None or prices is None or solve.failure_cause is not None:
-        return None
-    if task.retry_count >= MAX_RETRY_COUNT or _is_too_late(solve.task.first_interval, time_ms):
-        return None
-    flow_w = zones.sum_rows(solve.bids.answers.power_w)
-    excess_w = flow_w - flow_w.clip(zones.lower_w, zones.upper_w)
-    excess_w[0] = solve.imbalance_w
-    limits = [GRID_LIMIT, *(1 + feeder for feeder in zones.feeders)]
-    is_threatened = ((split_directions(excess_w[..., 0]) > 0) & task.is_threatened[limits]).any(-1)
-    is_scarce = 2 * prices[..., 0] * np.sign(excess_w[..., 0]) > solve.exchange.max_price
-    if not (shortages_w := excess_w[..., 0] * (is_threatened & is_scarce)).any():
-        return None
-    zone, market = map(int, np.unravel_index(np.abs(shortages_w).argmax(), shortages_w.shape))
-    feeder = zones.feeders[zone - 1] if zone else None
-    return SolveFailure(market, solve.task.first_interval, int(shortages_w[zone, market]), feeder=feeder)
+def may_retry_correction(task: CorrectionTask, interval: int, time_ms: int) -> bool:
+    return task.retry_count < MAX_RETRY_COUNT and not _is_too_late(interval, time_ms)
 
 
 def relax_correction(
@@ -255,11 +236,7 @@ def relax_correction(
         retry, lost_limits = replace(retry, share_ppm=share_ppm), [[limit, failure.market]]
     else:
         retry = replace(retry, share_ppm=task.share_ppm // 2)
-    is_retried = (
-        retry.share_ppm >= min_share_ppm
-        and task.retry_count < MAX_RETRY_COUNT
-        and not _is_too_late(interval, time_ms)
-    )
+    is_retried = retry.share_ppm >= min_share_ppm and may_retry_correction(task, interval, time_ms)
     if not is_retried:
         lost_limits = lost_limits or np.argwhere(task.is_threatened.any(2)).tolist()
     end_ms = min(time_ms + (READING_TIMEOUT_MS if is_retried else GIVE_UP_MS), (interval + 1) * INTERVAL_MS)

@@ -7,10 +7,10 @@ from msgspec import structs
 
 from gridquorum.market.arrays import Mask, stack_bounds
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.correction_shortages import describe_shortage
 from gridquorum.market.corrections import (
     LEAD_MS,
     MIN_REMAINING_MS,
-    describe_shortage,
     open_correction,
     plan_correction,
     project_delivered_ranges,
@@ -317,7 +317,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     ):
         retry, failure = fallback_cuts
         state = _open_solve(state, block, retry)
-    elif shortage := describe_shortage(solve, block.time_ms):
+    elif shortage := describe_shortage(state.roster.topology, solve, block.time_ms):
         failure, solve = _name_feeder(state, shortage), structs.replace(solve, failure_cause=shortage.cause)
         state = _retry_infeasible(
             structs.replace(state, after_failure_ms=block.time_ms + 1), solve, failure, block

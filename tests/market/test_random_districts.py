@@ -1,0 +1,10 @@
+"""Feasible districts publish every roll, keep their limits and get no scarcity price."""
+
+import pytest
+
+from tests.market.random_districts import list_violations
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_feasible_district_is_planned_within_its_limits_at_ordinary_prices(seed):
+    assert list_violations(seed) == []
