@@ -175,7 +175,7 @@ def plan_correction(
     # Of a limit that has fallen below the rows in force, what is out of reach stays exceeded.
     overloads_w = (scheduled_w - limits_w).clip(0) * (PPM - task.share_ppm * task.is_threatened) // PPM
     # A feeder that needs no relief must not have to clear a solve's slack, which would set its price.
-    slack_w = np.maximum(finite_w // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W)
+    slack_w = np.maximum(finite_w // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W) + MIN_TOLERANCE_W
     slack_w[GRID_LIMIT] = 0
     margins_w = np.where(
         task.is_threatened,
