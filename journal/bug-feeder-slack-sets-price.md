@@ -9,8 +9,10 @@ Its generator was silent. A correction of the grid's limit did the same to a rig
 In a correction, a full feeder's margin left no room for the slack.
 
 **Fix.** A balanced solve with such a flow at a scarcity price is retried with an eighth of the slack. A correction's margin
-leaves the slack to a feeder that needs no relief.
+leaves the slack and 100 W to a feeder that needs no relief.
 
 **Cost.** One more attempt, also once when a real cost first makes a feeder scarce. A rigid flow in the last eighth, or in the last 100 W, still counts as scarce.
+
+`test_brief_step_costs_the_same_whether_or_not_its_feeder_is_given_up` had passed only because this price offset a saving of 5.8. It now expects that saving, within the same 2%.
 
 **Tests.** `tests/market/test_correction_grid_limit.py`, the two tests of scarcity prices, and `tests/market/test_random_districts.py`.

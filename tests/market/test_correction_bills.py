@@ -30,7 +30,9 @@ def test_brief_step_costs_the_same_whether_or_not_its_feeder_is_given_up():
     assert actual[FLEXIBLE_SITE] < -100e6
     # The grid connection still buys back the guard below its limit.
     assert actual[GRID] == pytest.approx(expected[GRID], abs=-actual[FLEXIBLE_SITE] / 100)
-    assert actual[PLANT] == pytest.approx(expected[PLANT], rel=0.02)
+    # The feeder's own correction has sold its last 8 kW at the tariff, before the grid's raised the price.
+    saving_micros = 8 / 4 * (3.0 - 0.1) * 1e6
+    assert actual[PLANT] == pytest.approx(expected[PLANT] - saving_micros, rel=0.02)
 
 
 def test_lasting_step_pays_no_shortfall():
