@@ -11,10 +11,13 @@ from unittest import mock
 
 import pytest
 
+from gridquorum.config.cards import read_card_file
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.health import clock
 from gridquorum.network import SystemClock
-from gridquorum.protocol.errors import SafetyError, ServiceError
+from gridquorum.protocol.changes import AppliedChange, SeatReplacement
+from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
+from gridquorum.protocol.members import Members
 from gridquorum.storage import disk
 from gridquorum.storage.store import Store
 from gridquorum.validator.hosting import service
@@ -41,6 +44,31 @@ def test_init_that_was_killed_before_its_marker_can_be_repeated(config):
     (marker_path := load_validator_setup(config).marker_path).unlink()
     run_command("validator", "init", config)
     assert marker_path.exists()
+
+
+@pytest.mark.parametrize(
+    ("is_latest", "options", "may_vote"),
+    [(True, (), True), (True, ("--seat-only",), False), (False, (), False)],
+)
+def test_successor_without_a_marker_votes_at_once_only_if_it_is_new(
+    root, config, monkeypatch, is_latest, options, may_vote
+):
+    genesis, changes = load_validator_setup(config).genesis, []
+    for seat in range(2):
+        directory = root / f"successor-{seat}"
+        run_command("card", "validator", directory, "--name", directory.name, "--host", "127.0.0.1")
+        (directory / "validator.toml").write_text(VALIDATOR_CONFIG)
+        card = read_card_file(next(directory.glob("*.card")))
+        changes.append(
+            AppliedChange(seat + 1, 0, SeatReplacement(seat, genesis.validators[seat].signing_key, card))
+        )
+    monkeypatch.setattr("gridquorum.cli.validator._read_seat", lambda *_: (Members(genesis, changes), ()))
+    config = root / f"successor-{int(is_latest)}" / "validator.toml"
+    run_command("validator", "init", config, "--owner-key", config.parent / "owner.key", *options)
+    assert service._is_initialized(load_validator_setup(config)) == may_vote
+    load_validator_setup(config).marker_path.unlink()
+    with pytest.raises(InputError, match="--seat-only"):
+        load_validator_setup(config)
 
 
 def test_wrong_keys_are_named(root, config):

@@ -29,14 +29,23 @@ def run_init(
         Path | None,
         typer.Option("--owner-key", help="For a successor, which reads its seat from the ledger."),
     ] = None,
+    is_seat_only: Annotated[
+        bool, typer.Option("--seat-only", help="For a successor that has run before, and so may have voted.")
+    ] = False,
 ) -> None:
     """Create the data directory, once per signing key. After a lost disk, use `run` alone."""
+    from gridquorum.config.durable_files import PRIVATE_MODE, create_file
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.validator.hosting.config import load_validator_setup
     from gridquorum.validator.hosting.service import initialize_validator
 
+    if is_seat_only and owner_key_path is None:
+        raise InputError("--seat-only needs --owner-key; a founder has its seat, and uses `validator run`")
     members, handovers = _read_seat(config_path, owner_key_path) if owner_key_path else (None, ())
     setup = load_validator_setup(config_path, members)
+    if members is not None and (is_seat_only or not setup.may_be_new) and not setup.marker_path.exists():
+        # With a marker, nothing declares that it has never voted.
+        create_file(setup.marker_path, b"", PRIVATE_MODE)
     is_new = initialize_validator(setup, has_read_seat=members is not None, handovers=handovers)
     name, district = setup.card.name, format_fingerprint(setup.genesis.fingerprint)
     if is_new:

@@ -8,6 +8,7 @@ from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
 from gridquorum.config.roster_file import read_roster, read_roster_file, read_stored_handovers
 from gridquorum.config.toml_files import read_toml
+from gridquorum.protocol.changes import SeatReplacement
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
@@ -41,6 +42,13 @@ class ValidatorSetup:
     @property
     def card(self) -> ValidatorCard:
         return self.members.validators[self.index]
+
+    @property
+    def may_be_new(self) -> bool:
+        """False after a later replacement. That took a quorum, so this one has voted or can rejoin."""
+        changes = (item.change for item in self.members.changes)
+        cards = [change.card for change in changes if isinstance(change, SeatReplacement)]
+        return not cards or cards[-1].signing_key == self.signing_key.public_key
 
     @property
     def marker_path(self) -> Path:
@@ -88,7 +96,7 @@ def load_validator_setup(path: Path, members: Members | None = None) -> Validato
             f"{path}, `key`: no validator of district {format_fingerprint(genesis.fingerprint)} has this "
             "signing key; use the keys from which your card was made, and the genesis that has the card. "
             "A successor first runs `validator init --owner-key`, once its proposal has been applied, "
-            "and repeats that if its backup lacks the seat"
+            "and adds `--seat-only` if it has run before"
         )
     if members.validators[index].tls_key != tls_key.public_key:
         raise InputError(
