@@ -1,6 +1,6 @@
-# Padded blocks stalled followers, and reported spam loads the leader
+# Padded blocks stalled followers, and reported spam loaded the leader
 
-**Found by** the project's own records; see [safety-review.md](safety-review.md). The first half is fixed, and the second is open.
+**Found by** the project's own records; see [safety-review.md](safety-review.md).
 
 ## A padded block
 
@@ -14,17 +14,22 @@
 
 ## Reported spam
 
-**How it shows.** Faulty relays give a batch to one honest validator, and all report it as omitted. With `f + 1` reports the leader fetches it, names it, and then serves it to every other follower. In the test it sends five times what the relays have sent; with 31 validators that is 20 times.
+**How it showed.** Faulty relays gave a batch to one honest validator, and all reported it as omitted. The leader fetched it, named it, and served it to every other follower. In the test it sent five times what the relays had sent; with 31 validators that is 20 times.
 
-**Why it is open.** Followers replace a leader that omits a batch with a quorum of reports. `f` of those reports may be hidden from the leader, so it cannot tell such a batch from spam. These options were worked through on paper, and none was built:
+**Cause.** Followers replaced a leader that omitted a batch with a quorum of reports. `f` of those can be hidden from the leader, so it had to name a batch with `f + 1`, of which only one need be honest.
+
+**Fix.** A second round, as in Bracha's broadcast. A holder *confirms* a batch once a quorum has reported it. The leader names a batch with `f + 1` confirmations, and followers demand one with a quorum of them. So `f + 1` honest validators have received every batch that an honest leader names, and it serves at most `f` others. No rule for votes changes, so safety is not affected.
+
+**Options that were dropped, on paper.**
 
 | Option | Why not |
 | --- | --- |
 | A byte budget per block for reported batches, most reports first | Faulty validators give spam as many reports as a required batch has, and then have every honest leader replaced. |
 | A small share of reports per relay | Each of 21 honest validators reports its own share. At the size of a round's bids, that is still a full block. |
-| A second round of reports, so that `f + 1` honest validators hold what the leader must name | It halves the load. Faulty acknowledgements give a batch a quorum with just as many holders. |
 | Followers fetch from the validators that have voted | It spreads the load, but each follower still receives a full block per round. |
 
-On links of equal speed, ten faulty validators can also saturate an honest one's link directly, which the promises exclude.
+**Cost.** One more broadcast, only for an omitted batch, so censorship is noticed one message delay later. A batch that fewer than a quorum have reported expires, and its clients send their entries again.
 
-**Test.** `test_faulty_relays_cannot_make_the_leader_send_more_than_they_do` in `tests/simulator/test_reported_spam.py`, which is expected to fail.
+**Limits.** A relay that also evicts its batch from the holders' pools has the leader serve 20 copies for its own 11. While `f` validators are down, the leader takes the others for honest, and names whatever it holds.
+
+**Tests.** `tests/simulator/test_reported_spam.py`.

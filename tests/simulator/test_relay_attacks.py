@@ -94,7 +94,7 @@ def test_leader_stops_requesting_a_reported_batch_that_nobody_holds(create_clust
     drop_messages(cluster, lambda _, __, message: isinstance(message, Vote))
     transmissions = record_messages(cluster)
     for host in cluster.hosts[1:3]:
-        host.send(0, Omission((bytes(32),)))
+        host.send(0, Omission((bytes(32),), is_confirmed=True))
     cluster.scheduler.run_for(5000)
     requests = [message for _, _, message in transmissions if message == BatchRequest((bytes(32),))]
     assert 2 <= len(requests) <= 2 * 2 * MAX_FETCH_COUNT

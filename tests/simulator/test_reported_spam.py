@@ -16,6 +16,17 @@ BLOCK_BATCH_COUNT = 62
 BATCH_COUNT_PER_VALIDATOR = 8
 
 
+def report_batches(cluster, relays, digests):
+    for relay in relays:
+        for host in cluster.honest_hosts:
+            relay.inject_message(host.index, Omission(tuple(digests), is_confirmed=True))
+
+
+def list_blocks(cluster):
+    store = cluster.hosts[0].node.store
+    return [store.read_block(height).block for height in range(1, store.height + 1)]
+
+
 def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, monkeypatch):
     for module in (dissemination, limits, selection):
         monkeypatch.setattr(module, "MAX_BLOCK_BATCH_COUNT", BLOCK_BATCH_COUNT)
@@ -28,25 +39,24 @@ def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, m
         for relay in relays:
             for host in cluster.honest_hosts:
                 for _ in range(BATCH_COUNT_PER_VALIDATOR):
-                    relay.inject_message(host.index, message := relay.create_batch())
-                    digests.append(message.batch.digest)
-        for relay in relays:
-            relay.inject_message(0, Omission(tuple(digests)))
-        wait_until(cluster, "the next block", 4000, lambda height=height: ledger.height > height)
-    store = cluster.hosts[0].node.store
-    blocks = [store.read_block(height).block for height in range(1, store.height + 1)]
-    rounds = [block for block in blocks if block.header.context.closes_round]
+                    digests.append((message := relay.create_batch()).batch.digest)
+                    # The fewest holders with which the leader must name it.
+                    for offset in range(cluster.committee.max_faulty + 1):
+                        relay.inject_message((host.index + offset) % len(cluster.honest_hosts), message)
+        report_batches(cluster, relays, digests)
+        # Earlier batches would evict these before their reports.
+        height += dissemination.REPORT_BLOCK_COUNT + 1
+        wait_until(
+            cluster, "their block", 4000, lambda height=height: ledger.schedules or ledger.height > height
+        )
+    rounds = [block for block in list_blocks(cluster) if block.header.context.closes_round]
     assert max(len(block.batches) for block in rounds) > 4 * BATCH_COUNT_PER_VALIDATOR
     assert all(any(batch.relay < 5 for batch in block.batches) for block in rounds)
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The leader cannot tell a batch that one honest validator holds from one that it must include.",
-)
-def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(create_cluster):
+@pytest.mark.parametrize("holder_count", range(1, 5))
+def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(create_cluster, holder_count):
     cluster = create_cluster(
         validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
     )
@@ -56,13 +66,35 @@ def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(create_clus
     wait_until(cluster, "the solve opens", 4000, lambda: ledger.height)
     transmissions = record_messages(cluster)
     for batch in batches:
-        cluster.hosts[batch.relay].inject_message(batch.sequence, BatchMessage(batch))
-    for relay in relays:
-        relay.inject_message(0, Omission(tuple(batch.digest for batch in batches)))
+        for offset in range(holder_count):
+            cluster.hosts[batch.relay].inject_message(1 + (batch.sequence + offset) % 4, BatchMessage(batch))
+    report_batches(cluster, relays, [batch.digest for batch in batches])
     wait_until(cluster, "the first schedule", 10_000, lambda: ledger.schedules)
     served = [
         message
         for sender, _, message in transmissions
         if sender.index == 0 and isinstance(message, BatchMessage) and message.batch in batches
     ]
-    assert len(served) <= len(batches)
+    assert len(served) <= holder_count * len(batches)
+    included = [batch for block in list_blocks(cluster) for batch in block.batches if batch in batches]
+    assert len(included) == (len(batches) if holder_count > cluster.committee.max_faulty else 0)
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
+
+
+@pytest.mark.parametrize("informed_count", range(5))
+def test_reports_that_are_hidden_from_the_leader_do_not_replace_it(create_cluster, informed_count):
+    cluster = create_cluster(
+        validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
+    )
+    relays, followers = cluster.hosts[5:], cluster.hosts[1:5]
+    wait_until(cluster, "the solve opens", 4000, lambda: cluster.ledger.height)
+    message = relays[0].create_batch()
+    for host in followers:
+        relays[0].inject_message(host.index, message)
+    for relay in relays:
+        for host in followers[:informed_count]:
+            relay.inject_message(host.index, Omission((message.batch.digest,), is_confirmed=True))
+    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+    is_included = any(message.batch in block.batches for block in list_blocks(cluster))
+    assert is_included == (informed_count > cluster.committee.max_faulty)
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}

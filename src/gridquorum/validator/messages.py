@@ -116,6 +116,8 @@ class Omission(Record, frozen=True, tag=15):
     """Tells everyone that the sender holds these batches, and that the leader has not included them."""
 
     digests: BatchDigests
+    # Whether the sender has received a quorum of such reports for each.
+    is_confirmed: bool = False
 
 
 class BlockProposal(Record, frozen=True, tag=16):

@@ -177,7 +177,8 @@ class Node:
                 self.simplex.set_complaint(peer, message.complaint_terms)
                 self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
-                self.dissemination.record_omissions(peer, pool.select_unincluded(message.digests))
+                digests = pool.select_unincluded(message.digests)
+                self.dissemination.record_omissions(peer, digests, message.is_confirmed)
             case messages.CheckReport():
                 self._shared_checks.receive_report(peer, message.digests)
             case messages.Greeting():

@@ -50,7 +50,10 @@ class Flooder(Adversary):
 
     def create_report(self):
         message_type = self.random.choice([messages.Acknowledgement, messages.Omission, messages.CheckReport])
-        return message_type(tuple(self.random.randbytes(32) for _ in range(self.digests_per_message)))
+        digests = tuple(self.random.randbytes(32) for _ in range(self.digests_per_message))
+        if message_type is messages.Omission:
+            return messages.Omission(digests, is_confirmed=digests[0][0] % 2 == 0)
+        return message_type(digests)
 
     def create_request(self):
         height = max(self.node.chain.height - 2, 0)

@@ -1,10 +1,11 @@
 """Spreads batches, and decides which of them the leader may and must include.
 
 A leader may name a batch that a quorum has acknowledged, so a relay that withholds it from some validators
-delays no block. When a batch stays out of the ledger, each holder tells everyone. With f + 1 such reports an
-honest validator holds the batch and has checked it, so the leader fetches and names it. With a quorum of
-reports the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can
-frame a leader this way, because it takes honest reports that the leader also receives.
+delays no block. When a batch stays out of the ledger, each holder reports that to everyone, and confirms it
+once a quorum has. With f + 1 confirmations, f + 1 honest validators hold the batch and have checked it, so the
+leader fetches and names it, and serves fewer copies than its relay has sent. With a quorum of confirmations
+the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can frame a
+leader this way, because it takes honest confirmations that the leader also receives.
 
 The relays' windows and quotas bound the pool, whatever backlog the clients have.
 """
@@ -12,6 +13,7 @@ The relays' windows and quotas bound the pool, whatever backlog the clients have
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable, Iterator, Sequence, Set
 from heapq import nlargest
+from math import inf
 from typing import Final
 
 import numpy as np
@@ -26,7 +28,9 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.pool import (
+    ATTESTATION_BLOCK_COUNT,
     MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
+    Attestations,
     BatchPool,
     PooledBatch,
 )
@@ -88,7 +92,7 @@ class Dissemination:
         self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
             committee.size * MAX_ATTESTED_DIGESTS_PER_VALIDATOR
         )
-        # Batches that a quorum has reported, with the blocks that have omitted them since.
+        # Batches that a quorum has confirmed, with the blocks that have omitted them since.
         self._obligations: dict[Digest, int] = {}
 
     @property
@@ -179,9 +183,10 @@ class Dissemination:
         for pooled in self.pool.batches.values():
             if pooled.source == self._index:
                 self._outbox.send(peer, BatchMessage(pooled.batch))
-        reported_digests = self.pool.omissions.get_digests(self._index)
-        for digests in _split_digests([digest for digest in self.pool.batches if digest in reported_digests]):
-            self._outbox.send(peer, Omission(digests))
+        for is_confirmed, attestations in ((False, self.pool.omissions), (True, self.pool.confirmations)):
+            own_digests = attestations.get_digests(self._index)
+            for digests in _split_digests([digest for digest in self.pool.batches if digest in own_digests]):
+                self._outbox.send(peer, Omission(digests, is_confirmed))
         if peer == leader:
             self._repeat_acknowledgements()
 
@@ -203,7 +208,7 @@ class Dissemination:
         self._request_times_ms.clear()
         self._fetch_counts.clear()
         for digest, pooled in list(self.pool.batches.items()):
-            if pooled.omission_count >= EXPIRY_BLOCK_COUNT and digest not in self.pool.omissions.attested:
+            if pooled.omission_count >= self._get_expiry_block_count(digest):
                 self.pool.remove(digest)
         self._obligations = {
             key: count + is_leaders_choice
@@ -211,6 +216,7 @@ class Dissemination:
             if key in self.pool.batches
         }
         self._repeat_expired_reports()
+        self._confirm_omissions(self.pool.omissions.attested)
 
     def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
         if open_round is None:
@@ -236,17 +242,11 @@ class Dissemination:
                 else:
                     self._outbox.send(leader, Acknowledgement(digests))
 
-    def record_omissions(self, reporter: int, digests: Sequence[Digest]) -> None:
-        omissions = self.pool.omissions
-        omissions.add(reporter, digests)
-        for digest in digests:
-            reporters = omissions.get_validators(digest)
-            if (
-                len(reporters) >= self._committee.quorum
-                and self._index in reporters
-                and digest in self.pool.batches
-            ):
-                self._obligations.setdefault(digest, 0)
+    def record_omissions(self, reporter: int, digests: Sequence[Digest], is_confirmed: bool = False) -> None:
+        self.pool.omissions.add(reporter, digests)
+        if is_confirmed:
+            self._record_confirmations(reporter, digests)
+        self._confirm_omissions(digests)
 
     def report_omissions(self, idle_since_ms: float | None, timeout_ms: float, timer: Timer) -> None:
         """idle_since_ms is when the leader became free to propose an idle block, if it is."""
@@ -269,9 +269,9 @@ class Dissemination:
             timer.request_wake(timer.now_ms)
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
-        """Ask each reporter, in one message, for the batches with the most reports."""
-        omissions, missing_digests = self.pool.omissions, []
-        for digest in omissions.attested:
+        """Ask each reporter, in one message, for the batches with the most confirmations."""
+        omissions, confirmations, missing_digests = self.pool.omissions, self.pool.confirmations, []
+        for digest in confirmations.attested:
             if (pooled := self.pool.batches.get(digest)) is None:
                 if self._fetch_counts.get(digest, 0) < MAX_FETCH_COUNT:
                     missing_digests.append(digest)
@@ -281,7 +281,7 @@ class Dissemination:
         if not missing_digests:
             return
         digests = nlargest(
-            MAX_BLOCK_BATCH_COUNT, missing_digests, lambda key: len(omissions.get_validators(key))
+            MAX_BLOCK_BATCH_COUNT, missing_digests, lambda key: len(confirmations.get_validators(key))
         )
         due_digests = self._start_requests(digests, retry_ms, timer)
         for digest in due_digests:
@@ -293,15 +293,44 @@ class Dissemination:
                 self._outbox.send(peer, BatchRequest(reported))
 
     def select_batches(self) -> list[PooledBatch]:
-        """What the leader can name now; reported batches have priority."""
+        """What the leader can name now; confirmed batches have priority."""
         pool = self.pool
-        digests = pool.omissions.attested | pool.acknowledgements.attested
+        digests = pool.confirmations.attested | pool.acknowledgements.attested
         candidates = (pool.batches[digest] for digest in digests if digest in pool.batches)
         return fill_block(candidates, self.collection, self._limits)
 
     def predict_batches(self) -> list[PooledBatch]:
         """What the leader will name if every validator holds the same batches as this one."""
         return fill_block(self.pool.batches.values(), self.collection, self._limits)
+
+    def _has_quorum(self, attestations: Attestations, digest: Digest) -> bool:
+        """Whether this validator holds the batch, and is among a quorum that has named it."""
+        validators = attestations.get_validators(digest)
+        is_held = self._index in validators and digest in self.pool.batches
+        return is_held and len(validators) >= self._committee.quorum
+
+    def _confirm_omissions(self, digests: Iterable[Digest]) -> None:
+        confirmed_digests = self.pool.confirmations.get_digests(self._index)
+        due_digests = [
+            digest
+            for digest in dict.fromkeys(digests)
+            if digest not in confirmed_digests and self._has_quorum(self.pool.omissions, digest)
+        ]
+        for part in _split_digests(due_digests):
+            self._record_confirmations(self._index, part)
+            self._outbox.broadcast(Omission(part, is_confirmed=True))
+
+    def _record_confirmations(self, validator: int, digests: Sequence[Digest]) -> None:
+        self.pool.confirmations.add(validator, digests)
+        for digest in digests:
+            if self._has_quorum(self.pool.confirmations, digest):
+                self._obligations.setdefault(digest, 0)
+
+    def _get_expiry_block_count(self, digest: Digest) -> float:
+        """A batch with f + 1 reports waits for those of lagging validators."""
+        if digest in self.pool.confirmations.attested:
+            return inf
+        return ATTESTATION_BLOCK_COUNT if digest in self.pool.omissions.attested else EXPIRY_BLOCK_COUNT
 
     def _start_requests(self, digests: Iterable[Digest], retry_ms: float, timer: Timer) -> list[Digest]:
         """Return those of the `digests` that are due to be requested."""

@@ -118,6 +118,7 @@ class BatchPool:
         self.unreported: OrderedDict[Digest, PooledBatch] = OrderedDict()
         self.acknowledgements = Attestations(committee.quorum, committee.size)
         self.omissions = Attestations(committee.max_faulty + 1, committee.size)
+        self.confirmations = Attestations(committee.max_faulty + 1, committee.size)
         self._quotas: dict[int | None, _Quota] = {
             relay: _Quota(limits.max_pool_batches_per_relay, lambda: limits.max_pool_bytes_per_relay)
             for relay in range(committee.size)
@@ -160,6 +161,7 @@ class BatchPool:
         digests = [batch.digest for batch in batches]
         self.acknowledgements.record_block(digests)
         self.omissions.record_block(digests)
+        self.confirmations.record_block(digests)
         for digest in digests:
             self._included.put(digest, None)
             self.remove(digest)

@@ -124,7 +124,7 @@ class Proposer:
     def _is_round_complete(self, collection: Collection, batches: list[PooledBatch], timer: Timer) -> bool:
         pool, delay_ms = self._dissemination.pool, self._pacemaker.leader_timeout_ms / 2
         # A censor's successor has only one block for the reported batches, which it may have to fetch.
-        is_fetching = not pool.omissions.attested.keys() <= pool.batches.keys()
+        is_fetching = not pool.confirmations.attested.keys() <= pool.batches.keys()
         if is_fetching and not timer.has_passed(self.term_start_ms + delay_ms):
             return False
         missing_count = len(collection.find_missing(batches))
