@@ -8,6 +8,8 @@
 
 **Fix.** A validator detects a copied data directory (`hosting/copy_detection.py`), and treats its votes as lost. A quorum of copies therefore waits for all validators, and for its owners' consent.
 
+A running validator used to renew a marker that a restore had overwritten. It now compares the marker's mtime with the one that it has set, and after a difference leaves the marker of a copy.
+
 An earlier fix remains for undetected rollbacks. After the greeting timeout, a validator waits for the first frame of each connection that had begun by then, for at most 10 s in total.
 
 **Options that were dropped.**
@@ -15,8 +17,13 @@ An earlier fix remains for undetected rollbacks. After the greeting timeout, a v
 - Storing a file's inode number or birth time. A restore in place keeps both.
 - A counter beside the signing key. It is restored with the same backup.
 
-**Cost.** One inode update per second, without a sync. A current directory also rejoins after a move to another disk, or a change of its files' owner or mode while stopped. If that is done to over `f` at once, all validators must connect. Anyone who can reach the port can delay a start by 10 s, unless every peer has greeted and a quorum votes.
+**Cost.** One inode update per second, without a sync. A current directory also rejoins after a move to another disk. If that is done to over `f` at once, all validators must connect. Anyone who can reach the port can delay a start by 10 s, unless every peer has greeted and a quorum votes.
 
-**What stays open.** A rolled-back snapshot of a disk restores the inodes too. The quorum then has the same disks and messages as after a power loss with that peer down, and must resume, so no automatic fix is possible. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../docs/validator-guide.md#restoring-a-backup), `touch last-run`, makes each of them safe.
+**What stays open.** A rolled-back snapshot of a disk restores the inodes too, and no automatic fix is possible. Compare two runs:
+
+1. At height 5, a quorum loses its power and the other `f` validators crash. Later the quorum starts again.
+2. At height 5, that quorum's disks are snapshotted. The ledger reaches height 20, the other `f` are cut off, and at the same later time the quorum starts from its snapshots.
+
+The quorum has the same disks, clocks and messages in both, as long as no client with a later proof reaches it. In the first run the brief requires it to resume, so it resumes in the second too. Only state that the snapshot does not cover could tell them apart, such as a hardware counter or the owner's knowledge. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../docs/validator-guide.md#restoring-a-backup), `touch last-run`, supplies that knowledge.
 
 **Tests.** `tests/deployment/test_copied_directory.py`, `tests/validator/test_greeting_wait.py`, and `test_detected_copies_wait_for_the_validator_with_later_blocks` in `tests/simulator/test_joint_recovery.py`. There, `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` rolls back whole disks, and is expected to fail.

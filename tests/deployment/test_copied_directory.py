@@ -14,7 +14,6 @@ from gridquorum.validator.hosting.copy_detection import (
     update_marker,
 )
 from tests.deployment.test_loss_suspicion import open_service, poll_health
-from tests.known_bugs import mark_known_bug
 
 RESTORE_COMMANDS = [
     "rm -r data && cp -R backup data",
@@ -24,11 +23,13 @@ RESTORE_COMMANDS = [
     "rm -r data && cp -al backup data",
     # The documented step after the rollback of a snapshot.
     "touch data/last-run",
+    "touch data/last-run && chmod -R go-rwx data",
 ]
 VOTE_PRESERVING_COMMANDS = [
     "mv data moved && mv moved data",
     "cp -al data staging && rm -r staging",
-    pytest.param("chmod -R go-rwx data", marks=mark_known_bug("chmod changes the ctimes, as a restore does")),
+    "chmod -R go-rwx data",
+    'chown -R "$(id -u)" data',
 ]
 
 
@@ -64,6 +65,19 @@ def test_stall_during_the_update_of_the_marker_is_no_copy(tmp_path, monkeypatch,
     assert not is_directory_copied(tmp_path)
 
 
+def test_restore_that_only_resets_the_times_of_empty_files_is_detected(root):
+    """Programs that compare contents, such as `rsync --checksum`, neither replace nor truncate those."""
+    with open_service(root, [1, 2, 3]) as service:
+        service.process.node.recovery.set_voting_floor(0)
+        statuses = {path: path.stat() for path in service.setup.data_directory.glob("last-run*")}
+        time.sleep(1.1 * OFFSET_TOLERANCE_S)
+        poll_health(service)
+    for path, status in statuses.items():
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    with open_service(root, [1, 2, 3]) as service:
+        assert service.process.node.recovery.has_lost_votes
+
+
 def test_mode_change_beside_a_running_validator_is_no_copy(root):
     with open_service(root, [1, 2, 3]) as service:
         service.process.node.recovery.set_voting_floor(0)
@@ -79,7 +93,9 @@ def test_mode_change_beside_a_running_validator_is_no_copy(root):
     [
         "mv data old && cp -R backup data",
         "rm -r data && cp -R backup data",
-        pytest.param("cp -R backup/. data", marks=mark_known_bug("the running validator renews the marker")),
+        "cp -R backup/. data",
+        "cp -a backup/. data",
+        "rm -r data/* && cp -a backup/. data",
     ],
 )
 def test_restore_beside_a_running_validator_is_detected(root, command):
@@ -87,7 +103,11 @@ def test_restore_beside_a_running_validator_is_detected(root, command):
     with open_service(root, [1, 2, 3]) as service:
         service.process.node.recovery.set_voting_floor(0)
         shutil.copytree(directory / "data", directory / "backup")
+        # More than a tick of the file system's clock.
+        time.sleep(0.05)
+        poll_health(service)
         subprocess.run(command, shell=True, cwd=directory, check=True)
+        poll_health(service)
         poll_health(service)
     with open_service(root, [1, 2, 3]) as service:
         assert service.process.node.recovery.has_lost_votes

@@ -7,12 +7,18 @@ whose rollback the operator must `touch` the marker.
 
 A hard link changes the marker's ctime too. So an empty directory, which cannot be linked, repeats its times.
 That directory alone would miss a `cp -R` over the existing files.
+
+`chmod -R` and `chown -R` change both ctimes. So the marker's mtime also has that offset from the birth time of
+a witness (`inode_witness.py`). While it does, the directory is no copy, whatever the ctimes are.
 """
 
+import logging
 import os
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
+
+from gridquorum.validator.hosting.inode_witness import read_witness_time_ns, replace_witness
 
 MARKER_NAME: Final = "last-run"
 MARKER_DIRECTORY_NAME: Final = "last-run.d"
@@ -20,6 +26,9 @@ MTIME_OFFSET_S: Final = 60.0
 # Some file systems store whole seconds.
 OFFSET_TOLERANCE_S: Final = 1.0
 MAX_UPDATE_ATTEMPT_COUNT: Final = 4
+_MTIME_OFFSET_NS: Final = round(MTIME_OFFSET_S * 10**9)
+
+_logger = logging.getLogger(__name__)
 
 
 def is_directory_copied(directory: Path) -> bool:
@@ -27,6 +36,8 @@ def is_directory_copied(directory: Path) -> bool:
     try:
         status = (directory / MARKER_NAME).stat()
     except FileNotFoundError:
+        return False
+    if read_witness_time_ns(directory) == status.st_mtime_ns + _MTIME_OFFSET_NS:
         return False
     with suppress(FileNotFoundError):
         directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
@@ -39,8 +50,37 @@ def _has_offset_changed(status: os.stat_result) -> bool:
     return abs(status.st_ctime - status.st_mtime - MTIME_OFFSET_S) > OFFSET_TOLERANCE_S
 
 
+class MarkerUpdater:
+    """Keeps the marker current, until a restore beside the running validator has changed it."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory, self._directory_status = directory, directory.stat()
+        self._is_overwritten = False
+        update_marker(directory)
+        self._mtime_ns = self._read_mtime_ns()
+
+    def renew_marker(self) -> None:
+        # A backup that has replaced the data directory must count as a copy at the next start.
+        if self._is_overwritten or not os.path.samestat(self._directory.stat(), self._directory_status):
+            return
+        if self._read_mtime_ns() == self._mtime_ns:
+            try:
+                update_marker(self._directory)
+            finally:
+                self._mtime_ns = self._read_mtime_ns()
+            return
+        _logger.warning("another program has changed %s; restart this validator to rejoin", MARKER_NAME)
+        (self._directory / MARKER_NAME).touch()
+        self._is_overwritten = True
+
+    def _read_mtime_ns(self) -> int | None:
+        with suppress(FileNotFoundError):
+            return (self._directory / MARKER_NAME).stat().st_mtime_ns
+        return None
+
+
 def update_marker(directory: Path) -> None:
-    """Call periodically: rsync would not restore an unchanged marker, and chown changes its ctime."""
+    """Call periodically and after the last vote, so that every earlier backup has another mtime."""
     # A stall between reading the clock and setting an mtime leaves the offset of a copy.
     for _ in range(MAX_UPDATE_ATTEMPT_COUNT):
         if not any(map(_has_offset_changed, _write_markers(directory))):
@@ -49,12 +89,17 @@ def update_marker(directory: Path) -> None:
 
 def _write_markers(directory: Path) -> list[os.stat_result]:
     """Return the status of the marker, and that of the marker directory if it could be written."""
+    # Without a current witness, `is_directory_copied` uses only the ctimes.
+    witness_time_ns = None
+    with suppress(OSError):
+        replace_witness(directory)
+        witness_time_ns = read_witness_time_ns(directory)
     try:
-        _set_mtime(directory / MARKER_NAME)
+        _set_mtime(directory / MARKER_NAME, witness_time_ns)
     except (FileNotFoundError, PermissionError):
         temporary_path = directory / f".{MARKER_NAME}"
         temporary_path.touch()
-        _set_mtime(temporary_path)
+        _set_mtime(temporary_path, witness_time_ns)
         temporary_path.replace(directory / MARKER_NAME)
     statuses = [(directory / MARKER_NAME).stat()]
     mtime_ns = statuses[0].st_mtime_ns
@@ -66,8 +111,11 @@ def _write_markers(directory: Path) -> list[os.stat_result]:
     return statuses
 
 
-def _set_mtime(path: Path) -> None:
+def _set_mtime(path: Path, witness_time_ns: int | None) -> None:
     # The ctime comes from the file system's clock, which may be another machine's.
     os.utime(path.parent)
-    mtime_s = path.parent.stat().st_ctime - MTIME_OFFSET_S
-    os.utime(path, (mtime_s, mtime_s))
+    time_ns = path.parent.stat().st_ctime_ns
+    # After a stall the ctime's offset has priority, since a power loss may drop the witness.
+    if witness_time_ns is not None and abs(time_ns - witness_time_ns) < OFFSET_TOLERANCE_S * 10**9 / 2:
+        time_ns = witness_time_ns
+    os.utime(path, ns=(time_ns - _MTIME_OFFSET_NS,) * 2)

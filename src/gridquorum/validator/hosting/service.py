@@ -27,7 +27,7 @@ from gridquorum.storage.errors import StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
-from gridquorum.validator.hosting.copy_detection import MARKER_NAME, is_directory_copied, update_marker
+from gridquorum.validator.hosting.copy_detection import MARKER_NAME, MarkerUpdater, is_directory_copied
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 from gridquorum.validator.hosting.upgrade_watcher import (
@@ -67,6 +67,14 @@ def explain_storage_errors(data_directory: Path) -> Iterator[None]:
         remedy = _REMEDY_BY_ERRNO.get(cause.errno or 0) if isinstance(cause, OSError) else None
         location = "" if str(data_directory) in str(error) else f"{data_directory}: "
         raise ServiceError(f"{location}{error}" + (f"; {remedy}" if remedy else "")) from error
+
+
+@contextlib.contextmanager
+def _explain_marker_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
 
 
 def initialize_validator(
@@ -148,11 +156,11 @@ class ValidatorService:
         self.process = _ServiceProcess(setup)
         self._suspicion_path = setup.data_directory / LOSS_SUSPECTED_NAME
         self.process.node.joint_recovery.is_loss_suspected = self._suspicion_path.exists()
-        self._directory_status = setup.data_directory.stat()
         if is_directory_copied(setup.data_directory):
             _logger.warning("the data directory is a copy, which may lack later votes; rejoining")
             self.process.node.recovery.set_voting_floor(None)
-        self._update_marker()
+        with _explain_marker_errors():
+            self._marker = MarkerUpdater(setup.data_directory)
 
     def assess_health(self) -> Health:
         # The seat has another name before a successor has caught up, and after a replacement.
@@ -174,6 +182,9 @@ class ValidatorService:
                 await self._run_process()
         except ExceptionGroup as group:
             raise group.exceptions[0] from group.exceptions[0].__cause__
+        finally:
+            with contextlib.suppress(OSError):
+                self._marker.renew_marker()
 
     async def _run_process(self) -> None:
         try:
@@ -205,14 +216,6 @@ class ValidatorService:
         except OSError as error:
             raise StorageError(f"cannot write {LOSS_SUSPECTED_NAME}: {error.strerror}") from error
 
-    def _update_marker(self) -> None:
-        try:
-            # A backup that has replaced the data directory must count as a copy at the next start.
-            if os.path.samestat(self.setup.data_directory.stat(), self._directory_status):
-                update_marker(self.setup.data_directory)
-        except OSError as error:
-            raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
-
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
         await process.is_listening.wait()
@@ -226,7 +229,8 @@ class ValidatorService:
             process.save_clock()
             self._read_consent()
             self._save_suspicion()
-            self._update_marker()
+            with _explain_marker_errors():
+                self._marker.renew_marker()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)
