@@ -2,10 +2,10 @@
 
 A leader may name a batch that a quorum has acknowledged, so a relay that withholds it from some validators
 delays no block. When a batch stays out of the ledger, each holder reports that to everyone, and confirms it
-once a quorum has. With f + 1 confirmations, f + 1 honest validators hold the batch and have checked it, so the
-leader fetches and names it, and serves fewer copies than its relay has sent. With a quorum of confirmations
-the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can frame a
-leader this way, because it takes honest confirmations that the leader also receives.
+once a quorum has. With f + 1 confirmations, f + 1 honest validators hold the batch and have checked it, so
+the leader fetches and names it, and serves fewer copies than its relay has sent. With a quorum of
+confirmations the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or
+relay can frame a leader this way, because it takes honest confirmations that the leader also receives.
 
 The relays' windows and quotas bound the pool, whatever backlog the clients have.
 """

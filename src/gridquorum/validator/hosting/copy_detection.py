@@ -8,8 +8,8 @@ whose rollback the operator must `touch` the marker.
 A hard link changes the marker's ctime too. So an empty directory, which cannot be linked, repeats its times.
 That directory alone would miss a `cp -R` over the existing files.
 
-`chmod -R` and `chown -R` change both ctimes. So the marker's mtime also has that offset from the birth time of
-a witness (`inode_witness.py`). While it does, the directory is no copy, whatever the ctimes are.
+`chmod -R` and `chown -R` change both ctimes. So the marker's mtime also has that offset from the birth time
+of a witness (`inode_witness.py`). While it does, the directory is no copy, whatever the ctimes are.
 """
 
 import logging
