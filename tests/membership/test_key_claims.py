@@ -4,13 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.cli.member import _find_meter_number
+from gridquorum.market.metering.retired_meters import RETIRED_BACKLOG_INTERVAL_COUNT
 from gridquorum.protocol.access import get_own_keys
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import list_new_keys
 from gridquorum.protocol.outcome import Reason
-from tests.known_bugs import mark_known_bug
+from gridquorum.protocol.units import INTERVAL_MS
 from tests.membership.changing_district import (
     FOUNDER_COUNT,
     create_meter_card,
@@ -63,7 +64,7 @@ def test_claim_that_was_exchanged_again_gives_no_veto_and_no_access():
     exchange_meter(district, 2, get_key("meter", "other"))
     assert district.list_reasons(district.sign_approvals(KeyReplacement(get_key("bid", 1), key))) == []
     assert district.members.sites[1].bidding_key == key
-    assert key not in get_own_keys(get_key("owner", 2), district.members)
+    assert key not in get_own_keys(get_key("owner", 2), district.members, district.height + 1)
 
 
 def test_change_cannot_take_the_key_of_a_meter_that_has_signed_with_it():
@@ -87,20 +88,36 @@ def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs(number):
     keys = [card.key for card in district.members.list_meters()]
     assert keys == [meter.card.key for meter in district.state.accounts.metering.meters]
     assert [index for index, key in enumerate(keys) if key == JOIN.card.meter.key] == [FOUNDER_COUNT]
-    assert JOIN.card.meter.key not in get_own_keys(get_key("owner", 2), district.members)
+    assert JOIN.card.meter.key not in get_own_keys(get_key("owner", 2), district.members, district.height + 1)
 
 
-@pytest.mark.parametrize(
-    "number",
-    [CHECK_METER, pytest.param(2, marks=mark_known_bug("a site keeps the keys of its former meters"))],
-)
-def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(number):
+@pytest.mark.parametrize(("number", "is_backlog_over"), [(CHECK_METER, False), (2, False), (2, True)])
+def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(number, is_backlog_over):
     district = start_district()
     exchange_meter(district, number, JOIN.card.meter.key)
     district.install_meter(FOUNDER_COUNT)
     exchange_meter(district, number, get_key("meter", "other"))
-    assert district.list_reasons(district.sign_approvals(JOIN)) == []
+    if is_backlog_over:
+        for _ in range(RETIRED_BACKLOG_INTERVAL_COUNT + 3):
+            district.commit(elapsed_ms=INTERVAL_MS)
+    elif number != CHECK_METER:
+        # Until then the site could lose that meter's queued readings.
+        assert district.list_reasons(district.sign_approvals(JOIN)) == [Reason.INVALID_CHANGE] * 3
+        approval = district.sign_with(district.sign_approvals(JOIN)[0].payload, "meter", FOUNDER_COUNT)
+        assert district.list_reasons([approval]) == []
+        approvals = [district.sign_with(approval.payload, "holder", owner) for owner in range(3)]
+    if is_backlog_over or number == CHECK_METER:
+        approvals = district.sign_approvals(JOIN)
+    assert district.list_reasons(approvals) == []
     assert district.members.sites[-1] == JOIN.card
+    join_height = district.members.changes[-1].height
+    for height, expected in ((join_height, [2] * (number == 2)), (join_height + 1, [FOUNDER_COUNT])):
+        readers = [
+            site
+            for site, card in enumerate(district.members.sites)
+            if JOIN.card.meter.key in get_own_keys(card.owner_key, district.members, height)
+        ]
+        assert readers == expected
 
 
 def test_meter_approves_only_a_change_that_takes_its_exchanged_key():

@@ -63,7 +63,7 @@ def verify_members(header: Header, result: ReadResult, genesis: Genesis) -> Memb
 def verify_own_entries(
     header: Header, result: ReadResult, reader_key: PublicKey, members: Members
 ) -> dict[int, Entry]:
-    own_keys = get_own_keys(reader_key, members)
+    own_keys = get_own_keys(reader_key, members, header.context.height)
     entries = {inclusion.path.index: parse_entry(inclusion.leaf) for inclusion in result.entries}
     if not all(inclusion.proves(header.entries_root) for inclusion in result.entries):
         raise VerificationError("an entry is not under the header's `entries_root`")

@@ -26,7 +26,13 @@ def find_own_site(reader_key: PublicKey, members: Members) -> int | None:
     return members.sites_by_reader_key.get(reader_key)
 
 
-def get_own_keys(reader_key: PublicKey, members: Members) -> set[PublicKey]:
+def get_own_keys(reader_key: PublicKey, members: Members, height: int) -> set[PublicKey]:
     """Return the signers whose entries `Query.OWN_ENTRIES` covers. A meter cannot read its site's bids."""
-    site = find_own_site(reader_key, members)
-    return {reader_key} if site is None else {reader_key, *members.site_signers[site]}
+    if (site := find_own_site(reader_key, members)) is None:
+        return {reader_key}
+    keys = set(members.site_signers[site])
+    # A change that takes a meter's key moves none of its earlier entries to the new holder.
+    for key, (release_height, earlier_sites) in members.released_keys.items():
+        if height <= release_height:
+            keys = keys | {key} if site in earlier_sites else keys - {key}
+    return keys | {reader_key}

@@ -71,6 +71,8 @@ class Members:
         }
         # Those of `used_keys` that only a meter exchange has named. Nothing here shows who holds them.
         self.exchanged_keys: set[PublicKey] = set()
+        # By exchanged key that a change has taken: that change's height, and the sites that had the key.
+        self.released_keys: dict[PublicKey, tuple[int, list[int]]] = {}
         # By meter number: whether it is a check meter, and the index of its feeder or site.
         self._meter_locations: list[tuple[bool, int]] = []
         for site in genesis.sites:
@@ -154,7 +156,7 @@ class Members:
     def _apply_change(self, applied: AppliedChange) -> None:
         change, next_interval = applied.change, applied.time_ms // INTERVAL_MS + 1
         for key in self.exchanged_keys.intersection(list_new_keys(change)):
-            self._release_meter_key(key)
+            self._release_meter_key(key, applied.height)
         self.used_keys.update(list_new_keys(change))
         match change:
             case SiteJoin() | GridReplacement():
@@ -239,9 +241,11 @@ class Members:
         if index < len(self.sites):
             self.site_signers[index].add(card.key)
 
-    def _release_meter_key(self, key: PublicKey) -> None:
+    def _release_meter_key(self, key: PublicKey, height: int) -> None:
         """An approved change takes the key from an exchange that only claimed it."""
         self.exchanged_keys.remove(key)
+        sites = [site for site, signers in enumerate(self.site_signers) if key in signers]
+        self.released_keys[key] = (height, sites)
         for signers in self.site_signers:
             signers.discard(key)
         for index, card in enumerate(self.list_meters()):

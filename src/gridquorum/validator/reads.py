@@ -97,7 +97,8 @@ def _read(
             return ReadResult(read.request_id, proof)
         documents = store.read_documents(schedule.height)
         return ReadResult(read.request_id, proof, schedule_leaves=documents[0]) if documents else None
-    height, own_keys = proof.header.context.height, get_own_keys(reader_key, roster.members)
+    height = proof.header.context.height
+    own_keys = get_own_keys(reader_key, roster.members, height)
     if read.query is Query.OWN_ENTRIES and (inclusions := store.prove_entries(height, own_keys)) is not None:
         return ReadResult(read.request_id, proof, entries=inclusions)
     if (finalized := store.read_block(height)) is None:

@@ -71,7 +71,8 @@ def _is_approved(state: State, item: OpenProposal) -> bool:
 
 
 def _is_valid(state: State, item: OpenProposal) -> bool:
-    return is_proposal_valid(state.roster.members, item, state.accounts.unproven_keys)
+    members, accounts = state.roster.members, state.accounts
+    return is_proposal_valid(members, item, accounts.unproven_keys, accounts.metering.retired_meters)
 
 
 def _get_start_ms(change: ProposedChange) -> int:

@@ -37,6 +37,7 @@ def approve_proposal(
     topology: Topology,
     proposals: OpenProposals,
     unproven_keys: Collection[PublicKey],
+    retired_keys: Collection[PublicKey],
     signer: PublicKey,
     proposal: Proposal,
     time_ms: int,
@@ -53,21 +54,28 @@ def approve_proposal(
     if sum(signer in item.supporters for item in proposals.values()) >= max_count:
         return Reason.RATE_LIMITED
     pending = replace(pending, supporters=(*pending.supporters, signer))
-    if not is_proposal_valid(members, pending, unproven_keys):
+    if not is_proposal_valid(members, pending, unproven_keys, retired_keys):
         return Reason.INVALID_CHANGE
     return {**proposals, proposal.digest: pending}
 
 
-def is_proposal_valid(members: Members, item: OpenProposal, unproven_keys: Collection[PublicKey]) -> bool:
+def is_proposal_valid(
+    members: Members,
+    item: OpenProposal,
+    unproven_keys: Collection[PublicKey],
+    retired_keys: Collection[PublicKey],
+) -> bool:
+    """`retired_keys` are those of exchanged meters whose queued readings may still arrive."""
     change = item.proposal.change
     released_keys = [
         key
         for key in members.exchanged_keys.intersection(list_new_keys(change))
-        if key in item.supporters or _is_former_check_meter(members, key)
+        if key in item.supporters or not _needs_holder_approval(members, retired_keys, key)
     ]
     return find_change_error(members, change, (*unproven_keys, *released_keys)) is None
 
 
-def _is_former_check_meter(members: Members, key: PublicKey) -> bool:
-    """Its holder can no longer connect to approve, and no member loses anything with that key."""
-    return key not in members.client_keys and not any(key in signers for signers in members.site_signers)
+def _needs_holder_approval(members: Members, retired_keys: Collection[PublicKey], key: PublicKey) -> bool:
+    """Whether a member could lose readings with `key`. Such a key can still connect to approve."""
+    is_site_meter = any(key in signers for signers in members.site_signers)
+    return key in members.client_keys or (is_site_meter and key in retired_keys)

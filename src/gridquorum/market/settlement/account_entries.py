@@ -64,8 +64,9 @@ def apply_account_entries(
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
         elif isinstance(payload, Proposal | ProposalApproval):
             proposal = payload if isinstance(payload, Proposal) else payload.proposal
+            retired_keys = accounts.metering.retired_meters
             proposals = approve_proposal(
-                topology, accounts.proposals, accounts.unproven_keys, signer, proposal, time_ms
+                topology, accounts.proposals, accounts.unproven_keys, retired_keys, signer, proposal, time_ms
             )
             result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
         elif isinstance(payload, PaymentBatch):
