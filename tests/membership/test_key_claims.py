@@ -97,16 +97,15 @@ def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(num
     exchange_meter(district, number, JOIN.card.meter.key)
     district.install_meter(FOUNDER_COUNT)
     exchange_meter(district, number, get_key("meter", "other"))
-    if is_backlog_over:
-        for _ in range(RETIRED_BACKLOG_INTERVAL_COUNT + 3):
-            district.commit(elapsed_ms=INTERVAL_MS)
-    elif number != CHECK_METER:
-        # Until then the site could lose that meter's queued readings.
+    for _ in range(2 * RETIRED_BACKLOG_INTERVAL_COUNT if is_backlog_over else 0):
+        district.commit(elapsed_ms=INTERVAL_MS)
+    assert (JOIN.card.meter.key in district.state.accounts.metering.retired_meters) != is_backlog_over
+    if number != CHECK_METER and not is_backlog_over:
+        # The site could still lose that meter's queued readings.
         assert district.list_reasons(district.sign_approvals(JOIN)) == [Reason.INVALID_CHANGE] * 3
-        approval = district.sign_with(district.sign_approvals(JOIN)[0].payload, "meter", FOUNDER_COUNT)
-        assert district.list_reasons([approval]) == []
-        approvals = [district.sign_with(approval.payload, "holder", owner) for owner in range(3)]
-    if is_backlog_over or number == CHECK_METER:
+        approvals = district.sign_approvals(JOIN)
+        assert district.list_reasons([district.sign_with(approvals[0].payload, "meter", FOUNDER_COUNT)]) == []
+    else:
         approvals = district.sign_approvals(JOIN)
     assert district.list_reasons(approvals) == []
     assert district.members.sites[-1] == JOIN.card

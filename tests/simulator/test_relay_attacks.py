@@ -1,16 +1,19 @@
 """Byzantine relays must not remove an honest leader or keep honest batches out."""
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.batches import pool
 from gridquorum.validator.batches.dissemination import MAX_FETCH_COUNT
-from gridquorum.validator.messages import BatchRequest, Omission
+from gridquorum.validator.messages import BatchMessage, BatchRequest, Omission
+from gridquorum.validator.timer import Timer
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import drop_messages, record_messages, run_to_height
+from tests.simulator.test_costly_blocks import EvidenceSpammer
 
 
 def check_first_leader_publishes(cluster, timeout_ms=4000):
@@ -98,3 +101,21 @@ def test_leader_stops_requesting_a_reported_batch_that_nobody_holds(create_clust
     cluster.scheduler.run_for(5000)
     requests = [message for _, _, message in transmissions if message == BatchRequest((bytes(32),))]
     assert 2 <= len(requests) <= 2 * 2 * MAX_FETCH_COUNT
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_answers_to_requests_do_not_use_up_a_relays_budget(create_cluster, is_late):
+    cluster = create_cluster(adversaries={3: [EvidenceSpammer]})
+    run_to_height(cluster, 2)
+    host, spam = cluster.hosts[0], cluster.hosts[3].create_evidence_batch(100)
+    dissemination = host.node.dissemination
+    for reporter in (1, 2):
+        host.node.receive_from_peer(reporter, Omission((spam.digest,), is_confirmed=True))
+    dissemination.fetch_omitted(1000.0, Timer(host.clock))
+    if is_late:
+        dissemination.start_term()
+    for reporter in (1, 2):
+        batch = replace(cluster.hosts[3].create_batch().batch, relay=reporter)
+        for item in (spam, batch):
+            host.node.receive_from_peer(reporter, BatchMessage(item))
+        assert batch.digest in dissemination.pool.batches

@@ -116,7 +116,8 @@ def read_members(path: Path, credentials: "Credentials") -> "Members":
             ) from error
 
     members = run_reads(reader, read_roster())
-    if key.public_key not in members.client_keys:
+    # Validators admit an exchanged meter's key while it may have a backlog.
+    if key.public_key not in members.client_keys | members.exchanged_keys:
         raise InputError(cause)
     return members
 

@@ -89,6 +89,10 @@ class Dissemination:
         self._acknowledgement_deadline_ms = 0.0
         self._vouched_view = 0
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
+        # By peer, the digests that were requested from it. An answer may come late, or after another peer's.
+        self._awaited_digests: defaultdict[int, BoundedMap[Digest, int]] = defaultdict(
+            lambda: BoundedMap(MAX_BLOCK_BATCH_COUNT)
+        )
         self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
             committee.size * MAX_ATTESTED_DIGESTS_PER_VALIDATOR
         )
@@ -122,7 +126,8 @@ class Dissemination:
         batch = message.batch
         is_pushed = has_budget and batch.relay == sender
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
-        if has_budget and not is_requested:
+        is_answer = self._take_answer(sender, batch.digest)
+        if has_budget and not (is_requested or is_answer):
             budget.charge(batch)
         if is_requested:
             # An unsigned bid that passes by MAC incriminates `batch.relay`, which anyone can set.
@@ -162,7 +167,7 @@ class Dissemination:
 
     def request(self, digests: Iterable[Digest], peer: int, retry_ms: float, timer: Timer) -> None:
         if due_digests := self._start_requests(digests, retry_ms, timer):
-            self._outbox.send(peer, BatchRequest(tuple(due_digests)))
+            self._send_request(peer, tuple(due_digests))
 
     def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
         self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
@@ -290,7 +295,7 @@ class Dissemination:
             if reported := tuple(
                 digest for digest in due_digests if peer in omissions.get_validators(digest)
             ):
-                self._outbox.send(peer, BatchRequest(reported))
+                self._send_request(peer, reported)
 
     def select_batches(self) -> list[PooledBatch]:
         """What the leader can name now; confirmed batches have priority."""
@@ -331,6 +336,19 @@ class Dissemination:
         if digest in self.pool.confirmations.attested:
             return inf
         return ATTESTATION_BLOCK_COUNT if digest in self.pool.omissions.attested else EXPIRY_BLOCK_COUNT
+
+    def _send_request(self, peer: int, digests: tuple[Digest, ...]) -> None:
+        awaited = self._awaited_digests[peer]
+        for digest in digests:
+            awaited.put(digest, awaited.get(digest, 0) + 1)
+        self._outbox.send(peer, BatchRequest(digests))
+
+    def _take_answer(self, peer: int, digest: Digest) -> bool:
+        """Return whether `peer` owed this batch. Charging it would drop an honest relay's next bids."""
+        count = self._awaited_digests[peer].pop(digest, 0)
+        if count > 1:
+            self._awaited_digests[peer].put(digest, count - 1)
+        return count > 0
 
     def _start_requests(self, digests: Iterable[Digest], retry_ms: float, timer: Timer) -> list[Digest]:
         """Return those of the `digests` that are due to be requested."""
