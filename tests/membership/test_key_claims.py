@@ -4,14 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.cli.member import _find_meter_number
-from gridquorum.market.metering.retired_meters import RETIRED_BACKLOG_INTERVAL_COUNT
+from gridquorum.market.metering import retired_meters
 from gridquorum.protocol.access import get_own_keys
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import list_new_keys
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import INTERVAL_MS
 from tests.membership.changing_district import (
     FOUNDER_COUNT,
     create_meter_card,
@@ -92,13 +91,17 @@ def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs(number):
 
 
 @pytest.mark.parametrize(("number", "is_backlog_over"), [(CHECK_METER, False), (2, False), (2, True)])
-def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(number, is_backlog_over):
+def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(
+    number, is_backlog_over, monkeypatch
+):
+    monkeypatch.setattr(retired_meters, "RETIRED_BACKLOG_INTERVAL_COUNT", 1)
     district = start_district()
     exchange_meter(district, number, JOIN.card.meter.key)
     district.install_meter(FOUNDER_COUNT)
     exchange_meter(district, number, get_key("meter", "other"))
-    for _ in range(2 * RETIRED_BACKLOG_INTERVAL_COUNT if is_backlog_over else 0):
-        district.commit(elapsed_ms=INTERVAL_MS)
+    if is_backlog_over:
+        del district.meters[number], district.meters[FOUNDER_COUNT]
+        district.run_intervals(4)
     assert (JOIN.card.meter.key in district.state.accounts.metering.retired_meters) != is_backlog_over
     if number != CHECK_METER and not is_backlog_over:
         # The site could still lose that meter's queued readings.
