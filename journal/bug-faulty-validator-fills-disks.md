@@ -6,26 +6,31 @@
 
 **Cause.** Only a relay applies the quotas of keys. The others do not know who sent an entry to it.
 
-**What was tried.** In a prototype, each validator kept a budget of 1 MiB per relay for rejected entries other than bids, and ignored that relay's batches beyond it. Four validators ran for 120 s in the simulator, and the faulty one sent 80 kB every 2 s. MB stored:
+**What was tried.** Two prototypes gave each relay a budget of 1 MiB for rejected entries, and ignored its batches beyond that. The first left out bids, and did not stop a faulty leader. The second needs no signed batches:
 
-| The faulty validator | Today | With the budget |
+- Each validator charges a finalized batch's rejections to the relay that sent it, or to the leader if it was fetched.
+- Beyond a leader's budget, a fetched batch needs `f + 1` vouchers. An honest leader's batches [have them](bug-padded-and-reported-batches.md).
+- An honest relay pauses all entries but bids at half of its budget, which refills by 32 bytes per site and second.
+
+Four validators ran for 120 s in the simulator, and the faulty one sent up to 80 kB every 2 s. MB stored:
+
+| The faulty validator | Today | Second prototype |
 | --- | --- | --- |
-| Sends a rejected dispute to all, as the test does | 4.6 | 1.2 |
-| Sends rejected bids | 4.8 | 4.8 |
-| Sends each validator another batch, and reports them all | 13.4 | 3.9 |
-| Leads, and proposes batches in an honest relay's name | 4.6 | 4.6 |
+| Sends a rejected dispute to all, as the test does | 5.0 | 1.2 |
+| Sends each validator another batch, and reports them all | 0.2 | 0.2 |
+| Leads, and proposes batches in an honest relay's name | 5.0 | 1.2 |
+| Sends 200 of its own `Rejoin` entries, which are accepted | 1.8 | 1.8 |
 
-So the budget would meet the test's limit, and leave the attack. It was not kept, since it also lets hostile members use up an honest relay's budget, which delays that relay's readings.
+It meets the test's limit, and was not kept. Accepted entries still fill the disks. And eight keys that sent rejected disputes to an honest relay delayed another key's entry there by over 300 s, instead of 2 s. They can do that at every relay.
 
 These were worked through on paper:
 
 | Option | Why not |
 | --- | --- |
-| Each validator applies the quotas by signer | A relay can replay every member's entries. At 400 sites their quotas add up to more than its pool allows today. |
-| Charging a block's rejections to the relay that each batch names | Batches are not signed, so a faulty leader could exhaust every honest relay's budget. |
-| Charging a fetched batch to the peer that served it, which needs no signature | A faulty relay can have an honest leader serve its batches, and so use up that leader's budget. |
-| A limit on a block's rejected bytes | A leader learns of rejections only by executing, and must include reported batches. |
+| A budget that hostile members cannot exhaust | It is the sum of all keys' quotas, since a faulty relay looks like an honest one whose clients are all hostile. At 400 sites that is about as much as today's bound. |
+| Each validator applies the quotas by signer | A hostile member could use up another's quota by replaying its entries. |
+| A limit on a block's rejected bytes | A leader learns of rejections only by executing, and must include confirmed batches. |
 
-A fix needs signed batches and budgets in the replicated state, which also end a leader's duty to include a batch. That would bound [reported spam](bug-padded-and-reported-batches.md) too. Until then, a quorum can replace the validator.
+A fix needs that budget, a quota by signer for accepted entries, and a relay that rations its budget among keys instead of pausing. Until then, a quorum can replace the validator.
 
 **Test.** `tests/simulator/test_relay_disk_use.py` is expected to fail. It shows the first row only.
