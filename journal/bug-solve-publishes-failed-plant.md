@@ -18,11 +18,14 @@ outages of that minute had begun. It now pauses it at the last one's.
 last bid would be published.
 
 **Cost.** A field in the request, and a new cause of failure. Nobody can check a withdrawal, so it uses the site's allowance of
-requests, and counts twice per solve, in the first quarter of the timeout. A plant that fails later, or while the request is on its way, is
+requests, and counts twice per solve, in the first half of the timeout. A plant that fails later, or while the request is on its way, is
 treated like one that fails just after the publication.
 
-**Still open.** A plant that fails over 15 s into a solve is published, until the next solve. If a late withdrawal counted, any site could leave the restart too little time, and so fail every slow solve.
-`test_solve_does_not_publish_bids_that_were_withdrawn_after_16_seconds` is expected to fail.
+At first a withdrawal counted for only 15 s. With the limit removed, 32 false withdrawals after 16 to 40 s failed no solve, beside a slow site and with rounds of 25 ms to 1 s. Drift was planned within 58 s
+if they came before 30 s, and after 62 s for one at 36 s. So the limit is now 30 s, when the solve becomes overdue.
+
+**Still open.** A plant that fails later is published, until the next solve. No limit can end that: a withdrawal in the last seconds either is ignored, or leaves no time for a plan, and any site could then
+fail every slow solve at no cost. The last case of `test_solve_does_not_publish_bids_that_were_withdrawn_late` is expected to fail.
 
 **Test.** `tests/market/test_unfollowed_schedules.py`, and the restored
 `test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step`.

@@ -13,7 +13,9 @@ In paced rounds, the grid's first bid could also be too few rounds late to count
 
 **Cost.** A solve with two large slow sites can take some rounds longer.
 
-**Still open.** With an infeasible shift, an outage and four sites that take 2.4 to 4.5 s, the retry is overdue after two answers. It publishes a balanced plan at 0.52 against a tariff of 0.30, which the next solve corrects.
-Before, those solves failed. `test_late_retry_beside_four_slow_sites_has_accurate_prices` is expected to fail.
+**A late retry's prices.** With an infeasible shift, an outage and four sites that take 2.4 to 4.5 s, the retry was overdue after two answers. It published 0.52 against a tariff of 0.20, while the grid connection had room and bid
+that tariff. An overdue price now moves back as far as the grid connection's last bid, its tariff and the solve's first price all agree (`solve/overdue_prices.py`). The first price is included so that a lying grid connection
+cannot set a price; it can only keep an overdue solve at the old one. Limiting only the published prices left 0.38 in a later plan, whose repeat had resumed the overshoot. A price that has moved too little, and any price of heat,
+[can still be inaccurate](bug-prolonged-solve.md) in an overdue plan.
 
-**Test.** `test_search_restarts_for_a_large_slow_site_while_a_small_one_paces`.
+**Test.** `test_search_restarts_for_a_large_slow_site_while_a_small_one_paces` and `test_late_retry_beside_four_slow_sites_has_accurate_prices`.

@@ -333,7 +333,6 @@ def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_elect
     assert_tariff_prices(plans)
 
 
-@mark_known_bug("a late retry has too few answers for accurate prices")
 def test_late_retry_beside_four_slow_sites_has_accurate_prices():
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=3200),

@@ -38,15 +38,21 @@ def test_restarted_solve_plans_without_the_failed_plant_and_needs_no_other():
     assert not district.state.schedule.plan.power_w[PLANT].any() and not district.flags
 
 
-@pytest.mark.parametrize(("delay_ms", "restart_count"), [(0, 2), (8000, 1), (16_000, 0)])
+def withdraw_after(district, delay_ms):
+    """The blocks are close enough not to count as a halt."""
+    for _ in range(3):
+        district.commit(elapsed_ms=delay_ms // 4 + 1, closes_round=False)
+    request = SolveRequest(1, district.height, district.outcome.open_solve.solve)
+    district.commit([district.sign(request, 1)], elapsed_ms=delay_ms // 4 + 1, closes_round=False)
+
+
+@pytest.mark.parametrize(("delay_ms", "restart_count"), [(0, 2), (8000, 2), (16_000, 1), (30_000, 0)])
 def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_count):
     district = District()
     district.run_solve()
     first_solve, deadline_ms = district.open_solve().solve, district.state.solve.task.deadline_ms
     for _ in range(4):
-        district.commit(elapsed_ms=delay_ms // 2 + 1, closes_round=False)
-        request = SolveRequest(1, district.height, district.outcome.open_solve.solve)
-        district.commit([district.sign(request, 1)], elapsed_ms=delay_ms // 2 + 1, closes_round=False)
+        withdraw_after(district, delay_ms)
         assert district.state.solve.task.deadline_ms == deadline_ms
         if district.outcome.solve_end is None:
             break
@@ -54,14 +60,15 @@ def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_c
     assert district.run_solve().failure is None
 
 
-@mark_known_bug("a withdrawal counts only in the first quarter of the timeout")
-def test_solve_does_not_publish_bids_that_were_withdrawn_after_16_seconds():
+@pytest.mark.parametrize(
+    "delay_ms",
+    [16_000, 29_000, pytest.param(31_000, marks=mark_known_bug("an overdue solve has no time to restart"))],
+)
+def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
     district = District()
     district.run_solve()
     solve = district.open_solve().solve
-    district.commit(elapsed_ms=8000, closes_round=False)
-    request = district.sign(SolveRequest(1, district.height, solve), 1)
-    district.commit([request], elapsed_ms=8000, closes_round=False)
+    withdraw_after(district, delay_ms)
     district.run_solve()
     assert district.state.schedule.plan.solve != solve
 

@@ -26,7 +26,7 @@ Each block that closes a round admits its bids, measures the error of the standi
    or a site that withholds its bids in closing could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, whatever the error, and admits no further site.
-   Only a round with a smaller error still moves its prices.
+   Only a round with a smaller error still moves its prices, within the limits of `overdue_prices.py`.
    Another solve then resumes its search (see `repeats.py`). Drift that waits for a plan advances
    that deadline (see `drift_deadlines.py`).
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
@@ -86,6 +86,7 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
 from gridquorum.market.solve.failures import list_lost_suppliers
+from gridquorum.market.solve.overdue_prices import limit_overdue_prices
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
@@ -414,7 +415,8 @@ def _try_publishing(solve: Solve, roster: Roster, check: SignatureChecker, findi
             findings.flag(site, Reason.BAD_SIGNATURE)
         bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
         return replace(solve, bids=bids, checks_signatures=True)
-    is_overdue = solve.progress.phase == Phase.OVERDUE
+    if is_overdue := solve.progress.phase == Phase.OVERDUE:
+        solve = limit_overdue_prices(solve, roster.parameters.balance_tolerance_w)
     return replace(
         solve, progress=replace(solve.progress, phase=Phase.PUBLISHED, is_published_overdue=is_overdue)
     )

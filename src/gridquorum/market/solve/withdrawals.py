@@ -13,7 +13,7 @@ from gridquorum.protocol.outcome import FailureCause
 
 MAX_WITHDRAWAL_COUNT: Final = 2
 # A withdrawal counts while no more than this fraction of the solve's timeout is used up.
-WITHDRAWAL_TIMEOUT_DIVISOR: Final = 4
+WITHDRAWAL_TIMEOUT_DIVISOR: Final = 2
 
 
 def withdraw_bids(solve: Solve, time_ms: int, timeout_ms: int) -> Solve:
