@@ -279,9 +279,9 @@ def test_liars_that_bid_like_a_store_pay_once_for_the_failed_solve(offer_w, sign
     check_store_like_liars_pay(offer_w, sign, sold_w=0)
 
 
-@mark_known_bug("a partly offset withdrawal has the bids of a store that could not charge")
-def test_plant_that_offsets_part_of_its_withdrawal_pays_for_the_failed_solve():
-    check_store_like_liars_pay(50_000, 1, sold_w=200_000)
+@pytest.mark.parametrize("offer_w", [5_000, 20_000, 50_000, 80_000, 150_000])
+def test_plant_that_offsets_part_of_its_withdrawal_pays_for_the_failed_solve(offer_w):
+    check_store_like_liars_pay(offer_w, 1, sold_w=200_000)
 
 
 def check_store_like_liars_pay(offer_w, sign, sold_w):

@@ -104,6 +104,19 @@ def test_withdrawal_within_the_tolerance_is_not_liable_beside_an_outage(withdraw
     assert [item.site for item in liabilities] == expected_sites
 
 
+@pytest.mark.parametrize(
+    ("withdrawn_w", "moving_sites", "is_liable"),
+    [(1000, (0,), False), (50_000, (), False), (50_000, (0,), True)],
+)
+def test_secondary_claim_spares_an_outage_and_the_losses_of_a_store(withdrawn_w, moving_sites, is_liable):
+    topology = start_district().topology
+    positions_w, zeros_w = np.zeros((2, topology.site_count, 2), np.int64)
+    positions_w[0, 0] = -withdrawn_w
+    vectors_w = zeros_w[:, 0], positions_w[:, 0], positions_w[:, 0]
+    claim = Claim(0, 0, 0, withdrawn_w, *vectors_w, None, is_secondary=True, moving_sites=moving_sites)
+    assert bool(list_liabilities(topology, claim, zeros_w, positions_w, zeros_w)) == is_liable
+
+
 def start_false_check_meter():
     """The other feeder is so large that the district's balance cannot tell which meter is false."""
     scenario = metered_district.create_scenario([*LOADS_KW, 100_000], **metered_district.NOISE)

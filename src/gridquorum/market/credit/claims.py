@@ -41,8 +41,9 @@ class Claim(Record, frozen=True):
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
     # A secondary claim is for the largest imbalance if no site had moved power, since liars can bid like a
-    # store. Only false needs are liable for it: failed solves keep a real store from buying what it has sold.
+    # store. Only false needs are liable for it, and what `moving_sites` withdraw beyond their moves.
     is_secondary: bool = False
+    moving_sites: tuple[int, ...] = ()
 
 
 class Liability(NamedTuple):
@@ -116,11 +117,14 @@ def list_liabilities(
     liable_w = np.maximum(withdrawn_w, overstated_w * is_contradicted)
     is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
     is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
+    tolerance_w = topology.members.parameters.balance_tolerance_w
     if claim.is_secondary:
-        liable_w *= is_false
+        # A store's losses must not count for a remainder that would have failed no solve.
+        is_moving = np.isin(np.arange(len(liable_w)), claim.moving_sites) & (imbalance_w > tolerance_w)
+        liable_w = np.where(is_false, liable_w, withdrawn_w * is_moving)
     if claim.feeder is not None:
         liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
-    excess_w = max(imbalance_w - topology.members.parameters.balance_tolerance_w, 1)
+    excess_w = max(imbalance_w - tolerance_w, 1)
     if liable_w.sum() < excess_w:
         return []
     sites = np.argsort(-liable_w, kind="stable")

@@ -261,6 +261,7 @@ def record_failure(
             held_w[:, market, offset].astype(np.int64),
             failure.feeder,
             is_secondary,
+            tuple(np.flatnonzero(rises_w[:, offset] * is_secondary).tolist()),
         )
 
     claims = [create_claim(worst_offset, failure.imbalance_w, is_secondary=False)]
