@@ -313,7 +313,7 @@ async def test_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
     ledger.publish()
     confirm_schedule(ledger, FIRST_INTERVAL)
     core = create_core(ledger)
-    core.controller.record.commitments = [Commitment(4, 1, FIRST_INTERVAL, FIRST_INTERVAL, b"")]
+    core.controller.record.commitments = [Commitment(4, 1, FIRST_INTERVAL, FIRST_INTERVAL, bytes(768))]
     agent = SiteAgent(core, Verifier(cluster.genesis), on_adoption=adopted.append)
     await wait_until(lambda: agent.client.row and cluster.get_subscription_count() == 2)
     ledger.open_round()

@@ -608,3 +608,30 @@ def test_large_change_that_the_model_expects_is_no_spike():
     site.set_minute(600)
     site.measure("thermal_zone", temperature_c=9)
     assert site.controller.record.devices["thermal_zone"].measured_state[0] == 9
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("device", "expected_kw"),
+    [(LOAD, 500), (spec.Generator("electricity", 300, 0.01), 0), (spec.Generator("heat", 300, 0.01), 300)],
+)
+def test_local_control_repeats_only_a_supply_of_heat(device, expected_kw, is_restarted):
+    site = Site(device)
+    plan = answer_prices(site.controller.planner.create_problem(START), 5.0, 5.0)
+    site.controller.adopt_commitment(Commitment(2, 2, START, START, encode_power_vector(plan.power_w)), plan)
+    site.set_minute(600)
+    if is_restarted:
+        site.restart()
+    site.set_minute(15 * (HORIZON + 2))
+    current = site.compute_set_points().devices[device.type_name][0]
+    assert current.source == "local"
+    assert sum(current.controls_kw.values()) == pytest.approx(expected_kw, abs=0.01)
+
+
+@pytest.mark.parametrize(("day_count", "expected_kw"), [(2, 1900), (40, 0), (365, 0)])
+def test_peak_lasts_for_its_month_across_a_long_downtime(day_count, expected_kw):
+    site = Site(spec.Grid(2000, 0, 0.2, 0.0, peak_charge_per_kw=10.0, base_peak_kw=300))
+    site.measure("grid", peak_kw=1900)
+    site.time_ms += day_count * HORIZON * INTERVAL_MS
+    site.restart()
+    assert site.controller.planner.project_states(site.controller.interval) == [expected_kw]

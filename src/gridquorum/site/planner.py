@@ -8,7 +8,15 @@ from typing import NamedTuple
 import numpy as np
 
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_SCALE, FloatArray, Int64Array
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HEAT,
+    HORIZON,
+    MARKET_COUNT,
+    PRICE_SCALE,
+    FloatArray,
+    Int64Array,
+)
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
@@ -47,7 +55,7 @@ class _ProblemInputs(NamedTuple):
 
 
 class SitePlanner:
-    """Intervals for which no plan was adopted follow the fallback plan.
+    """Intervals for which no plan was adopted are under local control.
 
     Assign `forecast` to use newer forecasts in later problems.
     """
@@ -69,6 +77,8 @@ class SitePlanner:
         self.apply_exceptions: Callable[[int, DeviceInput, int, float], DeviceInput] = lambda _, item, *__: (
             item
         )
+        # Gets an interval, and returns the latest row that has bound by then, repeated daily from there.
+        self.repeat_row: Callable[[int], Int64Array | None] = lambda _: None
         # Behind the latest adopted row, if the site has bid for that with its present devices.
         self.bid_problem: LocalProblem | None = None
         self._trading_limits_w: Int64Array | None = None
@@ -202,7 +212,7 @@ class SitePlanner:
         self._unshifted_row = _PricedRow(first_interval, unshifted_w, prices.copy())
 
     def discard_plan(self, first_interval: int) -> None:
-        """Follow a fresh fallback plan, which is made when set-points are next needed."""
+        """Follow a fresh local plan, which is made when set-points are next needed."""
         self.end_interval = min(self.end_interval, first_interval)
 
     def restore_plan(self, planned_kw: list[FloatArray]) -> None:
@@ -325,7 +335,14 @@ class SitePlanner:
         """Ensure that every interval before `end_interval` has set-points."""
         self._check_interval(end_interval)
         while self.end_interval < end_interval:
-            self._set_controls(self._plan_fallback(self.end_interval, self._last_priced_row))
+            self._set_controls(self._plan_local_control(self.end_interval))
+
+    def _plan_local_control(self, first_interval: int) -> LocalPlan:
+        """Old prices would repeat a past shortage. Heat has no other source, so its supply goes on."""
+        problem, power_w = self._build_problem(first_interval), self.repeat_row(first_interval)
+        if power_w is None or self.has_left or power_w[HEAT].min() >= 0:
+            return problem.find_self_schedule()
+        return problem.find_nearest_plan(power_w)
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

@@ -60,7 +60,7 @@ class Controller:
         self.planner, self.record = planner, record
         self.on_change: Callable[[], object] = lambda: None
         self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
-        planner.apply_exceptions = self._exceptions.apply_exceptions
+        planner.apply_exceptions, planner.repeat_row = self._exceptions.apply_exceptions, record.repeat_row
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
         planner.has_left = record.exit_interval is not None
@@ -289,7 +289,7 @@ class Controller:
         self._rewound_states = {}
         record.follow_clock_step(interval)
         first_interval = min(max(record.interval or interval, interval - HORIZON), interval)
-        is_continued = record.interval == first_interval
+        stored_interval, is_continued = record.interval or interval, record.interval == first_interval
         self._set_present(first_interval)
         record.origin_interval = min(record.origin_interval or self.interval, self.interval)
         planner.reset(self.interval, record.origin_interval)
@@ -299,7 +299,10 @@ class Controller:
                 timeline.model = EvChargerModel(charger, record.origin_interval)
             timeline.set_service(self.interval, device.is_in_service, device.return_interval)
             if device.state is not None:
-                timeline.record_state(self.interval, device.state, is_continued * device.elapsed_fraction)
+                state = timeline.model.carry_state(
+                    planner.forecast, device.state, stored_interval, self.interval
+                )
+                timeline.record_state(self.interval, state, is_continued * device.elapsed_fraction)
         if is_continued and record.devices and record.devices_digest == self._devices_digest:
             planner.restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
         elif (

@@ -226,6 +226,11 @@ class SiteRecord(msgspec.Struct):
         begun = [item for item in self.commitments if item.binding_interval <= interval]
         return begun[-1] if begun and interval < self.get_end_interval(begun[-1]) else None
 
+    def repeat_row(self, interval: int) -> Int64Array | None:
+        """Return the latest row that has bound by `interval`, repeated daily from there."""
+        begun = [item for item in self.commitments if item.binding_interval <= interval]
+        return begun[-1].compute_power_w(interval) if begun else None
+
     def get_end_interval(self, commitment: Commitment) -> int:
         return min(commitment.end_interval, self.exit_interval or commitment.end_interval)
 

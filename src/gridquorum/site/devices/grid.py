@@ -59,6 +59,9 @@ class GridModel(DeviceModel[Grid]):
         is_month_over = _get_month(forecast, interval + 1) != _get_month(forecast, interval)
         return 0.0 if is_month_over else max(state, controls_kw[0])
 
+    def carry_state(self, forecast: Forecast, state: float, old_interval: int, new_interval: int) -> float:
+        return 0.0 if _get_month(forecast, new_interval) > _get_month(forecast, old_interval) else state
+
     def advance_part(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
     ) -> State:
@@ -90,4 +93,5 @@ class GridModel(DeviceModel[Grid]):
 
 
 def _get_month(forecast: Forecast, interval: int) -> int:
-    return datetime.datetime.fromtimestamp(interval * INTERVAL_SECONDS, forecast.timezone).month
+    time = datetime.datetime.fromtimestamp(interval * INTERVAL_SECONDS, forecast.timezone)
+    return 12 * time.year + time.month

@@ -96,6 +96,10 @@ class DeviceModel(Generic[DeviceT]):
         """Return the state at the end of `interval`, given the state at its start."""
         return None
 
+    def carry_state(self, forecast: Forecast, state: float, old_interval: int, new_interval: int) -> float:
+        """Return the state after a downtime that is too long to be projected."""
+        return state
+
     def advance_part(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
     ) -> State:
