@@ -136,7 +136,7 @@ def _describe_flag(members: Members, raised: RaisedFlag) -> models.Finding:
         flag.rule,
         None if flag.site is None else members.sites[flag.site].site_id,
         None if flag.feeder is None else members.feeders[flag.feeder].feeder,
-        None if flag.validator is None else members.validators[flag.validator].name,
+        None if flag.validator is None else members.rewind(raised.height).validators[flag.validator].name,
         raised.height,
         convert_time(raised.time_ms),
         dict(flag.numbers),
