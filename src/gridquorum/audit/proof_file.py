@@ -19,6 +19,11 @@ class StoredProof(Record, frozen=True):
 
 
 def write_proof_file(path: Path, proof: Proof, handovers: Handovers = ()) -> None:
+    if path.exists():
+        try:
+            read_versioned_file(path, _KIND)
+        except InputError as error:
+            raise InputError(f"{path}: it exists, and is no proof file; choose another name") from error
     try:
         replace_file(path, encode_versioned_file(_KIND, StoredProof(proof, handovers)), PUBLIC_MODE)
     except OSError as error:
