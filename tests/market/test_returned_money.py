@@ -143,6 +143,22 @@ def test_wrong_receipt_is_reversed_although_its_site_has_debts():
     assert (district.accounts.clearing.deposits_micros - COLLATERAL_MICROS).tolist() == [60, 0, 0]
 
 
+@pytest.mark.parametrize("day_count", [3, 5])
+@pytest.mark.parametrize("wrong_micros", [10**8, 10**10])
+def test_reversed_receipt_leaves_the_calls_as_if_it_had_not_been_recorded(wrong_micros, day_count):
+    accounts = []
+    for amount_micros in (0, wrong_micros):
+        district = ClearedDistrict(SIX_DAYS)
+        district.run_days(day_count)
+        district.pay({1: 10**7 + amount_micros})
+        district.run(2)
+        batch = PaymentBatch(district.height, 2, (Payment(1, -amount_micros, True),))
+        assert not district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
+        district.run(2)
+        accounts.append(district.bills[-1][1].account)
+    assert accounts[0].called_micros and accounts[1] == accounts[0]
+
+
 def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
     district = ClearedDistrict(SIX_DAYS)
     district.publish()

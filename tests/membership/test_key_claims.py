@@ -151,3 +151,12 @@ def test_every_meter_with_a_repeated_serial_can_be_named():
     district.commit(district.sign_approvals(SiteExit(1)))
     numbers = [_find_meter_number(district.members, "m1", holder) for holder in (None, "site-1")]
     assert numbers == [CHECK_METER + 1, 1]
+
+
+def test_repeated_service_record_approves_no_further_one():
+    district = start_district()
+    card, time_ms = create_meter_card(1), district.time_ms
+    for service_count, expected in ((0, []), (1, [Reason.REPLAY] * 2)):
+        service = MeterService(district.height, 1, service_count, card, time_ms)
+        entries = [district.sign_with(service, *signer) for signer in (("feeder", 0), ("owner", 1))]
+        assert district.list_reasons(entries) == expected

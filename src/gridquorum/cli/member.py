@@ -32,7 +32,7 @@ _APPROVAL_CAUSES: Final = {
 }
 _SERVICE_CAUSES: Final = {
     "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
-    "REPLAY": "another record for this meter has just taken effect",
+    "REPLAY": "this record has already taken effect, or another for this meter just has",
     "OUT_OF_BOUNDS": "only a quorum can exceed the approved rating, or --time is in the future",
     "INVALID_CHANGE": "another meter has the card's serial, so only the validators' owners can install it",
 }
@@ -113,11 +113,16 @@ def run_exchange_meter(
     """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
     from gridquorum.config.cards import read_meter_card
     from gridquorum.protocol.cases import MeterService
+    from gridquorum.protocol.changes import TimedMeterExchange
 
     card, time_ms = read_meter_card(card_path), parse_past_time_ms(timestamp)
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
     number = _find_meter_number(members, serial, holder)
+    exchanges = (item.change for item in members.changes if isinstance(item.change, TimedMeterExchange))
+    if any((item.meter, item.card, item.time_ms) == (number, card, time_ms) for item in exchanges):
+        typer.echo("The record has already taken effect")
+        return
     service_count = members.service_counts.get(number, 0)
     # The clock orders one owner's records, so that the latest counts.
     service = MeterService(get_time_ms(), number, service_count, card, time_ms)

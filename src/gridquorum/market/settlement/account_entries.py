@@ -208,7 +208,12 @@ def _apply_service(
     }
     if signer not in owners and signer not in topology.validator_owner_keys:
         return Reason.WRONG_KEY
-    if service.service_count != meter.service_count:
+    # A repeated command reads the new count, and must not approve a further record.
+    is_applied = meter.service_count > 0 and (service.card, service.time_ms) == (
+        meter.card,
+        meter.service_time_ms,
+    )
+    if service.service_count != meter.service_count or is_applied:
         return Reason.REPLAY
     key = service.card.key
     ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)

@@ -7,7 +7,6 @@ several times a period each site's debt beyond its deposit is called, and is due
 from typing import Annotated, Final
 
 import numpy as np
-from msgspec.structs import replace
 
 from gridquorum.market.columns import BY_SITE
 from gridquorum.protocol.encoding import Record
@@ -19,10 +18,20 @@ CALLS_PER_PERIOD: Final = 3
 
 
 class Calls(Record, frozen=True):
-    # What is unpaid of the current call, and the part of it that an earlier call had already asked for.
-    called_micros: Annotated[Int64Array, BY_SITE]
-    overdue_micros: Annotated[Int64Array, BY_SITE]
+    # The current call, and the part of it that an earlier call had already asked for. Earnings reduce both.
+    issued_micros: Annotated[Int64Array, BY_SITE]
+    carried_micros: Annotated[Int64Array, BY_SITE]
+    # Since the call. They are kept apart from it, because a later batch may reverse them.
+    receipts_micros: Annotated[Int64Array, BY_SITE]
     due_ms: int = 0
+
+    @property
+    def called_micros(self) -> Int64Array:
+        return np.asarray((self.issued_micros - self.receipts_micros).clip(0))
+
+    @property
+    def overdue_micros(self) -> Int64Array:
+        return np.asarray((self.carried_micros - self.receipts_micros).clip(0))
 
 
 def advance_calls(
@@ -38,13 +47,15 @@ def advance_calls(
 
     `time_ms` is the end of the billed interval, and `issue_ms` is when its bills appear.
     """
-    paid_micros = payments_micros.clip(0)
-    called_micros = np.minimum(calls.called_micros - paid_micros, uncovered_micros).clip(0)
-    overdue_micros = np.minimum(calls.overdue_micros - paid_micros, called_micros).clip(0)
+    receipts_micros = (calls.receipts_micros + payments_micros).clip(0)
+    issued_micros = np.minimum(calls.issued_micros, uncovered_micros + receipts_micros).clip(0)
+    calls = Calls(
+        issued_micros, np.minimum(calls.carried_micros, issued_micros), receipts_micros, calls.due_ms
+    )
     # Only a record that is complete past the due date shows that a call is unpaid.
-    if calls.due_ms > (complete_until_ms if called_micros.any() else time_ms):
-        return replace(calls, called_micros=called_micros, overdue_micros=overdue_micros)
+    if calls.due_ms > (complete_until_ms if calls.called_micros.any() else time_ms):
+        return calls
     # An empty call must not postpone the next one beyond the bills that a halt has delayed.
     start_ms = issue_ms if (uncovered_micros > 0).any() else time_ms
     due_ms = start_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
-    return Calls(uncovered_micros.clip(0), called_micros, due_ms)
+    return Calls(uncovered_micros.clip(0), calls.called_micros, np.zeros_like(receipts_micros), due_ms)

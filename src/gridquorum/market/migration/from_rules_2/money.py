@@ -7,13 +7,14 @@ from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_2 import layout
 from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.bills import Funds
+from gridquorum.market.settlement.calls import Calls
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
-    clearing, funds = old.accounts.clearing, old.accounts.funds
+    clearing, funds, calls = old.accounts.clearing, old.accounts.funds, old.accounts.clearing.calls
     # The energy of the periods that are not cleared stands in for the unknown weights.
     energy_qwh = np.sum([item.energy_qwh for item in (*clearing.closed_periods, clearing.open_period)], 0)
     energy_qwh[roster.topology.member_sites] += 1
@@ -29,6 +30,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         "clearing": copy_record(
             clearing,
             Clearing,
+            calls=Calls(calls.called_micros, calls.overdue_micros, 0 * calls.called_micros, calls.due_ms),
             recurring_micros=clearing.open_period.amounts_micros - funds.held_micros,
             allocations=_estimate_allocations(
                 clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
