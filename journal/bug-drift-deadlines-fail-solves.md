@@ -23,6 +23,8 @@ Pacing a failing solve until its timeout left no time for the retry, so an infea
 In 210 random districts with a slow site, load steps and outages, none had a failed solve, or a price outside 0.07 to 0.36 for tariffs of 0.10 to 0.30. Before, 20 had failed solves.
 
 **Still open:** If only a slow site can balance, a second load step took up to 67 s to be planned, and 76 s with a battery and an agent of 4.5 s. That site needs several answers for each of two solves.
+Of 80 random second steps beside a grid agent of 2.2 to 4.5 s, five took 65 to 77 s. All were of 600 kW with an agent of over 4 s, and their own solve took 34 to 48 s. The last case of
+`test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minute` is expected to fail.
 
 **Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the scarcity price can drop a feasible shift.
 

@@ -212,7 +212,7 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms,
     assert max(latencies_s) < 60
 
 
-def run_drift_beside_slow_grid(events, *extra_sites):
+def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None):
     """The grid connection is marginal throughout. Return the district, and each plan after a load step."""
     sites = (
         create_grid_site(2000, 200, import_price="tariff"),
@@ -226,9 +226,11 @@ def run_drift_beside_slow_grid(events, *extra_sites):
     }
     plans = []
 
-    def record_plan(_, transition):
+    def record_plan(block, transition):
         if (end := transition.outcome.solve_end) and end.failure is None:
             plans.append(transition.state.schedule.plan)
+            if on_plan:
+                on_plan(block.time_ms, plans[-1])
 
     step = LoadStep(sites=("offices",), market="electricity", delta_kw=150, at_minute=2)
     district = start_district(sites, (step, *events), columns, on_block=record_plan)
@@ -254,6 +256,26 @@ def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
     assert not any(end.failure for end in district.solve_ends)
     assert all(plan.rounds.all() for plan in plans)
     assert_tariff_prices(plans)
+
+
+@pytest.mark.parametrize(
+    "delta_kw",
+    [200, pytest.param(600, marks=mark_known_bug("two solves need more answers than fit in 60 s"))],
+)
+def test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minute(delta_kw):
+    step_s, end_times_s = 126, []
+
+    def record_end_time(time_ms, plan):
+        """The first step alone shifts 17 kW."""
+        if plan.shift_w[ELECTRICITY, 0] < -30_000:
+            end_times_s.append(time_ms % INTERVAL_MS / 1000)
+
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=4500),
+        LoadStep(sites=("factory",), market="electricity", delta_kw=delta_kw, at_minute=step_s / 60),
+    )
+    run_drift_beside_slow_grid(events, on_plan=record_end_time)
+    assert end_times_s[0] - step_s < 60
 
 
 @pytest.mark.parametrize("delay_ms", [2100, 2500])
