@@ -4,7 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market import solve_lifecycle
+from gridquorum.market.columns import Axis, add_rows
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
+from gridquorum.market.state import State, decode_snapshot, encode_state
 from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
@@ -65,6 +67,18 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, round_ms,
         assert repeat_count <= MAX_OVERDUE_REPEAT_COUNT
     assert driver.state.warm_start.overdue_count == 0
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
+
+
+def test_due_repeat_survives_a_snapshot_and_a_new_site(monkeypatch):
+    monkeypatch.setattr(driver_module, "ROUND_MS", 1000)
+    district = StressedDistrict(31, max_site_count=12)
+    driver, site_count = district.driver, len(district.driver.keys)
+    driver.run_solve(district.change_inputs())
+    snapshot = encode_state(driver.state)
+    restored = decode_snapshot(driver.genesis, snapshot, State)
+    assert encode_state(restored) == snapshot
+    repeat = add_rows(restored.repeat, Axis.SITE)
+    assert len(repeat.search.reference_w) == len(repeat.min_allowed_w) == site_count + 1
 
 
 def test_overdue_solve_keeps_the_prices_of_its_search(monkeypatch):
