@@ -5,7 +5,8 @@ from gridquorum.gateway.flag_history import RaisedFlag
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag
-from tests.membership.changing_district import create_replacement, start_district
+from tests.membership.changing_district import start_district
+from tests.membership.test_changes import create_replacement
 
 
 def test_flag_names_the_validator_that_held_the_seat():
