@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 import stat
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -55,7 +56,7 @@ class InboxFile(NamedTuple):
                 if destination is None:
                     queued.path.unlink()
                 else:
-                    queued.path.replace(destination)
+                    shutil.move(queued.path, destination)
 
     def queue(self) -> "InboxFile":
         """Give the file a name that no sender uses."""
