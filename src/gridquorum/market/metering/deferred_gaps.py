@@ -1,4 +1,4 @@
-"""Judges the two opposite gaps of a high register value together, although they are in different intervals.
+"""Judges the two opposite gaps of a high or low register value together, although they are in different intervals.
 
 - A gap of about the size of a register's spike is *deferred*: that much of the excess raises no alarm. If the
   excess outlasts every glitch, it does. A gap that recurs raises one regardless.
@@ -56,8 +56,9 @@ class Deferrals(Record, frozen=True):
     credits: tuple[GapCredit, ...] = ()
 
 
-# Returns the spikes since a time that would cause a gap on a side. The last argument is whether that gap is
-# the current interval's.
+# Returns the spikes since a time. Those of the first row would cause a gap on the side. So would a low value
+# of the second row's registers, beside which a span is a spike. The last argument is whether that gap is the
+# current interval's.
 SpikeLister = Callable[[Side, int, bool], Int64Array]
 
 
@@ -111,6 +112,9 @@ def _explain_gap(
     """A spike of over twice the gap is a change of load, unless the excess is the rest of an earlier gap."""
     is_current, max_gap_wh = not result.has_late_evidence[side[1:]], _bound_gap_wh(result, side, gap_wh)
     spikes_wh = list_spikes_wh(side, _find_start_ms(result, side, interval), is_current)
+    # A theft also begins with a lower step, so only a gap that one interval has made counts as a low value.
+    if abs(result.step_wh[side[1:]]) < gap_wh and result.has_grown[side]:
+        spikes_wh = spikes_wh[0]
     if result.has_grown[side]:
         spikes_wh = spikes_wh[spikes_wh <= 2 * max_gap_wh]
     allowance_wh = min(_find_largest_spike_wh(spikes_wh, gap_wh), max_gap_wh)

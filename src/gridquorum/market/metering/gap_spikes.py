@@ -36,7 +36,7 @@ class GapSpikes(NamedTuple):
         if has_witness and _find_confirmed_steps(self.feeders, self.district, sign)[balance]:
             return spikes_wh
         check_meter = topology.site_count + balance - 1
-        return np.append(spikes_wh, self._list_spikes_wh([check_meter], market, sign, start_ms))
+        return np.hstack((spikes_wh, self._list_spikes_wh([check_meter], market, sign, start_ms)))
 
     def list_district_spikes_wh(self, side: Side, start_ms: int, is_current: bool) -> Int64Array:
         """A check meter's estimate has the spikes of its sites."""
@@ -50,12 +50,14 @@ class GapSpikes(NamedTuple):
         )
 
     def _list_spikes_wh(self, meters: list[int], market: int, is_supply: int, start_ms: int) -> Int64Array:
-        """Return by meter its largest spike since `start_ms`, whether or not it has been taken back."""
-        table, register = self.meter_table[meters], 2 * market + is_supply
-        slots = register * SPIKE_SLOT_COUNT + np.arange(SPIKE_SLOT_COUNT)
-        sizes_wh = table[:, [*(SPIKES_WH + slots), UNDONE_WH + register]]
-        is_recent = table[:, [*(SPIKE_TIMES_MS + slots), UNDONE_TIMES_MS + register]] >= start_ms
-        return np.asarray(np.maximum((sizes_wh * is_recent).max(1), table[:, RISES_WH + register]))
+        """Return by register and meter the largest spike since `start_ms`, whether or not it was taken back."""
+        table, rows_wh = self.meter_table[meters], []
+        for register in (2 * market + is_supply, 2 * market + 1 - is_supply):
+            slots = register * SPIKE_SLOT_COUNT + np.arange(SPIKE_SLOT_COUNT)
+            sizes_wh = table[:, [*(SPIKES_WH + slots), UNDONE_WH + register]]
+            is_recent = table[:, [*(SPIKE_TIMES_MS + slots), UNDONE_TIMES_MS + register]] >= start_ms
+            rows_wh.append(np.maximum((sizes_wh * is_recent).max(1), table[:, RISES_WH + register]))
+        return np.stack(rows_wh)
 
 
 def _find_confirmed_steps(result: Result, witness: Result, sign: int) -> Mask:
