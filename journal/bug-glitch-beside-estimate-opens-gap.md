@@ -6,12 +6,14 @@
 
 **Cause.** A glitch makes two opposite gaps. The first was withheld from the checks as energy, which was added back at the next finding. That failed whenever an estimate split or hid either gap, or moved it to the other balance. And the accumulated excess is never negative, so a first gap without a finding was forgotten.
 
-**Fix.** `deferred_gaps.py` no longer moves energy. A gap of about a spike's size raises the alarm's level by that much, until the excess is gone or 7 intervals have passed. What the excess forgets at its lower limit is kept as a credit, which only the opposite gap of a spike can use. The sites behind an estimated check meter can explain a gap of the district. Now 3 of 1,000 runs open a case.
+**Fix.** `deferred_gaps.py` no longer moves energy. A gap of about a spike's size raises the alarm's level by that much, until the excess is gone or 7 intervals have passed. What the excess forgets at its lower limit is kept as a credit, which only the opposite gap of a spike can use. The sites behind an estimated check meter can explain a gap of the district. Now 2 of 1,000 runs open a case.
 
-**Failed attempts.** With a credit for every interval beyond the bounds, and a whole spike as the allowance, the study found 93% of the thefts beside a suspended meter within two hours, instead of 99%. Waiting for the register to fall was not built, since it does not fall if its load adds more between two readings.
+**Second fix.** A low value is believed if the load adds more than its error between two readings, and 19 of 100 such runs opened a case. The spans beside it are spikes, so these now also explain a gap that one interval has made. Now 2 of 150 open one.
 
-**Cost.** Small thefts are found later: within two hours, 83% of those by a site with 5-10% of its feeder instead of 86%, and 97.6% of the false check meters instead of 99.5%. A thief that fakes a spike every 30 minutes delays its case by at most 10 intervals instead of 8, in 60 runs. A single gap with a spike opens no case if it is within the bounds of 8 intervals. A meter's row has six more columns.
+**Failed attempts.** With a credit for every interval beyond the bounds, and a whole spike as the allowance, the study found 93% of the thefts beside a suspended meter within two hours, instead of 99%. Taking any gap for a low value lost a small theft in `test_small_site_with_a_varying_load_opens_a_case`. Waiting for the register to fall was not built, since it does not fall if its load adds more between two readings.
 
-**Still open.** Those 3 runs had at least two outages during the glitch. In one, the first gap was in the feeder's balance under a neighbour's slack, and the second in the district's, which has no credit for it. A low value that the ledger believes is not deferred, since it begins like a theft.
+**Cost.** Small thefts are found later: within two hours, 82% of those by a site with 5-10% of its feeder instead of 86%, and 97.6% of the false check meters instead of 99.5%. A thief that fakes a spike every 30 minutes delays its case by at most 14 intervals instead of 8, in 60 runs. A single gap with a spike opens no case if it is within the bounds of 8 intervals. A meter's row has six more columns.
+
+**Still open.** In three of those four runs the glitch began during the meter's own outage, so that a long span hid its spike's size. In the fourth, a low value began at a boundary beside a varying load. Deferring every gap would cover them, but would delay every theft's case by 7 intervals.
 
 **Tests.** `tests/market/test_high_readings.py`, from `test_high_value_beside_an_estimate_opens_no_case` on. One of its cases is expected to fail.

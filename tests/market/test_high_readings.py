@@ -1,4 +1,4 @@
-"""A register value of an exact meter that is too high for a while opens no case."""
+"""A register value of an exact meter that is too high or too low for a while opens no case."""
 
 import msgspec
 import numpy as np
@@ -122,19 +122,36 @@ def run_with_outages(district, period_minutes, interval_count, lost=(), late=())
         (CHECK_METER, range(82, 105), 1, []),
         (CHECK_METER, range(85, 126), 5, [(0, [5])]),
         (0, range(55, 128), 5, [(0, range(9, 11)), (CHECK_METER, range(7, 10))]),
-        pytest.param(
-            0,
-            range(103, 151),
-            1,
-            [(1, range(5, 10)), (CHECK_METER, [10])],
-            marks=mark_known_bug("the two gaps are in different balances, and slack hides the first"),
-        ),
+        (0, range(103, 151), 1, [(1, range(5, 10)), (CHECK_METER, [10])]),
     ],
     ids=str,
 )
 def test_high_value_beside_an_estimate_opens_no_case(meter_index, high_minutes, period_minutes, lost):
     district = start_steady_district()
     add_glitch(district, meter_index, int(meter_index == GRID), 32_768, high_minutes)
+    assert not run_with_outages(district, period_minutes, 20, lost)
+
+
+@pytest.mark.parametrize(
+    ("meter_index", "low_minutes", "period_minutes", "lost"),
+    [
+        (CHECK_METER, range(41, 56), 5, []),
+        (CHECK_METER, range(81, 127), 5, []),
+        (GRID, range(98, 150), 5, []),
+        pytest.param(
+            CHECK_METER,
+            range(89, 106),
+            1,
+            [(CHECK_METER, range(4, 6))],
+            marks=mark_known_bug("a low value that begins in an outage makes no spike of its size"),
+        ),
+    ],
+    ids=str,
+)
+def test_low_value_that_is_believed_opens_no_case(meter_index, low_minutes, period_minutes, lost):
+    """The register does not fall, because its load adds more than the error between two readings."""
+    district = start_steady_district()
+    add_glitch(district, meter_index, int(meter_index == GRID), -32_768, low_minutes)
     assert not run_with_outages(district, period_minutes, 20, lost)
 
 
