@@ -50,7 +50,7 @@ class GapSpikes(NamedTuple):
         )
 
     def _list_spikes_wh(self, meters: list[int], market: int, is_supply: int, start_ms: int) -> Int64Array:
-        """Return by register and meter the largest spike since `start_ms`, whether or not it was taken back."""
+        """Return by register and meter the largest spike since `start_ms`, even if it was taken back."""
         table, rows_wh = self.meter_table[meters], []
         for register in (2 * market + is_supply, 2 * market + 1 - is_supply):
             slots = register * SPIKE_SLOT_COUNT + np.arange(SPIKE_SLOT_COUNT)
