@@ -1,4 +1,4 @@
-"""Judges the two opposite gaps of a high or low register value together, although they are in different intervals.
+"""Judges together the two opposite gaps of a high or low register value, which are in different intervals.
 
 - A gap of about the size of a register's spike is *deferred*: that much of the excess raises no alarm. If the
   excess outlasts every glitch, it does. A gap that recurs raises one regardless.
