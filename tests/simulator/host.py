@@ -191,7 +191,8 @@ class Host:
             return
         if not self.node.recovery.is_ready:
             self._close_sessions()
-        elif self.index in self.cluster.votes.suspected_indexes:
+        elif self.index in self.cluster.votes.suspected_indexes and self in self.cluster.hosts:
+            # A replaced validator keeps its index, but the suspected disk is its successor's.
             self.cluster.votes.judge_rollback(self)
         wake_ms = self._call_node(self.step_node)
         if self.node is None:
