@@ -10,6 +10,9 @@ Six of 1,200 solves missed the bounds. In the worst, the price was 0.16 instead 
 **Attempt.** With every equipped site's draw exempt from its losses, as its supply is, none of the three districts had a cut in the solve that first missed. The tests of the attacks' gains passed, and three tests of the credit rule failed.
 It was not kept: every new site counts as equipped, and one that has lost all its collateral could then go on buying what its meter has never shown, at the other members' risk.
 
+Exempting only the sites whose meter has not shown mainly draw made all 12 solves of seed 7020 meet the bounds. But that exempts every idle new site, so one without credit could bid a draw of 1,000 instead of 10 kW
+(`test_new_plant_without_credit_keeps_its_supply_but_not_its_draw`). It would also leave a consumer's new load cut.
+
 **Why it stays open.** Until the interval is metered, that need has the same bids as a phantom one. The site can restore its credit with more collateral.
 
 **Test.** `test_losses_do_not_cut_a_real_draw` in `tests/oracle/test_differential.py`, which is expected to fail.
