@@ -7,7 +7,7 @@ agent served all 500 kW.
 
 **Cause:** Local control answered the last prices, which were only in memory.
 
-**Fix:** A site plans for its own loads, as the manual says. One that supplied heat repeats its stored row instead,
+**Fix:** A site plans for its own loads, as the manual says. One that supplied heat also repeats that supply,
 since the others have no other source. Storing the prices was rejected, since it would keep the shedding.
 
 **Cost:** A site that is cut off for over a day while the ledger runs may deviate more from its declared fallback.

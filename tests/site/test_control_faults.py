@@ -635,3 +635,50 @@ def test_peak_lasts_for_its_month_across_a_long_downtime(day_count, expected_kw)
     site.time_ms += day_count * HORIZON * INTERVAL_MS
     site.restart()
     assert site.controller.planner.project_states(site.controller.interval) == [expected_kw]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_supplier_of_heat_sheds_no_electric_load_under_local_control(is_restarted):
+    site = Site(LOAD, spec.Generator("heat", 300, 0.01))
+    plan = answer_prices(site.controller.planner.create_problem(START), 5.0, 5.0)
+    site.controller.adopt_commitment(Commitment(2, 2, START, START, encode_power_vector(plan.power_w)), plan)
+    assert site.list_set_points(LOAD.type_name)[0] == pytest.approx(0, abs=0.01)
+    site.set_minute(15 * (HORIZON + 2))
+    if is_restarted:
+        site.restart()
+    controls_kw = [
+        list(items[0].controls_kw.values()) for items in site.compute_set_points().devices.values()
+    ]
+    assert np.ravel(controls_kw) == pytest.approx([500, 300], abs=0.01)
+
+
+def test_removal_of_a_past_session_keeps_the_reported_ones():
+    site = Site(spec.EvCharger(100, (create_session(-600, -30, 10),)))
+    site.measure("ev_charger", sessions=(create_session(30, 180, 20),))
+    site._devices = (spec.EvCharger(100, ()),)
+    site.restart()
+    assert plan_charge_kwh(site) == pytest.approx(20, abs=0.01)
+
+
+@pytest.mark.parametrize(("departure_minute", "expected_kwh"), [(180, 0), (2 * 1440, 40)])
+def test_long_downtime_keeps_the_energy_only_of_a_vehicle_that_has_stayed(departure_minute, expected_kwh):
+    sessions = [create_session(0, departure_minute, 60), create_session(departure_minute, 3 * 1440, 60)]
+    site = Site(spec.EvCharger(100, tuple(sessions)))
+    site.measure("ev_charger", delivered_kwh=40, in_service=False)
+    site.time_ms += (HORIZON + 20) * INTERVAL_MS
+    site.restart()
+    assert site.controller.planner.project_states(site.controller.interval) == [expected_kwh]
+
+
+@pytest.mark.parametrize(("return_minute", "expected_kwh"), [(None, 0), (28, 4), (33, 4), (38, 1)])
+def test_late_trip_report_takes_no_energy_of_the_previous_vehicle(return_minute, expected_kwh):
+    site = Site(spec.EvCharger(60, (create_session(0, 120, 100),)))
+    until = datetime.datetime.fromtimestamp(site.time_ms / 1000 + 6000, UTC)
+    site.controller.apply_override("test", Override("ev_charger", {"power_kw": 60}, until), site.time_ms)
+    site.set_minute(35)
+    site.measure("ev_charger", sessions=(create_session(35, 180, 60),))
+    site.set_minute(39)
+    site.measure("ev_charger", age_minutes=14, in_service=False)
+    if return_minute:
+        site.measure("ev_charger", age_minutes=39 - return_minute, in_service=True)
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)

@@ -340,9 +340,7 @@ class SitePlanner:
     def _plan_local_control(self, first_interval: int) -> LocalPlan:
         """Old prices would repeat a past shortage. Heat has no other source, so its supply goes on."""
         problem, power_w = self._build_problem(first_interval), self.repeat_row(first_interval)
-        if power_w is None or self.has_left or power_w[HEAT].min() >= 0:
-            return problem.find_self_schedule()
-        return problem.find_nearest_plan(power_w)
+        return problem.find_self_schedule(None if power_w is None or self.has_left else power_w[HEAT])
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

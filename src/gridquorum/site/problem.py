@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from gridquorum.protocol.units import (
     ELECTRICITY,
+    HEAT,
     HORIZON,
     INTERVAL_HOURS,
     MARKET_COUNT,
@@ -197,11 +198,17 @@ class LocalProblem:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
         return self._solve_proximal(power_w, np.full(power_w.shape, TRACKING_STEP_W), None)
 
-    def find_self_schedule(self) -> LocalPlan:
-        """Return a smooth plan that serves the site's own loads and earns nothing from the markets."""
-        shape = (MARKET_COUNT, HORIZON)
-        step_w = np.broadcast_to(np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH, shape)
-        return self._solve_proximal(np.zeros(shape, dtype=np.int64), step_w, None, may_earn=False)
+    def find_self_schedule(self, heat_w: Int64Array | None = None) -> LocalPlan:
+        """Return a smooth plan that serves the site's own loads and earns nothing from the markets.
+
+        Where `heat_w` is negative, the plan also supplies that heat.
+        """
+        reference_w = np.zeros((MARKET_COUNT, HORIZON), dtype=np.int64)
+        if heat_w is not None:
+            reference_w[HEAT] = heat_w.clip(max=0)
+        smooth_step_w = np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH
+        step_w = np.where(reference_w < 0, TRACKING_STEP_W, smooth_step_w)
+        return self._solve_proximal(reference_w, step_w, None, may_earn=False)
 
     def compute_cost(self, values: FloatArray) -> float:
         objective = float((self._program.cost + self._program.curvature * values / 2) @ values)

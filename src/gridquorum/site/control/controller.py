@@ -29,7 +29,7 @@ from gridquorum.site.control.records import (
     TimedControls,
 )
 from gridquorum.site.control.set_points import describe_shedding, list_set_points
-from gridquorum.site.devices.ev_charger import EvChargerModel
+from gridquorum.site.devices.ev_charger import EvChargerModel, get_session_intervals
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
@@ -267,7 +267,7 @@ class Controller:
         record.devices = {}
         for name, device in zip(device_names, self._site.devices, strict=True):
             record.devices[name] = stored.get((name, device.type_name), DeviceRecord(device.type_name))
-            _set_definition(record.devices[name], device)
+            _set_definition(record.devices[name], device, interval)
         self._devices_digest = hash_record(b"devices", msgspec.json.encode(self._site))
         record.needs_solve |= record.devices_digest not in (b"", self._devices_digest)
         self._measurements = MeasurementTracker(self.planner, record, self._exceptions, lambda: self._time_ms)
@@ -400,11 +400,13 @@ def _end_expired_outage(record: DeviceRecord, interval: int) -> None:
         record.is_in_service, record.return_interval = True, None
 
 
-def _set_definition(record: DeviceRecord, device: Device) -> None:
+def _set_definition(record: DeviceRecord, device: Device, interval: int) -> None:
     """An override and an enforced hard limit follow an edit of the device's limits or rating."""
     old = record.definition
-    if isinstance(device, EvCharger) and isinstance(old, EvCharger) and device.sessions != old.sessions:
-        record.sessions = None  # The edit is later than the report.
+    if isinstance(device, EvCharger) and isinstance(old, EvCharger):
+        edited = set(device.sessions) ^ set(old.sessions)
+        if any(get_session_intervals(item).stop > interval for item in edited):
+            record.sessions = None  # The edit is later than the report.
     if record.override is not None:
         record.override = device_inputs.limit_override(device, record.override)
     if isinstance(device, ThermalZone) and record.definition != device and record.protection is not None:

@@ -161,14 +161,17 @@ class ExceptionTracker:
         earlier = _cut_issued(record.issued, followed[0].start_ms)
         record.issued = earlier + followed + _slice_issued(record.issued, followed[-1].end_ms)
         corrected_state, _ = self.advance_measurement(index, start_state, start_ms)
-        timeline.record_state(
-            interval, state + corrected_state - assumed_state, timeline.get_elapsed_fraction(interval)
-        )
+        state += corrected_state - assumed_state
+        if isinstance(timeline.model, EvChargerModel):
+            state = max(state, 0.0)  # The remainder was counted for the previous vehicle.
+        timeline.record_state(interval, state, timeline.get_elapsed_fraction(interval))
 
     def record_return(self, index: int, return_ms: int, time_ms: int) -> None:
         """A device that returned before its trip was reported has found its set-points unchanged."""
         record, timeline = self._get_record(index), self._planner.timelines[index]
         self.record_elapsed_part(index, time_ms)
+        if isinstance(timeline.model, EvChargerModel) and (stay := timeline.model.find_stay(time_ms)):
+            return_ms = max(return_ms, stay.arrival_ms)
         self._replace_issued(index, _slice_issued(record.missed, return_ms))
         record.missed = []
         if isinstance(timeline.model, GeneratorModel):

@@ -81,6 +81,13 @@ class WindowedLoadModel(DeviceModel[LoadT]):
             return require_state(state) + INTERVAL_HOURS * controls_kw[0]
         return 0.0
 
+    def carry_state(self, forecast: Forecast, state: float, old_interval: int, new_interval: int) -> float:
+        if new_interval <= old_interval:
+            return state
+        # A vehicle's energy counts from its arrival, which may be in the interval before its window.
+        windows = self.find_windows(forecast.timezone, old_interval, old_interval + 2)
+        return state if windows and all(new_interval in item.intervals for item in windows) else 0.0
+
     def advance_part(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
     ) -> State:
