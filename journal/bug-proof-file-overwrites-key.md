@@ -6,7 +6,7 @@
 
 **Cause:** The file was replaced without a check.
 
-**Fix:** Only an earlier proof file is replaced.
+**Fix:** Only an earlier proof file is replaced, or an empty file, such as `mktemp` creates.
 
 **Cost:** None.
 

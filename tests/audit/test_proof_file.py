@@ -16,3 +16,10 @@ def test_proof_does_not_replace_another_file(tmp_path):
     with pytest.raises(InputError, match="exists, and is no proof file"):
         write_proof_file(path, proof)
     assert path.read_text() == "a key"
+
+
+def test_proof_replaces_an_empty_temporary_file(tmp_path):
+    ledger, path = FakeLedger(create_genesis([1] * 4)), tmp_path / "proof"
+    path.touch()
+    write_proof_file(path, ledger.create_proof(ledger.finalize()))
+    assert path.stat().st_size

@@ -19,7 +19,8 @@ class StoredProof(Record, frozen=True):
 
 
 def write_proof_file(path: Path, proof: Proof, handovers: Handovers = ()) -> None:
-    if path.exists():
+    # `mktemp` creates an empty file.
+    if path.exists() and not (path.is_file() and path.stat().st_size == 0):
         try:
             read_versioned_file(path, _KIND)
         except InputError as error:

@@ -56,7 +56,7 @@ class InboxFile(NamedTuple):
                 if destination is None:
                     queued.path.unlink()
                 else:
-                    shutil.move(queued.path, destination)
+                    _move_file(queued.path, destination)
 
     def queue(self) -> "InboxFile":
         """Give the file a name that no sender uses."""
@@ -98,6 +98,17 @@ class Inbox:
                     arrival_ns = int(queued[1]) if queued else status.st_ctime_ns
                     files.append(InboxFile(path, arrival_ns, FileVersion.from_status(status)))
         return files
+
+
+def _move_file(path: Path, destination: Path) -> None:
+    """Across file systems this copies. A file that is unreadable or too large for that is deleted."""
+    # A copy would write through a link, and fail for a read-only file.
+    destination.unlink(missing_ok=True)
+    try:
+        shutil.move(path, destination)
+    except OSError:
+        destination.unlink(missing_ok=True)
+        path.unlink()
 
 
 def _get_order(file: InboxFile) -> tuple[int, list[int | str]]:
