@@ -6,7 +6,7 @@ import pytest
 
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
-from gridquorum.client import Verifier
+from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.changes import FeederLimits, SiteJoin
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import Reading
@@ -62,3 +62,14 @@ def test_case_that_opened_before_the_period_is_listed(tmp_path):
     period = range(district.bills[-1][1].interval, 1 << 40)
     records, _ = asyncio.run(read_statement(reader, district.members, 1, period, lambda _: None))
     assert [(item.flag.rule, item.closed_height) for item in records.flags] == [("meter_forgery", None)]
+    assert not records.unreadable_flag_height
+    flag_height, read_header = records.flags[0].height, reader.read_header
+
+    async def read_unmoved_header(height=None):
+        if height == flag_height:
+            raise ReadError("the height has been moved")
+        return await read_header(height)
+
+    reader.read_header = read_unmoved_header
+    records, _ = asyncio.run(read_statement(reader, district.members, 1, period, lambda _: None))
+    assert (records.flags, records.unreadable_flag_height) == ([], flag_height)

@@ -75,6 +75,11 @@ def run_statement(
             f"\n{statement.partly_recomputed_count:,} intervals have amounts that are proved but not "
             f"recomputed: {'; '.join(causes)}"
         )
+    if records.unreadable_flag_height:
+        summary += (
+            f"\nThe bills show a case whose flag may be at height {records.unreadable_flag_height} or "
+            "earlier, which no validator serves; a validator's owner can run `validator restore-segments`"
+        )
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
         raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")

@@ -1,7 +1,6 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
 from collections.abc import Callable, Collection
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -87,6 +86,8 @@ class Records:
     first_readable_interval: int = 0
     # Earlier bills may depend on readings or estimates in moved heights.
     first_replayable_interval: int = 0
+    # If the flag of a case that the bills show was not found: the moved height that ended the search.
+    unreadable_flag_height: int = 0
 
 
 class Collector:
@@ -146,7 +147,7 @@ class Collector:
             records.earlier_rules_height = height - (tip.rules_version == RULES_VERSION)
             earlier = await self._reader.read_header(records.earlier_rules_height)
             records.earlier_rules_version = earlier.value.rules_version
-        records.flags = await self._read_flags(
+        records.flags, records.unreadable_flag_height = await self._read_flags(
             last_height, any(_shows_case(item.bill) for item in records.intervals)
         )
         await self._read_readings(records.intervals)
@@ -271,8 +272,11 @@ class Collector:
             height = reference.height - 1
         trades.reverse()
 
-    async def _read_flags(self, height: int, has_case: bool) -> list[RaisedFlag]:
-        """With `has_case` the bills show a case, which may have opened before their period."""
+    async def _read_flags(self, height: int, has_case: bool) -> tuple[list[RaisedFlag], int]:
+        """With `has_case` the bills show a case, which may have opened before their period.
+
+        Also return the height at which the search for that has failed, or 0.
+        """
         headers = []
         while height >= self._first_height:
             headers.append((await self._reader.read_header(height)).value)
@@ -282,7 +286,8 @@ class Collector:
         has_case &= not any(
             flag.case and self._concerns_site(flag) for item in headers for flag in item.outcome.flags
         )
-        with suppress(ReadError):  # The height that raised it may have been moved.
+        unreadable_height = 0
+        try:
             while has_case and height and not earlier_headers:
                 header = (await self._reader.read_header(height)).value
                 closed_cases.update(header.outcome.closed_cases)
@@ -291,13 +296,15 @@ class Collector:
                 }
                 earlier_headers += [header] if cases - closed_cases else []
                 height = header.outcome.previous_flag_height
+        except ReadError:  # The height that raised it may have been moved.
+            unreadable_height = height
         flags: list[RaisedFlag] = []
         for header in earlier_headers:
             self._record_flags(header, flags)
         flags = [raised for raised in flags if raised.flag.case and raised.flag.case not in closed_cases]
         for header in reversed(headers):
             self._record_flags(header, flags)
-        return flags
+        return flags, unreadable_height
 
     def _concerns_site(self, flag: Flag) -> bool:
         is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder

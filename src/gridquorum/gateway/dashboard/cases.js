@@ -119,7 +119,7 @@ export function renderCases({ cases, case_count: caseCount }, quorum) {
       ? createScrollRegion(title, articles)
       : createPlaceholder(
           caseCount
-            ? "The gateway has not read the flags of the open cases yet."
+            ? "The gateway has not read the flags of the open cases yet. If they are in moved heights, a validator must restore those."
             : "No site, meter or validator has been flagged recently.",
         ),
   ];
