@@ -7,7 +7,7 @@
 **Cause:** Each receipt reduced the call for good, and negative payments were ignored.
 
 **Fix:** The receipts since a call are kept beside it, so a reversal restores what they had paid. A reversal of an older
-receipt counts from the next call, which gives the site its time to pay.
+receipt counts from the next call, unless [the site has paid since the current one](bug-old-reversal-reopens-call.md).
 
 **Cost:** One more number per site in the state.
 
