@@ -376,3 +376,18 @@ def test_date_order_of_a_clock_changes_day_follows_the_plan(grid):
     rows = (f"{time:%m/%d/%y %R},{400 + n}" for n, time in enumerate(times))
     forecasts.accept("test", "\n".join(["timestamp,base", *rows]).encode(), start - 1)
     assert list(forecasts.forecast.get_series("base", start, 100)[::4]) == list(range(400, 425))
+
+
+@pytest.mark.parametrize("separator", [" ", ","])
+@pytest.mark.parametrize("first_hour", [0, 1, 22])
+def test_hour_24_is_a_start_only_in_a_file_that_has_hour_0(grid, separator, first_hour):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START - 1)
+    forecasts.accept("test", create_forecast(START - 1, 2000), START - 1)
+    rows = (f"27.03.2027{separator}{hour:02}:00,{400 + hour}" for hour in range(first_hour, 25))
+    data = "\n".join([f"Date{separator}Time,base", *rows]).encode()
+    if first_hour:
+        with pytest.raises(InputError, match='declare `time_marks = "end"`'):
+            forecasts.accept("test", data, START - 1)
+    else:
+        forecasts.accept("test", data, START - 1)
+        assert list(forecasts.forecast.get_series("base", START, 100)[::4]) == list(range(400, 425))

@@ -68,6 +68,8 @@ class TimeColumn(NamedTuple):
     # The column of the date, and that of the time of day if it is separate.
     indexes: tuple[int, ...]
     is_end: bool
+    # Whether `time_marks` has set `is_end`.
+    is_declared: bool
     # Of times without an offset, if it is declared or in the column's name.
     timezone: ZoneInfo | ZoneHint | None
     # Likewise of the rows' ends, if the others have their starts.
@@ -116,7 +118,7 @@ def choose_time_column(
         for index, cell in enumerate(row[: len(header)])
         if not zone and _is_zone_column(words[index], cell)
     )
-    return TimeColumn(indexes, is_end, timezone, end_indexes, zone_indexes[:1])
+    return TimeColumn(indexes, is_end, bool(layout.time_marks), timezone, end_indexes, zone_indexes[:1])
 
 
 def _is_zone_column(words: set[str], cell: str) -> bool:
@@ -265,6 +267,7 @@ class TimeParser:
         # Of a range, the start is kept, whatever the column's name says.
         self.is_end = column.is_end and not ranges[0][1]
         ends = [end or cell.strip().upper() for (_, end), cell in zip(ranges, end_cells, strict=True)]
+        self._is_start_assumed = not (column.is_end or column.is_declared or any(ends))
         self.has_offsets = all(_OFFSET.search(cell) for cell in (self._cells[-1], ends[-1]))
         self.stated_minutes = np.full(len(cells), np.nan)
         # An end that rows share is that of something else, such as their hour or the file's validity.
@@ -275,6 +278,7 @@ class TimeParser:
         self, date_order: DateOrder | None, local_zone: ZoneInfo, plan_seconds: int
     ) -> FloatArray:
         """Of two valid orders, the wrong one spreads the rows over months, or lies far from the plan."""
+        self._check_hour_24()
         orders: list[DateOrder] = [date_order or "day_first"]
         match = _SPELLED_TIME.fullmatch(self._cells[0])
         is_year_last = match is not None and len(match["first"]) < 4
@@ -298,6 +302,14 @@ class TimeParser:
         return min(
             readings, key=lambda item: (max(np.ptp(item), min_span_s), np.abs(item - plan_seconds).min())
         )
+
+    def _check_hour_24(self) -> None:
+        """Days that have 24:00 instead of 00:00 are stamped with their rows' ends."""
+        if self._is_start_assumed and any("24:00" in cell for cell in self._cells):
+            minutes = list(map(_get_minute_of_day, self._cells))
+            if _DAY_MINUTES in minutes and 0 not in minutes:
+                problem = 'ends its date; if times mark ends, declare `time_marks = "end"`'
+                raise self._build_error(minutes.index(_DAY_MINUTES), problem)
 
     def _parse_cells(self, order: DateOrder) -> list[datetime.datetime]:
         times = []
