@@ -45,6 +45,7 @@ class Replacement:
         cluster = self._cluster
         host = Host(cluster, self._seat)
         host.key, host.initial_committee = self._key, cluster.epochs.committees[self._epoch]
+        cluster.network.replaced_hosts += [other for other in cluster.hosts if other.index == self._seat]
         cluster.hosts[:] = [other for other in cluster.hosts if other.index != self._seat]
         cluster.hosts.insert(self._seat, host)
         host.boot()

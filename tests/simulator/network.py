@@ -23,6 +23,8 @@ class Link:
 class Network:
     def __init__(self, scheduler, random, latency_ms, loss_share):
         self.hosts = []
+        # They keep running, and a host that has missed the handover connects to them.
+        self.replaced_hosts = []
         # Functions of (sender, receiver, message) that return an extra delay in ms, or None for a loss.
         self.conditions = []
         self.is_reordering = False
@@ -61,6 +63,8 @@ class Network:
         self._side_keys = frozenset()
         for pair in combinations(self.hosts, 2):
             self._scheduler.call_later(max_redial_delay_ms * self._random.random(), self._dial, *pair)
+        for host in self.hosts:
+            self._dial_replaced_hosts(host)
 
     def transmit(self, sender, peer, message, frame):
         link = sender.links.get(peer)
@@ -87,6 +91,7 @@ class Network:
         for other in self.hosts:
             if other.index != host.index:
                 self._dial_later(host, other)
+        self._dial_replaced_hosts(host)
 
     def connect_all(self):
         for first, second in combinations(self.hosts, 2):
@@ -120,6 +125,10 @@ class Network:
         if host.links.get(other.index) is link:
             del host.links[other.index]
             host.disconnect_peer(other.index)
+            self._dial_later(host, other)
+
+    def _dial_replaced_hosts(self, host):
+        for other in filter(host.accepts, self.replaced_hosts):
             self._dial_later(host, other)
 
     def _dial_later(self, host, other):

@@ -15,7 +15,7 @@ from gridquorum.validator.voting.voter import Voter
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, wait_until
 from tests.simulator.district import get_key
 from tests.simulator.handover import Replacement, drop_handover_finalize_votes, run_handover_seed
-from tests.simulator.scripting import FOREVER_MS, get_kind, run_to_height
+from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
 
 SMALL_STORE = {"checkpoint_block_count": 2, "store_limits": StoreLimits(1 << 15, 8)}
 
@@ -139,3 +139,28 @@ def test_client_accepts_each_height_only_from_its_own_committee(create_cluster):
     ):
         with pytest.raises(VerificationError, match=message):
             verify()
+
+
+def test_restarted_validators_fetch_the_handover_from_the_replaced_validator(create_cluster):
+    cluster = create_cluster()
+    replaced = cluster.hosts[1]
+
+    def is_finalization_hidden(sender, receiver, message):
+        if receiver is replaced or not sender.node:
+            return False
+        if get_kind(message) is not VoteKind.FINALIZE:
+            return sender.committee.epoch > 0
+        block = sender.node.chain.get_unfinalized_block(message.statement.block_digest)
+        return bool(block and block.header.outcome.handover)
+
+    drop_messages(cluster, is_finalization_hidden)
+    successor = replace_seat(cluster, 1)
+    founders = [host for host in cluster.hosts if host is not successor]
+    assert [host.committee.epoch for host in (replaced, *founders)] == [1, 0, 0, 0]
+    # Without this founder's stored finalize vote, the others cannot form the certificate themselves.
+    founders[0].crash(restart_delay_ms=FOREVER_MS)
+    cluster.hosts.remove(founders[0])
+    for host in founders[1:]:
+        host.crash(restart_delay_ms=2000)
+    heal_network(cluster)
+    check_progress(cluster)
