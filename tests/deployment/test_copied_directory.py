@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from gridquorum.validator.hosting import inode_witness
 from gridquorum.validator.hosting.copy_detection import (
     MARKER_NAME,
     OFFSET_TOLERANCE_S,
@@ -14,6 +15,7 @@ from gridquorum.validator.hosting.copy_detection import (
     update_marker,
 )
 from tests.deployment.test_loss_suspicion import open_service, poll_health
+from tests.known_bugs import mark_known_bug
 
 RESTORE_COMMANDS = [
     "rm -r data && cp -R backup data",
@@ -111,3 +113,46 @@ def test_restore_beside_a_running_validator_is_detected(root, command):
         poll_health(service)
     with open_service(root, [1, 2, 3]) as service:
         assert service.process.node.recovery.has_lost_votes
+
+
+@pytest.mark.parametrize(
+    ("has_fallocate", "is_refresh"),
+    [
+        (True, False),
+        (True, True),
+        (False, False),
+        pytest.param(False, True, marks=mark_known_bug("without a witness, only a new inode shows a copy")),
+    ],
+)
+def test_fresh_backup_that_is_renamed_into_place_is_detected(
+    tmp_path, monkeypatch, has_fallocate, is_refresh
+):
+    """Such a backup's ctimes are within the tolerance, as those of every backup of a running validator."""
+    if not has_fallocate:
+        monkeypatch.setattr(inode_witness._libc, "fallocate64", lambda *_: -1)
+    (data := tmp_path / "data").mkdir()
+    for _ in range(1 + is_refresh):
+        update_marker(data)
+        # More than a tick of the file system's clock.
+        time.sleep(0.05)
+        subprocess.run(["cp", "-a", "data/.", "backup"], cwd=tmp_path, check=True)
+    assert not is_directory_copied(data)
+    shutil.rmtree(data)
+    assert is_directory_copied((tmp_path / "backup").rename(data))
+
+
+def test_failed_allocation_is_no_copy(tmp_path, monkeypatch):
+    """As on a full disk, or on a file system without `fallocate`."""
+    update_marker(tmp_path)
+    time.sleep(0.05)
+    monkeypatch.setattr(inode_witness._libc, "fallocate64", lambda *_: -1)
+    for _ in range(2):
+        update_marker(tmp_path)
+        assert not is_directory_copied(tmp_path)
+
+
+def test_crash_between_the_witness_and_the_marker_is_no_copy(tmp_path):
+    update_marker(tmp_path)
+    time.sleep(0.05)
+    inode_witness.replace_witness(tmp_path)
+    assert not is_directory_copied(tmp_path)

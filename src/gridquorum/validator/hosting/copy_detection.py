@@ -10,6 +10,9 @@ That directory alone would miss a `cp -R` over the existing files.
 
 `chmod -R` and `chown -R` change both ctimes. So the marker's mtime also has that offset from the birth time
 of a witness (`inode_witness.py`). While it does, the directory is no copy, whatever the ctimes are.
+
+A copy that is made just after an update has an offset within the tolerance, and keeps it if its directory is
+renamed. Its witness lacks the blocks; and without a witness, its marker is younger than that update.
 """
 
 import logging
@@ -18,7 +21,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from gridquorum.validator.hosting.inode_witness import read_witness_time_ns, replace_witness
+from gridquorum.validator.hosting.inode_witness import read_birth_time_ns, read_witness, replace_witness
 
 MARKER_NAME: Final = "last-run"
 MARKER_DIRECTORY_NAME: Final = "last-run.d"
@@ -37,8 +40,14 @@ def is_directory_copied(directory: Path) -> bool:
         status = (directory / MARKER_NAME).stat()
     except FileNotFoundError:
         return False
-    if read_witness_time_ns(directory) == status.st_mtime_ns + _MTIME_OFFSET_NS:
-        return False
+    update_time_ns = status.st_mtime_ns + _MTIME_OFFSET_NS
+    if witness := read_witness(directory):
+        is_current = witness.birth_time_ns == update_time_ns
+        # If only one property holds, a crash may have interrupted an update, and the ctimes decide.
+        if witness.has_blocks == is_current:
+            return not is_current
+    elif update_time_ns < (read_birth_time_ns(directory / MARKER_NAME) or 0) <= status.st_ctime_ns:
+        return True
     with suppress(FileNotFoundError):
         directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
         if directory_status.st_mtime_ns == status.st_mtime_ns and not _has_offset_changed(directory_status):
@@ -90,10 +99,11 @@ def update_marker(directory: Path) -> None:
 def _write_markers(directory: Path) -> list[os.stat_result]:
     """Return the status of the marker, and that of the marker directory if it could be written."""
     # Without a current witness, `is_directory_copied` uses only the ctimes.
-    witness_time_ns = None
+    witness = None
     with suppress(OSError):
         replace_witness(directory)
-        witness_time_ns = read_witness_time_ns(directory)
+        witness = read_witness(directory)
+    witness_time_ns = witness.birth_time_ns if witness else None
     try:
         _set_mtime(directory / MARKER_NAME, witness_time_ns)
     except (FileNotFoundError, PermissionError):

@@ -7,8 +7,9 @@ blocks allocated beyond its end, which a copy lacks and an overwrite in place re
 import ctypes
 import os
 import struct
+from contextlib import suppress
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 WITNESS_NAME: Final = "last-run.inode"
 # More than the blocks that extended attributes can take.
@@ -23,25 +24,41 @@ _STATX_BTIME: Final = 0x800
 _STATX: Final = struct.Struct("=I76xqI164x")
 
 
+class Witness(NamedTuple):
+    has_blocks: bool
+    # None if the system does not report it.
+    birth_time_ns: int | None
+
+
 def replace_witness(directory: Path) -> None:
-    """Where the file system cannot allocate the blocks, `read_witness_time_ns` returns None afterwards."""
-    temporary_path = directory / f".{WITNESS_NAME}"
+    """Leave no witness where the blocks cannot be allocated, so that only a copy has one without them."""
+    path, temporary_path = directory / WITNESS_NAME, directory / f".{WITNESS_NAME}"
+    with suppress(OSError):
+        temporary_path.unlink(missing_ok=True)
+        with temporary_path.open("xb") as file:
+            if hasattr(_libc, "fallocate64"):
+                bounds = ctypes.c_int64(0), ctypes.c_int64(_ALLOCATED_BYTES)
+                _libc.fallocate64(file.fileno(), _FALLOC_FL_KEEP_SIZE, *bounds)
+        if _has_blocks(temporary_path):
+            temporary_path.replace(path)
+            return
+    path.unlink(missing_ok=True)
     temporary_path.unlink(missing_ok=True)
-    with temporary_path.open("xb") as file:
-        if hasattr(_libc, "fallocate64"):
-            bounds = ctypes.c_int64(0), ctypes.c_int64(_ALLOCATED_BYTES)
-            _libc.fallocate64(file.fileno(), _FALLOC_FL_KEEP_SIZE, *bounds)
-    temporary_path.replace(directory / WITNESS_NAME)
 
 
-def read_witness_time_ns(directory: Path) -> int | None:
-    """Return the birth time; None if the file is absent or a copy, or the system does not report it."""
-    path, buffer = directory / WITNESS_NAME, ctypes.create_string_buffer(_STATX.size)
+def read_witness(directory: Path) -> Witness | None:
     try:
-        if path.stat().st_blocks * _STAT_BLOCK_BYTES < _ALLOCATED_BYTES:
-            return None
+        return Witness(_has_blocks(directory / WITNESS_NAME), read_birth_time_ns(directory / WITNESS_NAME))
     except FileNotFoundError:
         return None
+
+
+def _has_blocks(path: Path) -> bool:
+    return path.stat().st_blocks * _STAT_BLOCK_BYTES >= _ALLOCATED_BYTES
+
+
+def read_birth_time_ns(path: Path) -> int | None:
+    buffer = ctypes.create_string_buffer(_STATX.size)
     if not hasattr(_libc, "statx") or _libc.statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, buffer):
         return None
     mask, seconds, nanoseconds = _STATX.unpack(buffer.raw)
