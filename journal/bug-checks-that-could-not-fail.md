@@ -10,6 +10,7 @@ Found by a reader of the project's records, a model. No wrong result had shown, 
 | | Any amount in most kinds of bill line, any mark of a cut, and any drift | [The amount, or its cause](../tests/promises/README.md#tampering) | `tests/promises/test_accounts.py` |
 | | Any row of a silent grid connection within its tariff's limits | The power that the tariff would choose at the published prices | `tests/promises/test_offers.py` |
 | | A violation without its fee, and any hold or `feeder_shortfall` | At least the fee; a flag, or a feeder with limits | `test_violation_without_its_fee`, `test_hold_without_a_flag` |
+| | Any penalty beyond the fees, any hold after any flag of a meter, and any drift in a correcting bill after an unplanned estimate | The amount, from the flags, trades, open cases and readings | `tests/promises/test_case_amounts.py` |
 | Trial | An outage that only a drift solve has planned | A solve with the trigger `request`, for one of three outages | None in the suite |
 | Dashboard | A halt's start anywhere in three minutes, if validators withhold | Also a duration between the 10 s that make a halt and the wall time since the run began | None in the suite |
 | Retries | Two rules whose tests of release 0.1.0 were deleted | No withdrawn supply is restored, and a request counts until its row is signed | `tests/market/test_retry_limits.py` |
@@ -30,7 +31,7 @@ A check of a correction's rows alone is empty: rows that ignore the deviation ke
 ## Left as it was
 
 - A crash or a Byzantine fault still waits while validators rejoin with lost disks. More than `f` would be faulty, and a fault that ends with its solve would never end.
-- The amounts of penalties beyond their fees, of holds and of silent premiums depend on state that no block shows, so only their causes are checked.
+- Silent premiums, and the holds of suspects or for the district's gap, depend on state that no block shows, so only their causes and limits are checked.
 - The oracle's driver counts a retry that it cannot justify as an unpublished solve.
 - Above 15,000 sites, replicas get more than 60 s to catch up before they are compared. No promise bounds that lag, and one that is still behind fails the run.
 - `test_more_than_f_equivocators_fork_a_real_district` needs the deceived validator to vote before it fetches the real block. Once behind, it stays behind

@@ -33,24 +33,21 @@ def check_accounts(ledger, positions, verdict):
                 verdict.fail("repaid", f"height {height} has repaid {parts_qwh[0]}, expected {expected_qwh}")
 
 
-def check_metered_drift(district, ledger, signed, documents, verdict):
+def check_metered_drift(district, ledger, signed, documents, charges, verdict):
     """Between two bills, the drift changes by the members' deviations and corrections in the later one."""
     corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
     members = [index for index, site in enumerate(district.sites) if not site.is_grid_connection]
-    old_qwh, old_tolerance_qwh, has_unplanned_estimate = 0, 0, False
-    for document in documents:
+    old_qwh = old_tolerance_qwh = 0
+    for document, document_charges in zip(documents, charges, strict=True):
         bills = [document.bills[site] for site in members]
         billed_qwh = sum(4 * np.array(bill.metered_wh) - bill.scheduled_w for bill in bills)
         billed_qwh *= not document.summary.is_unplanned
         billed_qwh += sum(4 * np.array(bill.correction_wh) for bill in bills)
-        # A bill does not say which intervals it corrects, and unplanned ones have no drift.
-        is_ambiguous = has_unplanned_estimate and any(any(bill.correction_wh) for bill in bills)
-        has_estimate = any(bill.is_estimated for bill in bills)
-        has_unplanned_estimate |= has_estimate and document.summary.is_unplanned
+        billed_qwh -= sum(document_charges[site].unplanned_correction_qwh for site in members)
         tolerance_qwh = sum(_bound_unbilled_qwh(district, signed, site, document) for site in members)
         drift_qwh = np.array([account[0] for account in ledger.get_header(document.height).drift_accounts])
         # An estimate has a corrected row's mean power, but drift counts against its power at each time.
-        if not is_ambiguous and not (has_estimate and document.interval in corrected_intervals):
+        if document.interval not in corrected_intervals or not any(bill.is_estimated for bill in bills):
             verdict.count("metered drifts")
             if (abs(drift_qwh - old_qwh - billed_qwh) > tolerance_qwh + old_tolerance_qwh).any():
                 text = f"interval {document.interval} adds a drift of {drift_qwh - old_qwh}"

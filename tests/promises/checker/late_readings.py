@@ -11,10 +11,11 @@ from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 # The first three are by market. `rent_micros` is negative before the missed rows' cover limits it.
 # `corrected_rents` splits `corrected_rent_micros` by interval, each part with that interval's peak charge.
 # `imports` has the peak charge and the mean import of each interval that the bill's readings complete.
+# `unplanned_correction_qwh` is by market what those readings add to earlier unplanned intervals.
 Charges = namedtuple(
     "Charges",
     "fees_micros corrections_micros gross_wh corrected_energy_micros rent_micros corrected_rent_micros "
-    "corrected_rents peak_charge imports is_measured",
+    "corrected_rents peak_charge imports is_measured unplanned_correction_qwh",
 )
 # The rows of `BilledInterval.compute_costs`.
 ENERGY, FEE, MISSED = range(3)
@@ -91,11 +92,14 @@ def _iterate_charges(district, signed, positions, documents, site):
                 _add_shifts(shifts_wh, span, expected)
             known_ends_ms.add(span.end_ms)
         changes_micros, corrected_rents = np.zeros((3, 2), np.int64), []
+        unplanned_correction_qwh = np.zeros(2, np.int64)
         for earlier in estimated:
             old_micros, old_rent_micros = earlier.compute_costs(), earlier.compute_rent()
             steps_wh, covered_ms = signed.measure_interval(key, earlier.document.interval, document)
             steps_wh = steps_wh + shifts_wh[earlier.document.interval]
+            old_w = earlier.power_w
             earlier.apply_readings(steps_wh[::2] - steps_wh[1::2], covered_ms)
+            unplanned_correction_qwh += (earlier.power_w - old_w) * earlier.document.summary.is_unplanned
             changes_micros += earlier.compute_costs() - old_micros
             change_micros = max(earlier.compute_rent(), 0) - max(old_rent_micros, 0)
             corrected_rents.append((earlier.peak_charge, change_micros))
@@ -126,6 +130,7 @@ def _iterate_charges(district, signed, positions, documents, site):
             current.peak_charge,
             [(item.peak_charge, -int(item.power_w[0])) for item in completed if item.peak_charge],
             signed.is_measured(key, document),
+            unplanned_correction_qwh,
         )
         estimated = [item for item in (*estimated, current) if item.uncovered_ms]
 

@@ -1,4 +1,4 @@
-"""A penalty or a hold needs its cause on the ledger, and a violation costs at least its fee."""
+"""A penalty needs its cause on the ledger, and a violation costs at least its fee."""
 
 from collections import Counter
 
@@ -7,11 +7,9 @@ import numpy as np
 from tests.promises.checker.lines import (
     FAILED_SOLVE,
     FEEDER_SHORTFALL,
-    HELD,
     PENALTY,
     RESTITUTION,
     WITHDRAWN_SUPPLY,
-    check_lines,
     sum_lines,
 )
 from tests.promises.checker.wire import HORIZON, INFEASIBLE, QWH_PER_KWH, UNCONVERGED
@@ -20,9 +18,12 @@ FEES_PER_DEPOSIT = 256
 VIOLATION_RULES = {"out_of_bounds", "beyond_limit", "missing_notice", "non_convex", "equivocation"}
 
 
+def compute_collateral_micros(district, site):
+    return sum(map(max, district.sites[site].bounds)) * district.deposit_micros_per_kw // 1000
+
+
 def compute_fee_micros(district, site):
-    deposit_micros = sum(map(max, district.sites[site].bounds)) * district.deposit_micros_per_kw // 1000
-    return deposit_micros // FEES_PER_DEPOSIT
+    return compute_collateral_micros(district, site) // FEES_PER_DEPOSIT
 
 
 def check_fees(district, ledger, documents, verdict):
@@ -77,26 +78,6 @@ def check_penalties(ledger, documents, verdict):
                 if (amount_micros := sum_lines(bill, kind)) < 0 or (amount_micros and not is_allowed):
                     text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
                     verdict.fail("billed", f"{text} in line {kind} without a cause")
-
-
-def check_holds(district, ledger, documents, verdict):
-    """A hold needs a flag of its site, or a meter's case or a gap of which it can be a suspect."""
-    held_micros = {}
-    flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
-    for document in documents:
-        raised_flags = [flag for height, flag in flags if height <= document.height]
-        for bill in document.bills:
-            feeder = district.sites[bill.site].feeder
-            has_cause = any(
-                flag.site == bill.site
-                or (("gap" in flag.rule or "meter" in flag.rule) and flag.feeder in (None, feeder))
-                for flag in raised_flags
-            )
-            if bill.held < 0 or (bill.held and not has_cause):
-                text = f"site {bill.site}'s bill for interval {document.interval} holds {bill.held}"
-                verdict.fail("billed", f"{text} without a cause")
-            check_lines(bill, {(HELD, None): bill.held - held_micros.get(bill.site, 0)}, verdict)
-            held_micros[bill.site] = bill.held
 
 
 def check_withdrawn_supply(district, positions, documents, verdict):

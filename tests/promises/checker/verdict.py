@@ -8,8 +8,10 @@ from tests.promises.checker import (
     cuts,
     drift,
     entries,
+    holds,
     peaks,
     penalties,
+    penalty_amounts,
     progress,
     reads,
     schedules,
@@ -93,12 +95,14 @@ class Verdict:
 
 
 def check_metered_lines(district, signed, positions, documents, has_false_meter, verdict):
+    """Return the `Charges` by document and site."""
     charges = compute_charges(district, signed, positions, documents)
     bills.check_reading_lines(documents, charges, verdict)
     shares.check_shares(district, documents, charges, verdict)
     shares.check_silent_premiums(district, documents, charges, verdict)
     shares.check_feeder_gaps(district, signed, signed.select_unruled(documents), charges, verdict)
     peaks.check_peak_charges(district, signed, documents, charges, has_false_meter, verdict)
+    return charges
 
 
 def check_accounts(district, ledger, signed, documents, timeline, verdict):
@@ -106,10 +110,11 @@ def check_accounts(district, ledger, signed, documents, timeline, verdict):
     bills.check_waivers(ledger, documents, verdict)
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
     has_false_meter = any(fault.mode in METER_MODES for fault in timeline.faults)
-    check_metered_lines(district, signed, positions, documents, has_false_meter, verdict)
+    charges = check_metered_lines(district, signed, positions, documents, has_false_meter, verdict)
     penalties.check_penalties(ledger, signed.select_unruled(documents), verdict)
     penalties.check_fees(district, ledger, documents, verdict)
-    penalties.check_holds(district, ledger, documents, verdict)
+    penalty_amounts.check_penalty_amounts(district, ledger, signed.select_unruled(documents), verdict)
+    holds.check_holds(district, ledger, documents, verdict)
     penalties.check_feeder_shortfalls(district, documents, verdict)
     penalties.check_withdrawn_supply(district, positions, documents, verdict)
     cuts.check_cuts(district, ledger, signed, documents, verdict)
@@ -117,7 +122,7 @@ def check_accounts(district, ledger, signed, documents, timeline, verdict):
     bills.check_settlement_order(district, ledger, verdict)
     drift.check_shifts(ledger, verdict)
     drift.check_accounts(ledger, positions, verdict)
-    drift.check_metered_drift(district, ledger, signed, documents, verdict)
+    drift.check_metered_drift(district, ledger, signed, documents, charges, verdict)
 
 
 def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_intervals=()):

@@ -27,7 +27,7 @@ MERKLE_FANOUT = 8
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
 Row = namedtuple("Row", "site first_interval round power_w is_cut", defaults=(None,))
 Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
-Flag = namedtuple("Flag", "site rule validator feeder", defaults=(None,))
+Flag = namedtuple("Flag", "site rule validator feeder case", defaults=(None, 0))
 
 
 def hash_leaf(data):
@@ -135,7 +135,7 @@ class Header:
 
     @cached_property
     def flags(self):
-        return [Flag(*flag[:4]) for flag in self.outcome[5]]
+        return [Flag(*flag[:4], *flag[7:8]) for flag in self.outcome[5]]
 
 
 def parse_reply(reply):
