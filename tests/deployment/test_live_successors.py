@@ -1,8 +1,9 @@
 """Validators whose knowledge of the committee is outdated recover, or learn that they were replaced."""
 
+import asyncio
 import json
 import shutil
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
@@ -11,7 +12,7 @@ from gridquorum.validator.hosting.service import query_health
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
-from tests.deployment.replicas import wait_for_replicas
+from tests.deployment.replicas import create_reader, wait_for_replicas
 from tests.deployment.test_live_membership import PARAMETERS, get_height, read, run_member
 
 
@@ -39,6 +40,15 @@ def approve_replacement(root, index, successor):
         run_member(root, "approve", proposal, "--yes", key_name=f"{owner}/owner.key")
     wait_until(lambda: len(read(root, "read_members").changes) > index)
     wait_for_replicas(root)
+
+
+def read_digest(root, height):
+    async def read_header():
+        with closing(create_reader(root, "feeder/owner.key")) as reader:
+            return (await reader.read_header(height)).value
+
+    wait_for_replicas(root)
+    return asyncio.run(read_header()).digest
 
 
 def initialize_successor(successor):
@@ -147,6 +157,7 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
     with start_district(root := tmp_path, successor_count=1) as (validators, (successor,), grid):
         replaced, *remaining = validators
         height = get_height(remaining[0])
+        digest = read_digest(root, height)
         remaining[0].stop()
         data_directory = remaining[0].config.parent / "data"
         shutil.copytree(data_directory, root / "backup", ignore=shutil.ignore_patterns("*sock*"))
@@ -177,6 +188,8 @@ def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
         run_command("site", "init", grid.config)
         grid.start()
         assert min(map(get_height, remaining)) >= height
+        # The agent's bids would raise a new ledger to that height too.
+        assert read_digest(root, height) == digest
         assert not read(root, "read_members").changes
 
         (root / "0.proposal").unlink()

@@ -47,20 +47,22 @@ def read_halted_state(page, api, labels):
     def read_values():
         answer, validators = api.get_json("v1/district"), api.get_json("v1/validators")["validators"]
         is_answered = [item["reported_height"] is not None for item in validators]
-        return answer["height"], answer["time"][11:16], (answer["stalled_since"] or "")[11:16], is_answered
+        stall_time = (answer["stalled_since"] or "")[11:16]
+        return answer, (answer["height"], answer["time"][11:16], stall_time, is_answered)
 
     for _ in range(100):
         expect(page.locator("#connection")).to_have_text(re.compile(labels))
-        values = height, time, stall_time, is_answered = read_values()
+        values = height, time, stall_time, is_answered = read_values()[1]
         page.evaluate("0")  # Dispatches the events of earlier requests.
         # The page has rendered the answer to the first request when it sends the second.
         for _ in range(2):
             page.wait_for_event("request", lambda request: "v1/district" in request.url)
         state = page.evaluate(READ_STATE_SCRIPT)
+        answer, later_values = read_values()
         # The gateway polls each validator separately, and a slow machine lets any poll time out.
-        is_stable = read_values() == values and is_answered == [is_answered[0]] * 2 + [True] * 2
+        is_stable = later_values == values and is_answered == [is_answered[0]] * 2 + [True] * 2
         if is_stable and re.match(labels, state["label"]) and f"Block {height:,} " in state["clock"]:
-            return state, time, stall_time, is_answered[0]
+            return state, answer, time, stall_time, is_answered[0]
     pytest.fail(f"the page shows {state}, and the API has {values}")
 
 
@@ -94,8 +96,8 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
         load_dashboard(page, api)
         for _ in range(2):
-            state, time, stall_time, is_answered = read_halted_state(page, api, labels)
-            if (answer := api.get_json("v1/district"))["stalled_since"]:
+            state, answer, time, stall_time, is_answered = read_halted_state(page, api, labels)
+            if stall_time:
                 check_stall_start(answer, monotonic() - start_s)
             expected_labels = {f"Halted since {stall_time}"}
             if mode != "withhold":
