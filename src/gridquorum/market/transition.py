@@ -9,6 +9,7 @@ from msgspec import structs
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
 from gridquorum.market.corrections import list_check_times_ms
 from gridquorum.market.credit.cases import Cases, list_changes
+from gridquorum.market.credit.late_supply import record_late_supply
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange.update import get_starting_prices
 from gridquorum.market.members.membership import apply_changes, list_change_times_ms
@@ -82,6 +83,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
     parent_cases = state.accounts.cases
+    state = _record_late_supply(state, block)
     state = _confirm_schedule(waive_unseen_rows(state, block.time_ms), block.time_ms, findings)
     if state.is_migrated:
         findings.capped_prices = list_migrated_prices(
@@ -169,6 +171,18 @@ def _confirm_schedule(state: State, time_ms: int, findings: Findings) -> State:
         accounts = book_correction(state.roster.topology, accounts, old_position, correction, time_ms)
     findings.capped_prices = list_capped_prices(accounts.positions, schedule.plan.first_interval)
     return structs.replace(state, schedule=schedule, accounts=accounts, confirmation_ms=time_ms)
+
+
+def _record_late_supply(state: State, block: BlockInput) -> State:
+    """Apply only to the block after the one that has confirmed a correction."""
+    if (schedule := state.schedule) is None or block.height != schedule.reference.height + 2:
+        return state
+    correction, accounts = schedule.plan.correction, state.accounts
+    if correction is None or schedule.reference.binding_interval != correction.interval:
+        return state
+    row_w = schedule.plan.power_w[..., correction.interval - schedule.plan.first_interval]
+    credit = record_late_supply(accounts.credit, correction, row_w, block.time_ms)
+    return structs.replace(state, accounts=structs.replace(accounts, credit=credit))
 
 
 def _advance_accounts(

@@ -8,7 +8,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.metering.drift_trigger import SiteArray
 from gridquorum.market.metering.usage import END_MS, METER, START_MS
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # A span that ends sooner after a correction may still show the old set-points.
 RESPONSE_MS: Final = 4000
@@ -61,6 +61,13 @@ class CorrectedRows(Record, frozen=True):
             for time_ms in (from_ms, to_ms)
         )
         return after_qwh - before_qwh
+
+    def sum_premature_changes_qwh(self, until_ms: Int64Array) -> Int64Array:
+        """Return by site the energy of each later change between `until_ms` and its `time_ms`."""
+        total_qwh = np.zeros((len(until_ms), MARKET_COUNT), np.int64)
+        for change in self.changes:
+            total_qwh += change.power_w * (change.time_ms - until_ms).clip(0)[:, None] // INTERVAL_MS
+        return total_qwh
 
     def estimate_deviations_w(
         self, interval: int, spans: Int64Array, measured_w: Int64Array, previous_w: Int64Array

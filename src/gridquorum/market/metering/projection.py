@@ -102,4 +102,8 @@ def project_site_deviations(
     shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
     position = positions[time_ms // INTERVAL_MS]
     deviations_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position) + drift.projected_qwh
+    # These assume the corrected power from the latest reading on, or the row if the interval has no reading.
+    read_ms = np.where(until_ms > time_ms // INTERVAL_MS * INTERVAL_MS, until_ms, time_ms)
+    read_ms[topology.grid_sites] = time_ms
+    deviations_qwh = deviations_qwh - drift.corrected_rows.sum_premature_changes_qwh(read_ms)
     return deviations_qwh * ~is_unknown[:, None], drift.trigger.power_w * ~is_unknown[:, None], is_unknown

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
+from gridquorum.market.credit.late_supply import compute_late_supply
 from gridquorum.market.credit.ranges import MARGIN_PERCENT, SUPPLY, Credit
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan
@@ -57,7 +58,8 @@ def record_withdrawals(
         rise_w = change_w.clip(0) * ((prices > old_prices) & (prices >= cap))
         # A heat pump that gives up scarce electricity only follows that price.
         explained_w = MAX_CONVERSION_FACTOR * np.minimum(-change_w, old_w).clip(0) * (prices >= cap)
-        unproven_w = np.minimum(rise_w - explained_w[:, ::-1], -old_w - shown_w) * (net_w > 0)
+        late_w = compute_late_supply(credit, interval, old_w)
+        unproven_w = (np.minimum(rise_w - explained_w[:, ::-1], -old_w - shown_w) - late_w) * (net_w > 0)
         for site, market in np.argwhere(unproven_w > 0).tolist():
             is_in_zone = prices[:, market] == prices[site, market]
             # A store that moves its supply to another scarce interval withdraws nothing.
@@ -69,7 +71,7 @@ def record_withdrawals(
             records[site, market] = SupplyWithdrawal(
                 site,
                 market,
-                max(last.sold_w, -int(old_w[site, market])),
+                max(last.sold_w, -int(old_w[site, market] + late_w[site, market])),
                 max(last.share_ppm, share_ppm),
                 min(last.amount_micros + amount_micros, MAX_AMOUNT_MICROS),
             )

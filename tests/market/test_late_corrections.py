@@ -1,0 +1,77 @@
+"""A standby plant that follows a delayed correction sells no supply for the past, and pays no penalty."""
+
+import pytest
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.simulation.events import DeviceOutage, LoadStep
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.attacks.test_money import sum_lines
+from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
+from tests.market.test_containment import record_idle_day
+
+STANDBY, STEP_S = 2, 29 * 60 + 10
+
+
+def run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed=False, events=()):
+    """The first step calls the plant, and the second makes the price scarce."""
+    sites = (
+        create_grid_site(1630, 0),
+        create_site(
+            "works",
+            create_load(200),
+            CurtailableLoad("electricity", 1.0, 1400, 0.0, 20),
+            electricity=(4000, 0),
+        ),
+        create_site("standby", Generator("electricity", 1400, 0.4), electricity=(10, 1400)),
+    )
+    steps = [
+        LoadStep(("works",), "electricity", delta_kw, at_minute=time_s / 60)
+        for delta_kw, time_s in ((1550, STEP_S), (700, STEP_S + second_step_s))
+    ]
+    district = start_district(sites, [*steps, *events])
+    record_idle_day(district, [STANDBY])
+    run_agents, pending_delays_s, plans = district._run_agents, [delay_s], {}
+
+    def run_delayed_agents(header):
+        schedule = district.state.schedule
+        if schedule and schedule.plan.correction:
+            plans[schedule.plan.solve] = schedule.plan
+            if pending_delays_s and schedule.is_confirmed == is_confirmation_delayed:
+                district.time_ms += 1000 * pending_delays_s.pop()
+                for reading in district.physics.advance(district.time_ms):
+                    district.submit(reading.entry)
+        run_agents(header)
+
+    district._run_agents = run_delayed_agents
+    for time_s in range(STEP_S - 1, 30 * 60):
+        district.run_until(time_s / 60)
+    district.run_until(34)
+    return district, list(plans.values())
+
+
+@pytest.mark.parametrize("delay_s", [0, 9, 14, 20])
+@pytest.mark.parametrize("is_confirmation_delayed", [False, True])
+@pytest.mark.parametrize("is_step_during_delay", [False, True])
+def test_delay_is_no_withdrawal(delay_s, is_step_during_delay, is_confirmation_delayed):
+    second_step_s = 5 if is_step_during_delay else 8 + delay_s
+    district, plans = run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed)
+    assert len(plans) > 1
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) == 0
+
+
+@pytest.mark.parametrize("delay_s", [9, 14, 20])
+def test_expected_mean_has_no_supply_before_the_correction(delay_s):
+    _, (first, second, *_) = run_delayed_correction(delay_s, 8 + delay_s)
+    row_w = first.power_w[STANDBY, ELECTRICITY, 0]
+    assert row_w < -20_000
+    rest_s = -first.correction.start_ms % 900_000 / 1000
+    expected_w = row_w * (rest_s + 3 - delay_s) / rest_s
+    assert second.correction.expected_w[STANDBY, ELECTRICITY] == pytest.approx(expected_w, abs=5000)
+
+
+@pytest.mark.parametrize("delay_s", [0, 3])
+def test_delay_does_not_excuse_a_later_withdrawal(delay_s):
+    outage = DeviceOutage(("standby",), "generator", at_minute=(STEP_S + 10 + delay_s) / 60)
+    district, _ = run_delayed_correction(delay_s, 49, events=[outage])
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
