@@ -7,7 +7,8 @@
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
    deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift. A
    site without readings is expected to draw what the other meters cannot explain.
-3. The first interval's margin is what a limit's meter shows beyond the sites' expected means.
+3. The first interval's margin is what a limit's meter shows beyond the sites' expected means. If it exceeds a
+   feeder's limit, the rows must sum to a flow in the other direction.
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
@@ -29,10 +30,10 @@ from gridquorum.market.credit.cases import get_flagged_sites
 from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, find_excesses, measure_range
 from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W
 from gridquorum.market.limits import list_current_limits
-from gridquorum.market.margins import Margins
+from gridquorum.market.margins import Margins, clip_margins
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import limit_flows
-from gridquorum.market.metering.limit_flows import GRID_LIMIT, split_directions, sum_by_limit
+from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.metering.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.failures import find_failing_excesses
@@ -175,7 +176,7 @@ def plan_correction(
     # Of a limit that has fallen below the rows in force, what is out of reach stays exceeded.
     overloads_w = (scheduled_w - limits_w).clip(0) * (PPM - task.share_ppm * task.is_threatened) // PPM
     # A feeder that needs no relief must not have to clear a solve's slack, which would set its price.
-    slack_w = np.maximum(finite_w // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W) + MIN_TOLERANCE_W
+    slack_w = (np.maximum(finite_w, -sums_w) // LIMIT_SLACK_DIVISOR).clip(MIN_TOLERANCE_W) + MIN_TOLERANCE_W
     slack_w[GRID_LIMIT] = 0
     margins_w = np.where(
         task.is_threatened,
@@ -183,7 +184,15 @@ def plan_correction(
         np.minimum(projection.flows_w, limits_w - slack_w) - sums_w,
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
-    margins = margins.replace_first_interval(limits_w, margins_w.clip(-overloads_w, finite_w))
+    # The grid connection cannot be made to reverse its row, so no correction lowers `sums_w` below 0.
+    unmet_w = (margins_w + sums_w - limits_w).clip(0)
+    unmet_w *= task.is_threatened & (margins_w > limits_w)
+    unmet_w *= sums_w <= state.roster.parameters.balance_tolerance_w + unmet_w * MIN_SHARE_PPM // PPM
+    margins = margins.replace_first_interval(
+        limits_w,
+        clip_margins(limits_w, margins_w, overloads_w),
+        int(unmet_w[GRID_LIMIT, ELECTRICITY] @ DIRECTION_SIGNS),
+    )
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
         untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
@@ -220,20 +229,21 @@ def relax_correction(
         guard_w = int(limits_w[limit, failure.market, direction]) // GUARD_DIVISOR
         # If only the guard is out of reach, even a small excess can be corrected.
         excess_w += guard_w * (abs(failure.imbalance_w) < guard_w)
-        share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w
-        redispatch = state.accounts.credit.redispatches.get(interval)
-        if redispatch and redispatch.projected_w and (limit, failure.market) == (GRID_LIMIT, ELECTRICITY):
-            # The rows already leave this much for untraded deviations, so it is no further relief.
-            untraded_w = split_directions(redispatch.compute_unused_relief(row_w, row_w).sum())
-            relief_w = np.minimum(untraded_w, (limits_w - scheduled_w)[GRID_LIMIT, ELECTRICITY]).clip(0)
-            min_share_ppm += int(relief_w[direction]) * PPM // excess_w
+        # The rows already leave room for flows that no site trades, so that share is no relief.
+        key = limit, failure.market, direction
+        expected_w = solve.correction.expected_w if solve.correction else row_w
+        traded_w = split_directions(sum_by_limit(state.roster.topology, expected_w - row_w))[key]
+        untraded_w = excess_w - int(traded_w) * PPM // task.share_ppm
+        base_ppm = max(min(untraded_w, int((limits_w - scheduled_w)[key])), 0) * PPM // excess_w
+        share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w - base_ppm
+        min_share_ppm += base_ppm
         if solve.correction and solve.progress.phase == Phase.PUBLISHED:
             # The retry has less of the interval left, and would again balance only within the tolerance.
             interval_end_ms = (interval + 1) * INTERVAL_MS
             share_ppm *= max(interval_end_ms - time_ms - LEAD_MS, 0)
             share_ppm //= max(interval_end_ms - solve.correction.start_ms, 1)
         share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
-        retry, lost_limits = replace(retry, share_ppm=share_ppm), [[limit, failure.market]]
+        retry, lost_limits = replace(retry, share_ppm=base_ppm + share_ppm), [[limit, failure.market]]
     else:
         retry = replace(retry, share_ppm=task.share_ppm // 2)
     is_retried = retry.share_ppm >= min_share_ppm and may_retry_correction(task, interval, time_ms)

@@ -13,7 +13,7 @@ from msgspec import Struct, structs
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
-from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, UNLIMITED_W, Zones
+from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W, Zones
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, estimate_errors, sum_by_limit
 from gridquorum.protocol.encoding import Record
@@ -43,6 +43,8 @@ class Margins(Struct, frozen=True):
     # The part of `margins_w` that the usual error adds to the losses.
     errors_w: Int64Array
     full_feeders: tuple[int, ...]
+    # In a correction that can give no relief for it: the import, or export if negative, beyond the contract.
+    unmet_grid_w: int = 0
 
     @property
     def grid_margins_w(self) -> Int64Array:
@@ -68,16 +70,31 @@ class Margins(Struct, frozen=True):
         )
         return is_reached & (self.margins_w > 0)
 
-    def replace_first_interval(self, limits_w: Int64Array, margins_w: Int64Array) -> "Margins":
-        """The arguments have a row for every limit."""
+    def replace_first_interval(
+        self, limits_w: Int64Array, margins_w: Int64Array, unmet_grid_w: int
+    ) -> "Margins":
+        """The arrays have a row for every limit."""
         new_limits_w, new_margins_w = self.limits_w.copy(), self.margins_w.copy()
         new_limits_w[..., 0], new_margins_w[..., 0] = limits_w[self.limits], margins_w[self.limits]
-        return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w)
+        return structs.replace(
+            self, limits_w=new_limits_w, margins_w=new_margins_w, unmet_grid_w=unmet_grid_w
+        )
 
     def remove_later_limits(self) -> "Margins":
         is_first = np.arange(HORIZON) == 0
         limits_w = np.where(is_first, self.limits_w, UNLIMITED_W)
         return structs.replace(self, limits_w=limits_w, margins_w=self.margins_w * is_first)
+
+
+def clip_margins(limits_w: Int64Array, margins_w: Int64Array, overloads_w: Int64Array) -> Int64Array:
+    """Bound a correction's margins. Only a feeder's may exceed its limit, which shifts its whole range."""
+    is_finite, is_reversed = limits_w < UNLIMITED_W, margins_w > limits_w
+    is_reversed[GRID_LIMIT] = False
+    clipped_w = np.where(is_reversed, margins_w, margins_w.clip(-overloads_w, limits_w * is_finite))
+    # The range must be as wide as a solve's two slacks, even between limits of 0.
+    slacks_w = 2 * np.maximum(margins_w // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W)
+    room_w = limits_w.sum(-1, keepdims=True) - margins_w - slacks_w
+    return np.where(is_reversed[..., ::-1] & is_finite, np.minimum(margins_w, room_w[..., ::-1]), clipped_w)
 
 
 def compute_margins(

@@ -1,0 +1,81 @@
+"""A flow that no row contains, such as a departed site's draw or the losses, is corrected or reported."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.changes import Proposal, SiteExit
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from gridquorum.site.specification import Generator
+from tests.known_bugs import mark_known_bug
+from tests.market.metered_district import create_scenario
+from tests.market.plant_district import create_grid_site, create_load, create_site
+from tests.market.test_corrections import list_corrections, run_until
+
+OFFICE, GRID = 1, 3
+
+
+def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000):
+    """Return the import in the second interval, and the final failures of that interval's corrections."""
+    sites = [
+        create_site("factory", create_load(600), electricity=(1000, 0)),
+        create_site("office", create_load(400), electricity=(1000, 0)),
+        create_site("plant", Generator("electricity", plant_kw, 0.3), electricity=(10, 1500)),
+    ]
+    limits = FlowLimits(limit_kw, supply_limit_kw)
+    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, 3000)))
+    district = InProcessDistrict(
+        replace(
+            create_scenario([1], feeder_loss_fraction=0.02),
+            sites=(*(replace(site, feeder="feeder") for site in sites), grid),
+            feeders=(FeederSpecification("feeder", limits),) * (kind == "feeder"),
+        )
+    )
+    run_until(district, 1)
+    if has_departure:
+        proposal = Proposal(SiteExit(OFFICE), district.time_ms + INTERVAL_MS)
+        for keys in district.district.keys.validators[:3]:
+            district.submit(sign_entry(proposal, keys.owner, district.district.genesis.fingerprint))
+    run_until(district, 15, spacing_s=30)
+    old_count = len(list_corrections(district))
+    ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
+    district.run_until(33)
+    import_kw = -4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] / 1000
+    # Between two limits of 0, every rounding error is an excess.
+    assert len(ends) < 15 or limit_kw == supply_limit_kw == 0
+    return import_kw, [end.failure for end in ends if end.failure and not end.is_retried]
+
+
+@pytest.mark.parametrize("supply_limit_kw", [0, 2000])
+@pytest.mark.parametrize(
+    ("kind", "limit_kw", "has_departure"),
+    [
+        ("grid", 500, True),
+        ("feeder", 500, True),
+        ("feeder", 200, True),
+        ("feeder", 5, False),
+        ("feeder", 0, False),
+    ],
+)
+def test_limit_is_kept(kind, limit_kw, has_departure, supply_limit_kw):
+    import_kw, failures = run_district(kind, limit_kw, 1500, has_departure, supply_limit_kw)
+    assert import_kw == pytest.approx(limit_kw - 1, abs=1.5)
+    assert failures == []
+
+
+@pytest.mark.parametrize("kind", ["feeder", "grid"])
+@pytest.mark.parametrize(
+    ("limit_kw", "plant_kw", "has_departure"),
+    [(500, 520, True), (200, 820, True), (200, 825, False), (0, 1010, False)],
+)
+def test_limit_out_of_reach_is_reported(kind, limit_kw, plant_kw, has_departure):
+    import_kw, failures = run_district(kind, limit_kw, plant_kw, has_departure)
+    assert import_kw > limit_kw + 5
+    assert failures
+
+
+@mark_known_bug("the rows would have to sum to an export that the grid connection does not make")
+def test_grid_contract_below_a_departed_site_s_draw_is_kept():
+    assert run_district("grid", 200, 1500, has_departure=True)[0] <= 200
