@@ -20,3 +20,8 @@ the penalty. The plant still buys back the energy that it sold for the pause and
 cap, after a pause of 20 s. The projection knows only an interval's last four corrections.
 
 **Test:** `tests/market/test_late_corrections.py`.
+
+**Still open:** A slow correction still sells that energy, since the bids are signed before the solve's duration is
+known. With solves of 200 rounds on saturated cores, a plant sold 39 kW and supplied 30 kW. Estimating the duration from
+earlier solves was not tried, and would not cover a pause. `test_delayed_correction_sells_only_deliverable_supply` is
+expected to fail.

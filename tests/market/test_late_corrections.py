@@ -7,6 +7,7 @@ from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import DeviceOutage, LoadStep
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_containment import record_idle_day
 
@@ -75,3 +76,10 @@ def test_delay_does_not_excuse_a_later_withdrawal(delay_s):
     outage = DeviceOutage(("standby",), "generator", at_minute=(STEP_S + 10 + delay_s) / 60)
     district, _ = run_delayed_correction(delay_s, 49, events=[outage])
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+
+
+@mark_known_bug("a correction's rows assume new set-points 3 s after its solve has opened")
+def test_delayed_correction_sells_only_deliverable_supply():
+    district, plans = run_delayed_correction(20, 49)
+    metered_w = 4 * district.bills[1][1][STANDBY].metered_wh[ELECTRICITY]
+    assert plans[0].power_w[STANDBY, ELECTRICITY, 0] >= metered_w - 5000
