@@ -30,4 +30,4 @@ def compute_late_supply(credit: Credit, interval: int, row_w: Int64Array) -> Int
     if (redispatch := credit.redispatches.get(interval)) is None:
         return np.zeros(row_w.shape, np.int64)
     traded_w = row_w - redispatch.row_w - redispatch.change_w
-    return (redispatch.late_w - traded_w.clip(0)).clip(0)
+    return np.asarray(redispatch.late_w - traded_w.clip(0)).clip(0)
