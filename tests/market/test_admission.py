@@ -139,26 +139,26 @@ def test_violation_with_an_invalid_signature_contains_the_site_at_once(district)
     assert get_reasons(district.commit(district.create_bids())) == [Reason.CONTAINED]
 
 
-def test_vector_with_an_invalid_signature_is_never_published(district):
-    def create_bids():
-        return [*district.create_bids(excluded=[2]), break_signature(district.create_bid(2))]
-
-    while not district.commit(create_bids()).flags:
-        pass
-    assert (get_flags(district.outcome), district.outcome.solve_end) == ([(2, "bad_signature")], None)
-    assert district.run_solve(create_bids).failure is None
+@pytest.mark.parametrize("round_count", [0, 1, 2])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_bid_with_an_invalid_signature_is_rejected_by_its_own_block(district, round_count, is_late):
+    for _ in range(round_count):
+        district.commit(district.create_bids(excluded=[1]))
+    forgery = break_signature(district.create_bid(2))
+    if is_late:
+        district.commit(district.create_bids(excluded=[1, 2]))
+    outcome = district.commit([*district.create_bids(excluded=[2]), forgery])
+    assert (get_reasons(outcome), get_flags(outcome)) == ([Reason.BAD_SIGNATURE], [(2, "bad_signature")])
+    assert district.run_solve().failure is None
     assert (district.get_rows()[2].round, district.get_schedule_w()[2].any()) == (0, False)
     assert np.abs(district.get_schedule_w().sum(0)).max() <= 10_000
 
 
-def test_every_signature_is_checked_after_a_failed_publication_check(district):
-    def commit_forgery(site):
-        forgery = break_signature(district.create_bid(site))
-        return district.commit([*district.create_bids(excluded=[site]), forgery])
-
-    while not commit_forgery(2).flags:
-        pass
-    assert get_reasons(commit_forgery(1)) == [Reason.CONTAINED, Reason.BAD_SIGNATURE]
+def test_each_forger_of_a_block_is_contained(district):
+    forgeries = [break_signature(district.create_bid(site)) for site in (1, 2)]
+    outcome = district.commit([*district.create_bids(excluded=[1, 2]), *forgeries])
+    assert get_flags(outcome) == [(1, "bad_signature"), (2, "bad_signature")]
+    assert get_reasons(district.commit(district.create_bids())) == [Reason.CONTAINED] * 2
 
 
 def test_bid_is_pending_until_it_or_a_newer_one_is_committed(district):

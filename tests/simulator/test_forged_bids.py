@@ -1,11 +1,9 @@
 """A bid that passes by its MACs alone."""
 
-from tests.known_bugs import mark_known_bug
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.checkers.progress import wait_until
 
 
-@mark_known_bug("a MAC admits a bid, whose signature is checked only before it is published or punished")
 def test_no_block_accepts_a_bid_with_an_invalid_signature(create_cluster):
     cluster = create_cluster(site_count=4, adversaries={3: [MacSplitter]})
     wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)

@@ -17,7 +17,6 @@ from gridquorum.validator.messages import (
     Acknowledgement,
     BatchMessage,
     BlockProposal,
-    CheckReport,
     PeerMessage,
     Status,
 )
@@ -49,7 +48,7 @@ class StepDeferral:
         match message:
             case Vote():
                 is_routine = message.statement.kind != VoteKind.NULLIFY
-            case BatchMessage() | Submit() | Acknowledgement() | CheckReport():
+            case BatchMessage() | Submit() | Acknowledgement():
                 is_routine = True
             case BlockProposal():
                 is_routine = message.context.view == self._simplex.view

@@ -164,12 +164,6 @@ class HistoryResponse(Record, frozen=True, tag=20):
     request: HistoryRequest | None = None
 
 
-class CheckReport(Record, frozen=True, tag=30):
-    """Tells everyone that these batches' bids have valid signatures, except those declared as forged."""
-
-    digests: BatchDigests
-
-
 PeerMessage = (
     Vote
     | TaggedVote
@@ -180,7 +174,6 @@ PeerMessage = (
     | BatchRequest
     | Acknowledgement
     | Omission
-    | CheckReport
     | BlockProposal
     | SyncRequest
     | SyncResponse

@@ -40,7 +40,6 @@ from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.offloader import Offloader
-from gridquorum.validator.signatures.shared_checks import SharedChecks
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
@@ -103,7 +102,6 @@ class Node:
         self.offloader = (
             Offloader(signatures, authenticator, limits, worker_count, outbox) if worker_count else None
         )
-        self._shared_checks = SharedChecks(committee, index, signatures, worker_count, outbox)
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
@@ -179,8 +177,6 @@ class Node:
             case messages.Omission():
                 digests = pool.select_unincluded(message.digests)
                 self.dissemination.record_omissions(peer, digests, message.is_confirmed)
-            case messages.CheckReport():
-                self._shared_checks.receive_report(peer, message.digests)
             case messages.Greeting():
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
@@ -231,7 +227,6 @@ class Node:
             if self.chain.height > height or not (self._outbox.has_effects or self.voter.is_undecided):
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
-        self._shared_checks.start_jobs()
         if not queue or self.executor.is_busy or self.vote_log.is_syncing:
             return timer.wake_ms
         # No job leads to the own vote, which may depend on the others'.
@@ -323,7 +318,6 @@ class Node:
             is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
             self.dissemination.record_block(batches, is_leaders_choice)
             self.relay.record_block(executed.block, self.dissemination.pool.batches)
-            self._shared_checks.record_block(batches, executed.state)
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
@@ -340,7 +334,6 @@ class Node:
             self.committee = self.roster.committee
             self.simplex.start_epoch(self.committee, self.chain.tip_id)
             self.voter.start_epoch()
-            self._shared_checks.start_epoch(self.committee)
             self._accused_validators.clear()
             open_round = market.get_open_round(self.chain.tip.state)
             self.dissemination.open_round(open_round, self._clock.get_monotonic_ms())

@@ -49,7 +49,7 @@ class Flooder(Adversary):
         return self.sign_vote(Statement(kind, 0, view, digest))
 
     def create_report(self):
-        message_type = self.random.choice([messages.Acknowledgement, messages.Omission, messages.CheckReport])
+        message_type = self.random.choice([messages.Acknowledgement, messages.Omission])
         digests = tuple(self.random.randbytes(32) for _ in range(self.digests_per_message))
         if message_type is messages.Omission:
             return messages.Omission(digests, is_confirmed=digests[0][0] % 2 == 0)

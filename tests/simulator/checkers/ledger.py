@@ -95,10 +95,9 @@ class LedgerChecker:
         cluster = self._cluster
         reasons = {item.entry_index: item.reason for item in block.header.outcome.rejections}
         for index, entry in enumerate(block.entries):
-            if entry.public_key in cluster.dishonest_keys:
-                continue
+            is_honest = entry.public_key not in cluster.dishonest_keys
             if entry.is_signature_valid(cluster.committee.district):
-                if reasons.get(index) == Reason.BAD_SIGNATURE:
+                if is_honest and reasons.get(index) == Reason.BAD_SIGNATURE:
                     raise CheckError(
                         f"a valid entry was called forged at height {block.header.context.height}"
                     )

@@ -1,6 +1,7 @@
 """Decides which bids of a block enter the exchange, and contains the sites that break the rules.
 
 Anyone can replay or garble an entry, so only a fresh, correctly signed violation counts against a site.
+So does an invalid signature that the relay has not marked, which only the site's MACs get into a block.
 """
 
 from typing import Final
@@ -179,6 +180,7 @@ class Admission:
         is_overdue: bool,
         may_join: Mask,
         district: Digest,
+        check: SignatureChecker,
         findings: Findings,
     ) -> None:
         """`may_join` has the sites whose first vector can still be accepted."""
@@ -187,6 +189,7 @@ class Admission:
         self._is_overdue = is_overdue
         self._may_join = may_join
         self._district = district
+        self._check_signatures = check
         self._findings = findings
         self._discarded_sites: list[int] = []
         self._entries = bids.entries
@@ -296,7 +299,9 @@ class Admission:
         is_margin = is_beyond_limit & ~find_excesses(range_w, table.limits.metered_w.take(sites, 0))
         if table.is_single_interval:
             is_beyond_limit |= answers.power_w[rows, :, 1:].any((1, 2))
-        is_valid = ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
+        # Voters may have seen only a MAC. One candidate per site bounds these checks, whatever a relay adds.
+        is_signed = self._check_signatures(candidates.table, candidates.indexes, self._district)
+        is_valid = is_signed & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
         is_non_convex = np.zeros_like(is_valid)
         checked = sites[is_valid], rows[is_valid], answers, table.max_width_w[sites[is_valid]]
         is_non_convex[is_valid] = self._history.find_violations(*checked)
@@ -308,7 +313,9 @@ class Admission:
         answers.assign(~is_replaced, table.answers.select(~is_replaced))
         self._history, self._answers = self._history.append(table.sites, answers, is_replaced), answers
         for row in np.flatnonzero(~is_valid).tolist():
-            if is_out_of_bounds[row]:
+            if not is_signed[row]:
+                self._count_violation(candidates, row, Reason.BAD_SIGNATURE, MAX_VIOLATION_COUNT)
+            elif is_out_of_bounds[row]:
                 self._count_violation(candidates, row, Reason.OUT_OF_BOUNDS, 1)
             elif is_beyond_limit[row]:
                 self._count_violation(candidates, row, Reason.BEYOND_LIMIT, 1, is_flagged=not is_margin[row])
@@ -345,34 +352,16 @@ class Admission:
         site = int(bids.sites[row])
         if self._violation_counts[site] >= MAX_VIOLATION_COUNT:
             self._reject(bids, row, Reason.CONTAINED)
-        elif not all(entry.is_signature_valid(self._district) for entry in (bids.get_entry(row), *evidence)):
-            self._reject(bids, row, Reason.BAD_SIGNATURE)
-            self._findings.flag(site, Reason.BAD_SIGNATURE)
-            self._violation_counts[site] = MAX_VIOLATION_COUNT
+            return
+        if not all(entry.is_signature_valid(self._district) for entry in (bids.get_entry(row), *evidence)):
+            reason, count, is_flagged = Reason.BAD_SIGNATURE, MAX_VIOLATION_COUNT, True
+        self._reject(bids, row, reason)
+        if is_flagged:
+            self._findings.flag(site, reason)
+        self._violation_counts[site] += count
+        # In an overdue solve the others could no longer follow a jump to the held vector.
+        if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_overdue:
             self._discarded_sites.append(site)
-        else:
-            self._reject(bids, row, reason)
-            if is_flagged:
-                self._findings.flag(site, reason)
-            self._violation_counts[site] += count
-            # In an overdue solve the others could no longer follow a jump to the held vector.
-            if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_overdue:
-                self._discarded_sites.append(site)
 
     def _reject(self, bids: Submissions, row: int, reason: Reason) -> None:
         self._findings.reject(int(bids.indexes[row]), int(bids.sites[row]), reason)
-
-
-def reject_forgeries(
-    bids: Submissions, district: Digest, check: SignatureChecker, findings: Findings
-) -> Submissions:
-    """Return the submissions whose signatures are valid."""
-    return bids.reject(~check(bids.table, bids.indexes, district), Reason.BAD_SIGNATURE, findings)
-
-
-def find_forgers(bids: BidTable, district: Digest, check: SignatureChecker) -> list[int]:
-    """Return the sites whose last accepted vector lacks a valid signature."""
-    is_forged = np.zeros(len(bids.held_w), np.bool_)
-    for table, sites in bids.entries.iterate_tables():
-        is_forged[sites] = ~check(table, bids.entries.indexes[sites], district)
-    return [int(site) for site in np.flatnonzero(is_forged)]

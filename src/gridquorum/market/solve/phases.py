@@ -19,11 +19,11 @@ Each block that closes a round admits its bids, measures the error of the standi
    imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`). A solve is
    *strict* for a quarter of its time: it halves that target, and the answers must also nearly balance.
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
-   and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED,
-   unless a signature is invalid: that contains its site, and restarts the search. So does an error beyond
-   REOPENING_ERROR_PERCENT, which shows that the imbalance costs far more than the price, or a closing of
-   over MAX_CLOSING_STEP_COUNT steps. If a bid was missing, both also halve the step scale and end strictness,
-   or a site that withholds its bids in closing could repeat the same cycle for ever.
+   and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED.
+   The search restarts after an error beyond REOPENING_ERROR_PERCENT, which shows that the imbalance costs far
+   more than the price, or a closing of over MAX_CLOSING_STEP_COUNT steps. If a bid was missing, both also
+   halve the step scale and end strictness, or a site that withholds its bids in closing could repeat the same
+   cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, whatever the error, and admits no further site.
    Only a round with a smaller error still moves its prices, within the limits of `overdue_prices.py`.
@@ -84,7 +84,7 @@ from gridquorum.market.exchange.weights import damp_weights
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
-from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
+from gridquorum.market.solve.admission import Admission
 from gridquorum.market.solve.failures import list_lost_suppliers
 from gridquorum.market.solve.overdue_prices import limit_overdue_prices
 from gridquorum.market.solve.pacing import Pacing
@@ -99,7 +99,7 @@ from gridquorum.market.solve.repeats import save_search
 from gridquorum.market.solve.solve import Phase, Progress, Solve
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
-from gridquorum.protocol.outcome import FailureCause, Reason
+from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import expand_steps
 from gridquorum.protocol.units import ELECTRICITY, Int64Array
@@ -229,7 +229,7 @@ def close_round(
     )
     step_scale = _choose_step_scale(solve, accuracy, is_step and not is_balanced)
     if solve.may_end and solve.is_closing and is_balanced:
-        solve = _try_publishing(include_all_sites(solve), roster, check, findings)
+        solve = _publish_solve(include_all_sites(solve), tolerance_w)
     elif solve.may_end and solve.standing is None and not is_pacing_due:
         solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
@@ -408,15 +408,9 @@ def _needs_full_round(solve: Solve, observation: Observation, parameters: Market
     )
 
 
-def _try_publishing(solve: Solve, roster: Roster, check: SignatureChecker, findings: Findings) -> Solve:
-    """Bids may have been authenticated by MAC only, but a schedule is signed."""
-    if forgers := find_forgers(solve.bids, roster.district, check):
-        for site in forgers:
-            findings.flag(site, Reason.BAD_SIGNATURE)
-        bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
-        return replace(solve, bids=bids, checks_signatures=True)
+def _publish_solve(solve: Solve, tolerance_w: int) -> Solve:
     if is_overdue := solve.progress.phase == Phase.OVERDUE:
-        solve = limit_overdue_prices(solve, roster.parameters.balance_tolerance_w)
+        solve = limit_overdue_prices(solve, tolerance_w)
     return replace(
         solve, progress=replace(solve.progress, phase=Phase.PUBLISHED, is_published_overdue=is_overdue)
     )
@@ -517,11 +511,9 @@ def _admit_bids(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    if solve.checks_signatures:
-        submissions = reject_forgeries(submissions, roster.district, check, findings)
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
     may_join = _find_joinable_sites(solve, roster.parameters) & (not is_overdue)
-    admission = Admission(solve.bids, solve.round, is_overdue, may_join, roster.district, findings)
+    admission = Admission(solve.bids, solve.round, is_overdue, may_join, roster.district, check, findings)
     rejection_count = len(findings.rejections)
     first_open_round = solve.pacing.find_first_open_round(solve.time_ms)
     heard_rounds = admission.admit(submissions, solve.exchange, solve.participation, first_open_round)

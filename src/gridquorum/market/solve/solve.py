@@ -177,8 +177,6 @@ class Solve(Struct, frozen=True, dict=True):
     standing: StandingSites | None = None
     submission_count: int = 0
     is_interrupted: bool = False
-    # Set by a failed publication check. Otherwise each further forger could restart the search once more.
-    checks_signatures: bool = False
     failure_cause: FailureCause | None = None
     # Where the search stood when it became overdue.
     unfinished_search: WarmStart | None = None

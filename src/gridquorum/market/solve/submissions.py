@@ -1,6 +1,5 @@
 """A block's bids as columns, and the entries that a solve keeps of them."""
 
-from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
@@ -61,11 +60,6 @@ class SiteEntries(Struct, frozen=True):
 
     def get_entry(self, site: int) -> Entry:
         return self.tables[int(self.table_numbers[site]) - 1][int(self.indexes[site])]
-
-    def iterate_tables(self) -> Iterator[tuple[EntryTable, Int64Array]]:
-        """Yield each table with the sites whose entries it has."""
-        for number, table in enumerate(self.tables, 1):
-            yield table, np.flatnonzero(self.table_numbers == number)
 
     def add(self, submissions: Submissions) -> "SiteEntries":
         """The sites of `submissions` are distinct. Their earlier entries are replaced."""

@@ -3,11 +3,11 @@
 A bid passes with this validator's MAC, or else with its signature; every other entry needs its signature.
 A dishonest site and relay can therefore make a bid pass at some validators only. That splits nothing:
 
-- Authentication gates only acknowledgements and notarize votes. Execution never repeats it.
+- Authentication gates only acknowledgements and notarize votes. Execution uses no MAC.
 - A leader names a batch that a quorum has acknowledged, so f + 1 honest validators vouch for it: by their
   vote, or else by an acknowledgement to everyone. The others follow, since an honest one is among any f + 1.
 - A batch is reported as omitted only after all its signatures have been checked.
-- The market checks the signatures of the bids that it publishes, and of those that it counts as violations.
+- The market checks the signature of every bid that it accepts or counts as a violation.
 """
 
 from collections import defaultdict
