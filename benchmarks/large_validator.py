@@ -3,7 +3,7 @@
     python -m benchmarks.large_validator [--sites 40000] [--workers 0 1 3]
 
 The validator is a real process without peers. Its tasks are a minute's readings from the 30 other relays, and
-the signature checks of a publishing block. With 0 workers everything runs on the event loop.
+the signature checks of a full round. With 0 workers everything runs on the event loop.
 """
 
 import argparse
@@ -99,7 +99,7 @@ def main():
         sign_entry(Bid(site, 1, 1, bytes(768)), get_key("site", site), genesis.fingerprint)
         for site in range(options.sites)
     )
-    print("workers  ms: readings  longest stall  published bids  longest stall")
+    print("workers  ms: readings  longest stall   accepted bids  longest stall")
     for count in options.workers:
         with (
             tempfile.TemporaryDirectory() as directory,

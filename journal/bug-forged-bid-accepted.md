@@ -1,14 +1,26 @@
-# A block can accept a bid with an invalid signature
+# A block accepted a bid with an invalid signature
 
-**Found by** a comparison of the manual with the district's brief, by a model. It is open.
+**Found by** a comparison of the manual with the district's brief, by a model.
 
-**Symptom.** A site gives its faulty relay a bid with a false signature and true MACs. The round counts it, so it moves that round's prices like any other bid of that site, and the site can later deny it.
+**Symptom.** A site gave its faulty relay a bid with a false signature and true MACs. The round counted it, so it moved that round's prices, and the site could later deny it.
 
-**Cause.** Validators authenticate a bid by [its MAC](signature-checks.md). They check the signature only before the bid is published or punished, and then flag `bad_signature`.
+**Cause.** Validators authenticated a bid by [its MAC](signature-checks.md), and checked the signature only before the bid was published or punished.
 
-**What holds.** The MACs need the site's key, so nobody can bid for an honest site. Bounds, replays and the meter's history are checked at commit, and no such bid becomes a row.
+**Fix.** Execution checks the signature of each site's newest bid in a block, the only one that can be accepted. A false one is rejected as `bad_signature`, flagged, and holds its site for the solve.
+The result depends only on the block, so it is deterministic, and the audit repeats it. A relay cannot add checks by padding a block, since there is one such bid per site. MACs still decide only who votes.
+The check at publication and the reports that shared it had nothing left to do, and were removed with their tests. A forger's earlier vector is now signed, so an overdue solve keeps it, like any other violator's.
 
-**Why it is open.** A fix is possible, and was not built: every validator would check every signature before its vote. At 55 us each, that is 22 ms in a full round of 400 sites and 4.4 s in 200 rounds, and 2.2 s in a full round of 40,000 sites.
-These figures are calculated, not measured.
+**Not chosen.** If `f + 1` validators checked each batch and reported it, each would do 11/31 of the work. But every round would wait for those reports, and one silent validator would send everyone back to checking its share.
 
-**Test.** `tests/simulator/test_forged_bids.py` is expected to fail.
+**Cost.** `python -m benchmarks.resolve`, with 31 validators on one otherwise idle machine of 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| 200 forced rounds of 400 sites, three runs | 15.1 to 15.4 s | 21.6 to 24.1 s |
+| ... a validator's CPU time per round | 59 to 60 ms | 89 to 100 ms |
+| 4,000 sites, one run: cold solve, roll, drift | 14.0, 7.4, 1.6 s | 16.2, 7.7, 1.9 s |
+
+Separate machines, faults and 40,000 sites were not measured. At 55 us per signature, a core of its own needs 4.4 s more for 200 rounds of 400 sites, and 2.2 s for a full round of 40,000.
+That also applies on slow or [lossy links](bug-lossy-bare-quorum.md), where 200 rounds under faults were already near the 60 s. The simulator's fitted `EXECUTION_MS` does not include it.
+
+**Tests.** `tests/simulator/test_forged_bids.py`, and `test_bid_with_an_invalid_signature_is_rejected_by_its_own_block` in `tests/market/test_admission.py`. The simulator's ledger checker no longer exempts dishonest sites from this rule.

@@ -18,6 +18,8 @@ processes, their sockets and their restarts are gone (650cb2e), and the executin
 
 ## Standing bids
 
+The shared checks of this section were removed when [execution began to check every accepted bid](bug-forged-bid-accepted.md).
+
 | Option | Verdict |
 | --- | --- |
 | Another library, or batch verification | OpenSSL takes 100 us. No well-kept batch verifier was found, and validators must agree on every edge case. |
