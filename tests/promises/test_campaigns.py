@@ -62,7 +62,7 @@ def check_first_solve_flags_a_forgery(directory, report, verdict):
         last_height = verdict.solves[0][0].last_height
         if any(flag.rule == "bad_signature" and flag.height <= last_height for flag in report.flags):
             return
-    pytest.fail(f"no forged bid reached the publication check in {MAX_FORGERY_ATTEMPT_COUNT} attempts")
+    pytest.fail(f"no forged bid reached a block in {MAX_FORGERY_ATTEMPT_COUNT} attempts")
 
 
 def test_byzantine_validators_alone_and_mixed(tmp_path):

@@ -1,8 +1,8 @@
 """`corrupt_tags`: makes bids pass authentication at some validators only.
 
 The event's sites collude, so the relay has their keys: it gives a bid an invalid signature and MACs
-that are valid for chosen validators. Each colluder forges a bid of the same site in every round, so the
-publication check meets one even if the last batch is lost. The tags of honest sites' bids are garbled.
+that are valid for chosen validators. Each colluder forges a bid of one site that is not yet contained in
+every batch. The tags of honest sites' bids are garbled.
 """
 
 import itertools
@@ -20,7 +20,7 @@ from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.timer import Timer
 
-# Rare enough that the sites keep this relay, so that their forged bids reach the publication check.
+# Rare enough that the sites keep this relay, so that their forged bids reach a block.
 LOSS_PERIOD: Final = 16
 
 
