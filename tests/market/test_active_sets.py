@@ -197,7 +197,7 @@ def test_forged_standing_answer_is_not_published(monkeypatch):
 
     while not district.state.solve.bids.is_contained[forger]:
         district.commit(create_entries())
-    assert forged_rounds[-1] < district.outcome.open_solve.round - 1
+    assert forged_rounds == [district.outcome.open_solve.round - 1]
     run_rounds(district, create_entries)
     assert district.get_rows()[forger].round == 0
 
