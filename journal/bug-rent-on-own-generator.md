@@ -14,8 +14,7 @@ which includes its other devices' power.
 **Cost:** Such a tariff is 768 bytes longer, and an estimate has two more columns. A validator's operator sees that power
 without knowing the contract, so it is stated only where it has the direction of the site's row.
 
-**Limit:** The power is that of the site's first bid in a solve. If the solve changes it, the next one corrects the rent
-of all intervals that it still plans.
+**Limit:** The power is that of the site's [published bid](bug-own-generator-billed-as-peak.md). No meter shows its deviations.
 
 **Tests:** `tests/market/test_grid_offer.py`: `test_grid_connection_pays_no_rent_on_its_generators_supply` and the two
 tests after it.

@@ -158,7 +158,7 @@ class InProcessDistrict:
             agent.advance_time()
             is_adopted = self._rows and agent.adopt_row(header, self._rows[site])
             entries = [agent.request_solve(header), agent.update_fallback() if is_adopted else None]
-            entries.append(agent.declare_limits(header))
+            entries += [agent.revise_tariff(), agent.declare_limits(header)]
             inclusion = market.get_request(self.state, site)
             request = None if inclusion is None else decode(inclusion.leaf, Request)
             if request is not None:

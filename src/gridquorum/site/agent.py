@@ -141,6 +141,8 @@ class SiteAgent:
             return
         if self._on_adoption is not None:
             self._on_adoption(row)
+        if (tariff := self.core.revise_tariff()) is not None:
+            self.submit_entry(tariff)
         self._loop.call_later(PREPARATION_DELAY_S, self._prepare_next_solve)
         self._answer_request()
 

@@ -112,6 +112,9 @@ class AgentCore:
         self._tariff_solve = 0
         self._offer_controls_kw: dict[int, FloatArray] = {}
         self._tariff_forecast: Forecast | None = None
+        # The published plan of `_tariff_solve`, until `revise_tariff` has checked it.
+        self._published_plan: LocalPlan | None = None
+        self._correction_plan: LocalPlan | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = self._is_outage_announced = False
         self._withdrawn_solve = 0
@@ -236,6 +239,9 @@ class AgentCore:
         if self._history is not None and self._history.solve == schedule.solve:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
+            self._published_plan = plan if schedule.solve == self._tariff_solve else None
+            if plan is not None and plan.problem.remainder is not None and self.planner.has_grid:
+                self._correction_plan = plan
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
             commitment = create_commitment(schedule, row, plan, self.controller.record.correction_bid)
             self.controller.adopt_commitment(commitment, plan)
@@ -301,7 +307,7 @@ class AgentCore:
         (solve, _), _, plan = self._unsigned_plan
         if solve == self._tariff_solve:
             return self._withdraw_outdated_offer(plan)
-        self._tariff_solve = solve
+        self._tariff_solve, self._published_plan = solve, None
         self._offer_controls_kw = select_own_controls(self.planner, plan) if self.planner.has_grid else {}
         return self._sign_tariff(plan, solve)
 
@@ -313,6 +319,19 @@ class AgentCore:
         self._tariff = tariff = replace(tariff, is_offer=False)
         self._tariff_forecast = None  # `declare_limits` renews the offer after the solve.
         return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
+
+    def revise_tariff(self) -> Entry | None:
+        """Return the tariff of the published bid if its own devices differ from the first bid's.
+
+        Call after `adopt_row`. No later solve may cover that plan's first interval, whose peak and rent would
+        otherwise count their power as the utility's.
+        """
+        plan, self._published_plan = self._published_plan, None
+        if plan is None or not has_changed_controls(plan, self._offer_controls_kw):
+            return None
+        entry = self._sign_tariff(plan, self._tariff_solve)
+        self._tariff_forecast = None  # `declare_limits` then declares a forecast that is newer than `plan`.
+        return entry
 
     def declare_limits(self, header: Header) -> Entry | None:
         """Return the tariff of a newer forecast, so that corrections keep its limits even without a solve.
@@ -330,7 +349,9 @@ class AgentCore:
 
     def _sign_tariff(self, plan: LocalPlan | None, first_solve: int) -> Entry | None:
         self._tariff_forecast = self.planner.forecast
-        tariff = create_tariff(self.planner, self.site, plan, self.controller.interval, self.key)
+        tariff = create_tariff(
+            self.planner, self.site, plan, self.controller.interval, self.key, self._correction_plan
+        )
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff

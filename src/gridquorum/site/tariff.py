@@ -22,6 +22,7 @@ from gridquorum.protocol.units import (
     FloatArray,
     Int64Array,
 )
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
@@ -30,11 +31,17 @@ _MAX_CONTROL_CHANGE_KW: Final = 1.0
 
 
 def create_tariff(
-    planner: SitePlanner, site: int, plan: LocalPlan | None, current_interval: int, key: SigningKey
+    planner: SitePlanner,
+    site: int,
+    plan: LocalPlan | None,
+    current_interval: int,
+    key: SigningKey,
+    correction: LocalPlan | None = None,
 ) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices.
 
-    Without `plan`, it is for the set-points in force, from the next interval on.
+    Without `plan`, it is for the set-points in force, from the next interval on. `correction` is the plan of
+    the latest published correction.
     """
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
@@ -42,9 +49,11 @@ def create_tariff(
     first_interval = current_interval + 1 if plan is None else plan.problem.first_interval
     intervals = range(first_interval, first_interval + HORIZON)
     planned_kw = planner.list_controls(intervals) if plan is None else plan.get_controls()
-    values = _stack_terms(planner, grids, first_interval, HORIZON)
+    forecast = planner.forecast if plan is None else plan.problem.forecast
+    values = _stack_terms(forecast, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
-    own_use_kw = _compute_own_use_kw(planner, first_interval, planned_kw)
+    own_use_kw = _compute_own_use_kw(planner, forecast, first_interval, planned_kw)
+    own_use_kw[:, :1] += _compute_mean_offset_kw(planner, plan, first_interval)
     limits_kw -= own_use_kw
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
@@ -53,9 +62,10 @@ def create_tariff(
     )
     current_limits_w = None
     if current_interval == first_interval - 1:
-        current_kw = _stack_terms(planner, grids, current_interval, 1)[:, 2:].sum(0)
+        current_kw = _stack_terms(forecast, grids, current_interval, 1)[:, 2:].sum(0)
         controls_kw = planner.list_controls(range(current_interval, first_interval))
-        current_kw -= _compute_own_use_kw(planner, current_interval, controls_kw)
+        current_kw -= _compute_own_use_kw(planner, forecast, current_interval, controls_kw)
+        current_kw -= _compute_mean_offset_kw(planner, correction, current_interval)
         import_w, export_w = _convert_limits(current_kw)[:, 0].tolist()
         current_limits_w = import_w, export_w
     return Tariff(
@@ -143,25 +153,38 @@ def _create_peak_charge(
     )
 
 
-def _stack_terms(planner: SitePlanner, grids: list[Grid], first_interval: int, count: int) -> FloatArray:
+def _stack_terms(forecast: Forecast, grids: list[Grid], first_interval: int, count: int) -> FloatArray:
     """Return by grid the import and the export price, and then the two limits, by interval."""
     terms = ((grid.import_price, grid.export_price, grid.max_import_kw, grid.max_export_kw) for grid in grids)
-    return np.array(
-        [[planner.forecast.get_series(item, first_interval, count) for item in items] for items in terms]
-    )
+    return np.array([[forecast.get_series(item, first_interval, count) for item in items] for items in terms])
 
 
 def _compute_own_use_kw(
-    planner: SitePlanner, first_interval: int, controls_kw: Sequence[FloatArray]
+    planner: SitePlanner, forecast: Forecast, first_interval: int, controls_kw: Sequence[FloatArray]
 ) -> FloatArray:
     """Return what the devices beside the grids use of the import and of the export limit, by interval."""
     draw_kw = np.zeros(controls_kw[0].shape[1])
     for timeline, device_kw in zip(planner.timelines, controls_kw, strict=True):
         if not isinstance(timeline.model.device, Grid):
-            draw_kw += timeline.model.compute_draw_kw(planner.forecast, first_interval, device_kw)[
-                ELECTRICITY
-            ]
+            draw_kw += timeline.model.compute_draw_kw(forecast, first_interval, device_kw)[ELECTRICITY]
     return np.stack((draw_kw, -draw_kw))
+
+
+def _compute_mean_offset_kw(planner: SitePlanner, plan: LocalPlan | None, interval: int) -> FloatArray:
+    """Return the mean own use in `interval` less that of the set-points, which a correction has changed."""
+    has_own_devices = not all(isinstance(device, Grid) for device in planner.specification.devices)
+    if plan is None or not has_own_devices:
+        return np.zeros((2, 1))
+    problem = plan.problem
+    if (
+        problem.remainder is None
+        or problem.first_interval != interval
+        or problem.specification is not planner.specification
+    ):
+        return np.zeros((2, 1))
+    rest_kw = _compute_own_use_kw(planner, problem.forecast, interval, plan.get_controls())[0, 0]
+    offset_kw = problem.uncontrolled_kw[ELECTRICITY] - (1 - problem.first_fraction) * rest_kw
+    return np.array([[offset_kw], [-offset_kw]])
 
 
 def _convert_limits(limits_kw: FloatArray) -> Int64Array:

@@ -1,0 +1,49 @@
+"""A grid site's generator adds no rent and no peak, also in the solve that starts it."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.simulation.events import DeviceOutage
+from gridquorum.site.specification import ConnectionLimits, Generator
+from tests.attacks.test_money import sum_lines
+from tests.market import limited_district
+from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
+from tests.market.test_correction_retries import run_step
+from tests.market.test_corrections import create_step, list_corrections
+
+
+def get_peak_w(district):
+    """Return by how much the month's import has exceeded the base peak."""
+    (peak,) = district.state.accounts.peak_charges.peaks.values()
+    return peak.excess_w
+
+
+def test_generator_that_a_solve_starts_is_no_import():
+    """From minute 15 on, the works draws 700 kW, of which the generator supplies 300 kW."""
+    grid = create_grid_site(1000, 0, peak_charge_per_kw=12, base_peak_kw=400).devices[0]
+    sites = (
+        create_site("grid", grid, Generator("electricity", 400, 0.5), electricity=(0, 1000)),
+        create_site("works", create_load(700), Generator("electricity", 400, 0.01), electricity=(1200, 0)),
+    )
+    district = start_district(sites, [DeviceOutage(("works",), "generator", at_minute=14.9)])
+    district.run_until(31)
+    assert district.bills[-1][1][0].metered_wh[0] == pytest.approx(-700_000 / 4, rel=0.01)
+    assert get_peak_w(district) == pytest.approx(0, abs=5_000)
+    rent = sum_lines(district, 0, LineKind.RENT, bills=slice(-1, None))
+    assert rent == pytest.approx(100 / 4 * (0.5 - 0.2), rel=0.05)
+
+
+@pytest.mark.parametrize("later_steps", [(), (create_step(100, 25, 30),)], ids=["one", "two"])
+def test_generator_that_corrections_start_counts_with_its_mean(later_steps):
+    """The contract's limit is also the base peak, and the corrections keep it."""
+    events, limit_kw = (create_step(300, 20, 30), *later_steps), limited_district.LIMIT_KW
+    scenario = limited_district.create_limited_scenario("grid", (create_load(390),), events=events)
+    *members, site = scenario.sites
+    grid = replace(site.devices[0], peak_charge_per_kw=12, base_peak_kw=limit_kw)
+    devices = grid, Generator("electricity", 800, 0.5)
+    site = replace(site, electricity=ConnectionLimits(2000, 2000), devices=devices)
+    district = run_step(replace(scenario, sites=(*members, site)), 20, 31)
+    assert len(list_corrections(district)) > len(later_steps)
+    assert limited_district.list_imports_kw(district)[1] > limit_kw + 150
+    assert -15_000 < get_peak_w(district) <= 0
