@@ -197,7 +197,7 @@ def _list_errors(district, signed, position, summary, bill):
     premiums = (has_row * compute_premiums(district, summary, bill)).tolist()
     if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
         errors.append("congestion rent that does not go from the grid connection to the members")
-    if amounts_micros[PEAK_CHARGE, None] > 0 or (amounts_micros[PEAK_CHARGE, None] and not is_grid):
+    if amounts_micros[PEAK_CHARGE, None] and not is_grid:
         errors.append("a peak charge that is not paid to the grid connection")
     prices = position.site_prices[bill.site].tolist()
     if prices != (bill.feeder_prices or summary)[0]:

@@ -46,7 +46,8 @@ class MonthPeak(Record, frozen=True):
 class PeakCharges(Record, frozen=True):
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
-    # By grid connection and month: what it is still owed, and the rent that has not paid for a charge.
+    # By grid connection and month: its charge beyond the approved rate, and its rent. The payments follow
+    # from these sums, so a corrected rent also corrects what it has paid for.
     due_micros: MonthlyAmounts = field(default_factory=dict)
     rents_micros: MonthlyAmounts = field(default_factory=dict)
     imports: Imports = field(default_factory=Imports)
@@ -88,12 +89,16 @@ def bill_peak_charges(
         rest_micros = rise_w * terms.peak_price_micros_per_kw // _W_PER_KW - approved_micros
         _add_amount(due_micros, site, month, rest_micros)
     for site, amounts_micros in due_micros.items():
-        lines_micros[site] -= _pay_from_rents(amounts_micros, rents_micros.get(site, {}))
+        old_micros = _sum_covered_charges(old.due_micros.get(site, {}), old.rents_micros.get(site, {}))
+        lines_micros[site] -= _sum_covered_charges(amounts_micros, rents_micros.get(site, {})) - old_micros
     imports = replace(imports, queue=imports.queue[billed_count:])
-    peaks = dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
-    for site, amounts_micros in rents_micros.items():
-        rents_micros[site] = {month: amounts_micros[month] for month in peaks if month in amounts_micros}
-    return PeakCharges(peaks, due_micros, rents_micros, imports), lines_micros
+    while len(peaks) > MAX_MONTH_COUNT:
+        del peaks[month := min(peaks)]
+        for site in sorted({*due_micros, *rents_micros}):
+            rent_micros = max(rents_micros.get(site, {}).pop(month, 0), 0)
+            unpaid_micros = max(due_micros.get(site, {}).pop(month, 0) - rent_micros, 0)
+            _add_amount(due_micros, site, min(peaks), unpaid_micros)
+    return PeakCharges(dict(sorted(peaks.items())), due_micros, rents_micros, imports), lines_micros
 
 
 def _list_rent_payments(
@@ -114,18 +119,12 @@ def _add_amount(amounts_micros: MonthlyAmounts, site: int, month: int, amount_mi
     by_month[month] = clip_magnitude(by_month.get(month, 0) + amount_micros, MAX_COUNTER)
 
 
-def _pay_from_rents(due_micros: dict[int, int], rents_micros: dict[int, int]) -> int:
-    """Offset in place each month's charge against the rent of that month and later ones. Return the sum."""
-    total_micros = 0
-    for due_month in sorted(due_micros):
-        for month in sorted(month for month in rents_micros if month >= due_month):
-            paid_micros = min(due_micros[due_month], max(rents_micros[month], 0))
-            due_micros[due_month] -= paid_micros
-            rents_micros[month] -= paid_micros
-            total_micros += paid_micros
-        if not due_micros[due_month]:
-            del due_micros[due_month]
-    return total_micros
+def _sum_covered_charges(due_micros: dict[int, int], rents_micros: dict[int, int]) -> int:
+    """Return the part of the months' charges that the rent of the same month and later ones covers."""
+    unpaid_micros = 0
+    for month in sorted({*due_micros, *rents_micros}):
+        unpaid_micros = max(unpaid_micros + due_micros.get(month, 0) - max(rents_micros.get(month, 0), 0), 0)
+    return sum(due_micros.values()) - unpaid_micros
 
 
 def _open_month(peaks: dict[int, MonthPeak], interval: int, terms: GridTerms) -> int | None:
