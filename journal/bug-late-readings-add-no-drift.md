@@ -10,4 +10,6 @@
 
 **Cost.** Such drift starts no solve, since it says nothing about the present power. What passes the meter's cap stays written off, because a later interval's meters cannot confirm it. A site that withholds its readings gains no influence: the cap is the same.
 
+**Second fix.** The tester of the fixes of bills, a model, found that this counted some drift twice: 20 kWh for 10, if a meter's outage ended within two minutes after a quarter-hour, or a jump at a boundary was held. Such a span adds its drift when it arrives, but is billed as a correction. An estimate now records whether believed readings already covered it, and then adds none.
+
 **Test.** `tests/market/test_late_drift.py`.

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
+from tests.market.test_high_readings import add_glitch
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 
 INTERVAL_COUNT = 12
@@ -49,3 +50,34 @@ def test_late_readings_of_unplanned_intervals_add_no_drift():
         district.run_interval({0: 0} if HORIZON <= index < HORIZON + 2 else None)
     assert any(bills[0].correction_wh[0] for bills in district.bills)
     assert get_account(district).drift_qwh == pytest.approx(0, abs=16)
+
+
+def check_drift_of_bills(district):
+    """The last bill is exact, and no reading follows its interval."""
+    assert any(bills[0].correction_wh[0] for bills in district.bills)
+    expected_qwh = sum(
+        4 * (bill.metered_wh[0] + bill.correction_wh[0]) - bill.scheduled_w[0]
+        for bills in district.bills
+        for bill in bills[:SITE_COUNT]
+    )
+    assert get_account(district).drift_qwh == pytest.approx(expected_qwh, abs=16 * INTERVAL_COUNT)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_outage_that_ends_before_its_intervals_bill_adds_its_drift_once(seed):
+    """The span of the outage is known in time, but waits for the bill of its last interval."""
+    district, generator = ExactDistrict(seed, scale_w=40_000), np.random.default_rng(seed)
+    for index in range(INTERVAL_COUNT):
+        dead_meters = [0] * (index == 2 or generator.random() < 0.3)
+        district.run_interval({0: 0} if generator.random() < 0.3 else None, dead_meters, end_offset_ms=20_000)
+    for _ in range(2):
+        district.run_interval()
+    check_drift_of_bills(district)
+
+
+def test_held_jump_adds_its_drift_once():
+    district = ExactDistrict(0, deviating_sites=())
+    add_glitch(district, 0, 0, 20_000, range(30, 999))
+    for _ in range(4):
+        district.run_interval(offsets_ms=range(MINUTE_MS, INTERVAL_MS, 4 * MINUTE_MS))
+    check_drift_of_bills(district)

@@ -287,7 +287,8 @@ def count_late_drift(
     """Add what late readings change in the settled intervals that had a plan. The next solve spreads it."""
     rows, meters = corrections.estimates, corrections.estimates[:, METER]
     is_planned = rows[:, estimates.ROW_W].any(1) | (rows[:, estimates.ADDER] > 0)
-    energy_wh = corrections.energy_wh * (is_planned & topology.is_member_meter[meters])[:, None]
+    is_new = is_planned & topology.is_member_meter[meters] & (rows[:, estimates.IS_DRIFT_COUNTED] == 0)
+    energy_wh = corrections.energy_wh * is_new[:, None]
     late_qwh = QWH_PER_WH * corrections.sum_meters(energy_wh, len(topology.is_member_meter))
     if not len(sites := np.flatnonzero(late_qwh.any(1))):
         return drift

@@ -52,7 +52,9 @@ PEAK_LIMITS: Final = slice(RENT.stop, RENT.stop + 3)
 DISTRICT_GAP_WH, THROUGHPUT_WH, CONNECTION_WH = range(PEAK_LIMITS.stop, PEAK_LIMITS.stop + 3)
 # By market: positive if the ledger had cut the row.
 IS_CUT: Final = slice(CONNECTION_WH + 1, CONNECTION_WH + 1 + MARKET_COUNT)
-ESTIMATE_COLUMN_COUNT: Final = IS_CUT.stop
+# 1 if believed readings covered it at its bill, in a span that was held or deferred. Drift has counted those.
+IS_DRIFT_COUNTED: Final = IS_CUT.stop
+ESTIMATE_COLUMN_COUNT: Final = IS_DRIFT_COUNTED + 1
 
 # Keeps the product of an energy and a price within int64. The rest of a correction follows in later bills.
 MAX_CORRECTION_WH: Final = 1 << 30

@@ -15,7 +15,7 @@ from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
-from gridquorum.market.metering.estimates import DistrictMeters, Feeders
+from gridquorum.market.metering.estimates import IS_DRIFT_COUNTED, DistrictMeters, Feeders, find_newest_rows
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
@@ -36,7 +36,7 @@ from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readi
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
 from gridquorum.market.metering.span_shifts import SpanShifts, compute_span_shifts
 from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
-from gridquorum.market.metering.usage import METER, START_MS, Usage, add_spans
+from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, METER, START_MS, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry
@@ -268,7 +268,7 @@ def measure_interval(
         errors_w = record_flow_errors(topology, errors_w, scheduled_w[: topology.site_count], deliveries)
     metering = replace(
         metering,
-        usage=usage,
+        usage=_mark_counted_estimates(usage, metering.table, interval),
         drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         holds=holds,
         gap_checks=checks,
@@ -277,6 +277,13 @@ def measure_interval(
         retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
+
+
+def _mark_counted_estimates(usage: Usage, table: Int64Array, interval: int) -> Usage:
+    rows, end_ms = usage.estimates.copy(), (interval + 1) * INTERVAL_MS
+    is_believed = table[rows[:, METER], BASE + TIME_MS] >= end_ms - BOUNDARY_TOLERANCE_MS
+    rows[find_newest_rows(rows, interval) & is_believed, IS_DRIFT_COUNTED] = 1
+    return replace(usage, estimates=rows)
 
 
 def create_meter_flag(
