@@ -131,7 +131,7 @@ def test_recovery_waits_for_an_owner_who_has_not_accepted_the_loss(
         assert list_causes(host)["loss_possible"].endswith(f": {cluster.committee.cards[holder.index].name}")
     lose_disks(cluster, [holder], {holder: intact_disk})
     # `intact_disk` has every vote of `holder`.
-    del cluster.votes._forgotten_terms[holder.index]
+    cluster.votes.record_restored_votes(holder)
     check_progress(cluster)
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 

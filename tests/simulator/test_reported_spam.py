@@ -94,7 +94,13 @@ def test_reports_that_are_hidden_from_the_leader_do_not_replace_it(create_cluste
     for relay in relays:
         for host in followers[:informed_count]:
             relay.inject_message(host.index, Omission((message.batch.digest,), is_confirmed=True))
-    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+
+    def has_schedule():
+        # With the faulty validators' complaints, a single honest one would end the term.
+        assert not any(host.node.dissemination.is_leader_censoring for host in followers)
+        return cluster.ledger.schedules
+
+    wait_until(cluster, "the first schedule", 10_000, has_schedule)
     is_included = any(message.batch in block.batches for block in list_blocks(cluster))
     assert is_included == (informed_count > cluster.committee.max_faulty)
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}

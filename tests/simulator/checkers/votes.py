@@ -28,6 +28,8 @@ class VoteChecker:
         self._highest_finalize_views = {}
         self._nullify_views_by_term = defaultdict(set)
         self._forgotten_terms = {}
+        # A replaced validator keeps its index, but loses no vote with its successor's disk.
+        self._forgotten_terms_by_key = {}
         # By signature, the header and the block's violation at the time at which a vote was cast.
         self._casts = {}
 
@@ -54,7 +56,8 @@ class VoteChecker:
             self.suspected_indexes.add(host.index)
         else:
             views = [view for _, view in self.statements[host.index]]
-            self._forgotten_terms[host.index] = self._committee.get_term(max(views, default=-1))
+            term = self._committee.get_term(max(views, default=-1))
+            self._forgotten_terms[host.index] = self._forgotten_terms_by_key[host.key.public_key] = term
 
     def judge_rollback(self, host):
         """A validator that may vote where it has forgotten a vote counts as Byzantine from now on.
@@ -81,7 +84,11 @@ class VoteChecker:
             self._cluster.coverage["missed_rollbacks"] += 1
             return
         # A backup may have brought back the votes of a wiped disk.
+        self.record_restored_votes(host)
+
+    def record_restored_votes(self, host):
         self._forgotten_terms.pop(host.index, None)
+        self._forgotten_terms_by_key.pop(host.key.public_key, None)
 
     def check_vote(self, host, vote):
         statement = vote.statement
@@ -112,7 +119,7 @@ class VoteChecker:
         is_recovered = vote in host.node.store.recovered_records
         # A backup can restore a vote that was logged before the wipe, but never sent.
         is_restored = is_recovered and host.disk.was_wiped(vote.signature)
-        is_forgotten = key[1] <= self._forgotten_terms.get(host.index, -1) and not is_restored
+        is_forgotten = key[1] <= self._forgotten_terms_by_key.get(host.key.public_key, -1) and not is_restored
         if is_forgotten and not (statement.kind == VoteKind.NULLIFY and self._may_end_term(host, view)):
             return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
