@@ -212,6 +212,24 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms,
     assert max(latencies_s) < 60
 
 
+@pytest.mark.parametrize(("outage_s", "is_restarted"), [(140, True), (149, False)])
+def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_restarted):
+    """The CHP withdraws its bids 18 or 28 s into the drift solve."""
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=4800),
+        LoadStep(sites=("works",), market="electricity", delta_kw=120, at_minute=2),
+        DeviceOutage(sites=("chp",), device_type="chp", at_minute=outage_s / 60),
+    )
+    district = start_chp_district(events, None)
+    district.run_until(1)
+    for time_s in range(118, 155):
+        district.run_until(time_s / 60)
+    causes = [
+        end.failure and end.failure.cause for end in district.solve_ends if end.trigger == Trigger.DRIFT
+    ]
+    assert causes == [FailureCause.WITHDRAWN] * is_restarted + [None]
+
+
 def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None):
     """The grid connection is marginal throughout. Return the district, and each plan after a load step."""
     sites = (

@@ -5,7 +5,7 @@ from copy import copy
 import pytest
 
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.outcome import FailureCause
+from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
@@ -71,6 +71,36 @@ def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
     withdraw_after(district, delay_ms)
     district.run_solve()
     assert district.state.schedule.plan.solve != solve
+
+
+def run_long_solve(round_ms, withdrawal_ms):
+    """Return the district and the end of a roll of 200 rounds, from which site 1 withdraws its bids."""
+    district = District(site_count=2, min_round_count=200)
+    district.run_solve()
+    solve = district.open_solve().solve
+    withdrawal_round, round_number = withdrawal_ms // round_ms, 0
+    while True:
+        round_number += 1
+        requests = [district.sign(SolveRequest(1, 1, solve), 1)] * (round_number == withdrawal_round)
+        end = district.commit([*district.create_bids(), *requests], elapsed_ms=round_ms).solve_end
+        if end is not None and not end.is_retried:
+            return district, end
+
+
+@pytest.mark.parametrize(
+    ("round_ms", "withdrawal_ms", "is_restarted"),
+    [(120, 20_000, True), (160, 17_000, True), (160, 29_000, False), (210, 20_000, False)],
+)
+def test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withdrawal_ms, is_restarted):
+    district, end = run_long_solve(round_ms, withdrawal_ms)
+    assert end.failure is None
+    assert (end.solve, district.state.is_solve_requested) == (2 + is_restarted, not is_restarted)
+
+
+def test_restart_that_times_out_is_followed_by_another_solve():
+    district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000)
+    assert end.failure.cause == FailureCause.TIMEOUT
+    assert district.open_solve().trigger == Trigger.REQUEST
 
 
 def run_halt(monkeypatch, is_confirmation_seen, delay_ms=0):

@@ -40,7 +40,7 @@ def apply_declarations(
                 state = _expect_site(state, site)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
                 if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:
-                    solve = withdraw_bids(state.solve, time_ms, state.roster.parameters.solve_timeout_ms)
+                    solve = withdraw_bids(state.solve, time_ms, state.roster.parameters)
                     state = structs.replace(state, solve=solve)
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)

@@ -348,6 +348,9 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         failure = _describe_failure(state, solve)
         if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
+        # A restart had only part of the timeout for the requests that it took over.
+        if state.solve is None and task.withdrawal_count and solve.failure_cause != FailureCause.INFEASIBLE:
+            state = structs.replace(state, is_solve_requested=True)
     state = _pace_retry(state, solve, lost_sites)
     # A correction that fails, or that plans one interval, does not make up for the solve before it.
     is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
