@@ -1,16 +1,16 @@
-# The reversal of an older receipt makes a paid call overdue
+# Reversing an older receipt made a paid call overdue
 
-**Found by:** a tester of the sites' fixes, a model, with the market's rules in one process.
+**Found by:** the tester of the sites' and operators' fixes, a model.
 
-**Symptom:** A site paid its whole call of 755 in time. At the due date a wrong receipt of 10 from before the call was
-reversed. The call was then overdue by 10, so the site had no credit until it paid that.
+**Symptom:** A site that had paid its call was flagged without any time to pay the difference.
 
-**Cause:** A reversal [restores the call](bug-reversed-receipt-keeps-call-paid.md) by up to the receipts since then, and
-does not name the receipt that it cancels.
+**Cause:** A regression of [restoring a call](bug-reversed-receipt-keeps-call-paid.md). A reversal does not name its
+receipt, so it was taken from the receipts since the call.
 
-**Open:** With a payment of 755 since the call, a reversal of 10 may correct that payment or an older one. Only the first
-should restore the call, and the entries are the same. Ignoring both was the earlier bug, which delays a true
-`overdue_call` by one call. A fix needs the receipt's batch number in each reversal, which was not tried.
+**Fix:** What a reversal adds is shown at once, but has the next call's time to pay. Only a reversal of exactly the
+receipts since the call restores its due date too.
 
-**Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue`, is
-expected to fail.
+**Cost:** After a partial reversal, a site that does not pay is flagged one call later.
+
+**Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue` and the
+test before it.

@@ -6,10 +6,10 @@
 
 **Cause:** Each receipt reduced the call for good, and negative payments were ignored.
 
-**Fix:** The receipts since a call are kept beside it, so a reversal restores what they had paid. A reversal of an older
-receipt counts from the next call, unless [the site has paid since the current one](bug-old-reversal-reopens-call.md).
+**Fix:** The receipts since a call are kept beside it, so a reversal restores what they had paid. It [becomes overdue on
+time](bug-old-reversal-reopens-call.md) only if it undoes all of those.
 
-**Cost:** One more number per site in the state.
+**Cost:** Two more numbers per site in the state.
 
 **Test:** `tests/market/test_returned_money.py`,
 `test_reversed_receipt_leaves_the_calls_as_if_it_had_not_been_recorded`.

@@ -14,7 +14,6 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -160,9 +159,19 @@ def test_reversed_receipt_leaves_the_calls_as_if_it_had_not_been_recorded(wrong_
     assert accounts[0].called_micros and accounts[1] == accounts[0]
 
 
-@pytest.mark.parametrize(
-    "reversed_micros", [0, pytest.param(10**7, marks=mark_known_bug("a reversal does not name its receipt"))]
-)
+def test_call_is_overdue_on_time_after_its_only_receipt_was_reversed():
+    district = ClearedDistrict(SIX_DAYS)
+    district.run_days(3)
+    district.pay({1: 10**10})
+    district.run_days(1)
+    district.run(4)
+    batch = PaymentBatch(district.height, 2, (Payment(1, -(10**10), True),), district.time_ms)
+    district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
+    district.run(2)
+    assert district.accounts.clearing.calls.overdue_micros[1] > 0
+
+
+@pytest.mark.parametrize("reversed_micros", [0, 10**7])
 def test_reversal_of_an_older_receipt_makes_no_paid_call_overdue(reversed_micros):
     district = ClearedDistrict(SIX_DAYS)
     district.run_days(1)

@@ -23,6 +23,8 @@ class Calls(Record, frozen=True):
     carried_micros: Annotated[Int64Array, BY_SITE]
     # Since the call. They are kept apart from it, because a later batch may reverse them.
     receipts_micros: Annotated[Int64Array, BY_SITE]
+    # Their highest sum. A reversal may concern an older receipt, so what it adds gets the next call's time.
+    max_receipts_micros: Annotated[Int64Array, BY_SITE]
     due_ms: int = 0
 
     @property
@@ -30,8 +32,13 @@ class Calls(Record, frozen=True):
         return np.asarray((self.issued_micros - self.receipts_micros).clip(0))
 
     @property
+    def unpaid_micros(self) -> Int64Array:
+        """The part of the call that is late after `due_ms`."""
+        return np.asarray((self.issued_micros - self.max_receipts_micros).clip(0))
+
+    @property
     def overdue_micros(self) -> Int64Array:
-        return np.asarray((self.carried_micros - self.receipts_micros).clip(0))
+        return np.asarray((self.carried_micros - self.max_receipts_micros).clip(0))
 
 
 def advance_calls(
@@ -49,13 +56,17 @@ def advance_calls(
     """
     receipts_micros = (calls.receipts_micros + payments_micros).clip(0)
     issued_micros = np.minimum(calls.issued_micros, uncovered_micros + receipts_micros).clip(0)
-    calls = Calls(
-        issued_micros, np.minimum(calls.carried_micros, issued_micros), receipts_micros, calls.due_ms
-    )
+    carried_micros = np.minimum(calls.carried_micros, issued_micros)
+    # A reversal of exactly the receipts since the call concerns those.
+    is_undone = calls.max_receipts_micros + payments_micros == 0
+    max_receipts_micros = np.maximum(calls.max_receipts_micros * ~is_undone, receipts_micros)
+    calls = Calls(issued_micros, carried_micros, receipts_micros, max_receipts_micros, calls.due_ms)
     # Only a record that is complete past the due date shows that a call is unpaid.
-    if calls.due_ms > (complete_until_ms if calls.called_micros.any() else time_ms):
+    if calls.due_ms > (complete_until_ms if calls.unpaid_micros.any() else time_ms):
         return calls
     # An empty call must not postpone the next one beyond the bills that a halt has delayed.
     start_ms = issue_ms if (uncovered_micros > 0).any() else time_ms
     due_ms = start_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
-    return Calls(uncovered_micros.clip(0), calls.called_micros, np.zeros_like(receipts_micros), due_ms)
+    zeros = np.zeros_like(receipts_micros)
+    issued_micros = uncovered_micros.clip(0)
+    return Calls(issued_micros, calls.unpaid_micros, zeros, zeros, due_ms)

@@ -110,7 +110,7 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
         zeros,
         zeros,
         period,
-        Calls(zeros, zeros, zeros),
+        Calls(zeros, zeros, zeros, zeros),
         {},
     )
 
@@ -304,7 +304,7 @@ def compute_uncovered_debts(clearing: Clearing) -> Int64Array:
     periods, calls = (*clearing.closed_periods, clearing.open_period), clearing.calls
     debts_micros = sum(period.amounts_micros for period in periods) + clearing.arrears_micros
     is_late = (
-        calls.called_micros if clearing.complete_until_ms >= calls.due_ms else calls.overdue_micros
+        calls.unpaid_micros if clearing.complete_until_ms >= calls.due_ms else calls.overdue_micros
     ) > 0
     unpaid_micros = (debts_micros - clearing.deposits_micros).clip(0) * is_late
     for period in periods if unpaid_micros.any() else ():

@@ -18,6 +18,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     # The energy of the periods that are not cleared stands in for the unknown weights.
     energy_qwh = np.sum([item.energy_qwh for item in (*clearing.closed_periods, clearing.open_period)], 0)
     energy_qwh[roster.topology.member_sites] += 1
+    zeros = np.zeros_like(calls.called_micros)
     return {
         "funds": copy_record(
             funds,
@@ -30,7 +31,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         "clearing": copy_record(
             clearing,
             Clearing,
-            calls=Calls(calls.called_micros, calls.overdue_micros, 0 * calls.called_micros, calls.due_ms),
+            calls=Calls(calls.called_micros, calls.overdue_micros, zeros, zeros, calls.due_ms),
             recurring_micros=clearing.open_period.amounts_micros - funds.held_micros,
             allocations=_estimate_allocations(
                 clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
