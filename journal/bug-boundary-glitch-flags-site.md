@@ -20,4 +20,4 @@
 
 **Still open.** If the load adds more than the error between two readings, the register never falls. The test's meter then shows 30 kWh in one span and 10 kWh in a later one, exactly as for a true peak and pause, so no rule on its readings can bill both right. A register that does fall proves the glitch, but correcting it needs the terms of each measured interval for 90 minutes, also in `statement`. That was not built. The error costs its energy times the two prices' difference and two fees.
 
-It is shown by `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy`, which is expected to fail.
+`test_high_value_that_lasts_beyond_a_boundary_moves_no_energy` shows the first case, and the test after it the second, which bills 70 and 50 kWh for 60 each. Both are expected to fail.

@@ -95,6 +95,18 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     assert billed_wh[:3] == [60_000] * 3
 
 
+@mark_known_bug("a measured interval's terms are not kept, so a later fall cannot correct its bill")
+def test_high_value_that_falls_back_after_a_boundary_moves_no_energy():
+    """The register is 10 kWh high from minute 20 to minute 35, and then falls by 6 kWh."""
+    bench = Bench()
+    for minute in range(65):
+        time_ms = bench.start_ms + minute * MINUTE_MS
+        register_wh = CLEAN_WH[0] + 4000 * minute + 10_000 * (20 <= minute <= 35)
+        bench.commit([bench.meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
+    assert bench.bills[2][0].metered_wh[0] == 60_000
+    assert sum(bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in bench.bills[:4]) == 240_000
+
+
 def start_steady_district(seed=0):
     district = ExactDistrict(seed)
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
