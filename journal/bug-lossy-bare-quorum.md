@@ -32,6 +32,19 @@ Real processes ran through the same device in real time: 31 validators, 62 sites
 
 **Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing.
 
-Forwarding was then built: while `f` peers are down, a validator sent each certificate to its next three peers. In the simulator, whose losses cost up to 200 ms, a round went from 330 to 298 ms with 13 validators (six seeds), and from 447 to 387 ms with 31 (two seeds). Forwarding to all peers gained no more, since batches and bids are lost too. That still misses 300 ms, so it was not kept. A second connection is the next step.
+Forwarding was then built: while `f` peers are down, a validator sent each certificate to its next three peers. In the simulator, whose losses cost up to 200 ms, a round went from 330 to 298 ms with 13 validators (six seeds), and from 447 to 387 ms with 31 (two seeds). Forwarding to all peers gained no more, since batches and bids are lost too. That still misses 300 ms, so it was not kept.
+
+A second connection was then tried in the simulator only: each message between validators arrived by the earlier of two independently lossy paths, at no CPU cost. Fillers were modelled as a repair within 40 ms.
+All runs include 22 ms per round for [the check of every bid's signature](bug-forged-bid-accepted.md), which makes this bug worse. Mean ms per round:
+
+| | 13 validators, four seeds | 31 validators, two seeds |
+| --- | --- | --- |
+| Without loss | 213 | 256 |
+| The test's model of loss | 400 | 511 |
+| Fillers | 257 | 309 |
+| A second connection | 275 | 331 |
+| Both | 224 | 279 |
+
+With 31 validators only both together meet 300 ms, and that before the cost of sending and receiving every message twice. The second connection was not built for real processes.
 
 **Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. `tests/simulator/test_lossy_links.py` is expected to fail; its model of loss has no fillers.
