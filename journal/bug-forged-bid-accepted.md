@@ -21,6 +21,8 @@ The check at publication and the reports that shared it had nothing left to do, 
 | 4,000 sites, one run: cold solve, roll, drift | 14.0, 7.4, 1.6 s | 16.2, 7.7, 1.9 s |
 
 Separate machines, faults and 40,000 sites were not measured. At 55 us per signature, a core of its own needs 4.4 s more for 200 rounds of 400 sites, and 2.2 s for a full round of 40,000.
-That also applies on slow or [lossy links](bug-lossy-bare-quorum.md), where 200 rounds under faults were already near the 60 s. The simulator's fitted `EXECUTION_MS` does not include it.
+That also applies on slow or [lossy links](bug-lossy-bare-quorum.md), where 200 rounds under faults were already near the 60 s.
+The simulator's fitted `EXECUTION_MS` of 16 does not include it. With 52, the figure of a full round on the shared machine, charged to every block, five timing tests miss their limits.
+In them, a leader on a three times slower machine is replaced once, and its long solve does not end in time if all machines are three times slower again. The model was not refitted.
 
 **Tests.** `tests/simulator/test_forged_bids.py`, and `test_bid_with_an_invalid_signature_is_rejected_by_its_own_block` in `tests/market/test_admission.py`. The simulator's ledger checker no longer exempts dishonest sites from this rule.
