@@ -10,6 +10,12 @@
 
 In the test, the load passes the limit by 206 kWh before the battery can charge again, and the battery holds 180 kWh. So either the current interval passes the limit,
 which `test_battery_that_later_intervals_need_still_keeps_the_current_limit` forbids for the same loads, or a later one does, and the brief then allows no schedule.
-Where a later interval has any other relief, the correction plans the whole day and the rolls go on (`tests/market/test_random_districts.py`).
+Where there is other relief, a correction that plans the whole day uses it, and the rolls go on (`tests/market/test_random_districts.py`).
 
-**Test:** `tests/market/test_correction_retries.py`, `test_rolls_continue_after_a_correction_has_drained_a_battery`, expected to fail.
+**A feasible case fails too,** as the corrections tester, a model, found. Another site's missed heat rows make the correction plan a single interval. The battery then values its energy
+at the last prices, and undercuts a process that could have been shed at 0.60. The rolls lack 39 kW.
+
+**Failed attempt:** A steeper cost for leaving the later rows. At 100 times, the rolls still lacked 7 kW. At 10,000 times they went on, but a step that only the battery could cover cost 284 instead of 65.
+A store cannot tell whether a limit needs its later rows.
+
+**Test:** `tests/market/test_correction_retries.py`, `test_rolls_continue_after_a_correction_has_drained_a_battery` and one case of the test after it are expected to fail.

@@ -10,6 +10,11 @@
 
 **Failed attempt.** A fixed reserve of 1/192 was too small for that time, so three retries ended at 256 again.
 
-**Cost.** One or two more attempts, during which about 3 kW more enter the interval's mean. With no retry left, in the interval's last 8 s, or if the shortage is at a limit that is given up, any relief is still published at the maximum price.
+**Cost.** One or two more attempts, during which about 3 kW more enter the interval's mean.
+
+**Still open.** With no retry left, in the interval's last 8 s, or if the shortage is at a limit that is given up, any relief is published at the maximum price.
+A step of 1,200 kW, 14 s before the end, cost its site 39 instead of 16. Failing such a correction gives up its relief (1,008.7 instead of 1,005.8 kW),
+and the bids do not show at which lower price the sites would give the same relief.
 
 **Test.** `tests/market/test_correction_grid_limit.py`, `test_correction_that_lacks_less_than_the_tolerance_publishes_no_scarcity_price`.
+`test_short_correction_without_time_for_a_retry_publishes_no_scarcity_price` is expected to fail.

@@ -86,9 +86,11 @@ def list_violations(seed):
 
     silent_ids = [event.sites[0] for event in scenario.events if isinstance(event, SiteSilent)]
     # No retry raises its fallback: see `test_silent_generator_on_a_congested_feeder_fails_no_roll`.
-    has_silent_generator = any(
-        site.id in silent_ids and isinstance(site.devices[0], Generator) for site in scenario.sites
-    )
+    silent_generators = {
+        index
+        for index, site in enumerate(scenario.sites)
+        if site.id in silent_ids and isinstance(site.devices[0], Generator)
+    }
 
     def check_solve_end(block, transition):
         if (end := transition.outcome.solve_end) is None or end.is_retried:
@@ -100,7 +102,7 @@ def list_violations(seed):
             prices = np.array([plan.prices, *(plan.prices + item for _, item in plan.premiums)])
             if (price := np.abs(prices).max() / PRICE_SCALE) > MAX_PRICE:
                 violations.append(f"{location} published a price of {price:.1f}")
-        elif end.trigger != Trigger.CORRECTION and not has_silent_generator:
+        elif end.trigger != Trigger.CORRECTION and silent_generators.isdisjoint(end.failure.sites):
             violations.append(f"{location} failed: {end.failure}")
 
     district = InProcessDistrict(scenario, parameters, on_block=check_solve_end)

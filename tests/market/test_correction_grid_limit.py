@@ -7,8 +7,10 @@ from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.simulation.events import SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
+from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     GRID,
+    LIMIT_KINDS,
     LIMIT_KW,
     create_limited_scenario,
     list_imports_kw,
@@ -114,3 +116,35 @@ def test_correction_without_any_relief_publishes_no_scarcity_price():
     scenario.forecast.columns["contract"][:] = 950
     district = run_step(scenario, 7.1, 9)
     assert district.state.accounts.positions[scenario.start_interval].power_w[0, 0] <= 950_000
+
+
+def run_late_step(kind, step_kw, remaining_s):
+    """Return the interval's mean flow and the highest published price. The process can shed 390 kW."""
+    prices = []
+
+    def record_prices(_, transition):
+        if schedule := transition.state.schedule:
+            plan = schedule.plan
+            prices.extend((plan.prices + item).max() for item in (0, *dict(plan.premiums).values()))
+
+    step = create_step(step_kw, 30 - remaining_s / 60)
+    district = start_district(kind, (PROCESS,), events=(step,), on_block=record_prices)
+    district.run_until(28.9)
+    run_until(run_until(district, 30.2, spacing_s=1), 31.5, spacing_s=20)
+    return list_imports_kw(district)[1], max(prices) / PRICE_SCALE
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize(("step_kw", "remaining_s"), [(700, 20), (700, 25), (1200, 18), (1200, 20)])
+def test_retry_late_in_the_interval_uses_the_relief_that_is_left(kind, step_kw, remaining_s):
+    flow_kw, price = run_late_step(kind, step_kw, remaining_s)
+    # The plan leaves 10 kW. A reading and two attempts take 11 s.
+    assert flow_kw < LIMIT_KW - 10 + (step_kw * remaining_s - 390 * (remaining_s - 11)) / 900
+    assert price < 1
+
+
+@mark_known_bug("with no time for a retry, the relief is published at the maximum price")
+def test_short_correction_without_time_for_a_retry_publishes_no_scarcity_price():
+    flow_kw, price = run_late_step("grid", 1200, 14)
+    assert flow_kw < 1007
+    assert price < 1

@@ -94,3 +94,22 @@ def test_rolls_continue_after_a_correction_has_drained_a_battery():
     scenario = create_peak_scenario(create_step(550, 10, 15))
     scenario.forecast.columns["price"] = np.tile(np.linspace(0.1, 0.3, 96), 3)
     assert run_step(scenario, 10, 16).state.schedule.plan.first_interval == scenario.start_interval + 2
+
+
+@pytest.mark.parametrize(
+    "has_missed_heat_rows",
+    [False, pytest.param(True, marks=mark_known_bug("a single-interval correction ignores later limits"))],
+)
+def test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need(has_missed_heat_rows):
+    """The process runs for an hour, and the plant needs the battery in the four hours after it."""
+    scenario = add_heat_sites(create_peak_scenario(create_step(550, 54, 60)), "west")
+    for name, values in (("load", [440.0, LIMIT_KW + 40.0, 800.0]), ("process", [1.0, 0.0, 0.0])):
+        scenario.forecast.columns[name] = np.repeat(values, [4, 16, 268])
+    process = replace(
+        scenario.sites[PLANT], id="process", devices=(replace(PROCESS, profile="process", scale_kw=555),)
+    )
+    shortfall = LoadStep(sites=("homes",), market="heat", delta_kw=-400, at_minute=0.5)
+    events = (*scenario.events, *[shortfall] * has_missed_heat_rows)
+    district = run_step(replace(scenario, sites=(*scenario.sites, process), events=events), 54, 61)
+    assert list_imports_kw(district)[3] <= LIMIT_KW
+    assert district.state.schedule.plan.first_interval == scenario.start_interval + 5

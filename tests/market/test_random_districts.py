@@ -5,6 +5,7 @@ import pytest
 from tests.market.random_districts import list_violations
 
 
-@pytest.mark.parametrize("seed", range(16))
+# In the last one, a store spreads the overload of a silent site's fallback over the whole day.
+@pytest.mark.parametrize("seed", [*range(16), 337])
 def test_feasible_district_is_planned_within_its_limits_at_ordinary_prices(seed):
     assert list_violations(seed) == []

@@ -65,3 +65,18 @@ def test_row_within_the_limits_that_contradicts_the_price(district, column, powe
 
 def test_corrected_row_that_contradicts_the_price(district):
     assert "beyond its row and its meter" in judge_changed_row(district, True, 0, -300_000)["corrected"][0]
+
+
+def test_rows_of_an_offer_with_a_price_range_pass(tmp_path):
+    document = builders.build_document()
+    grid = document["sites"][GRID]
+    cheap = grid["devices"][0] | {"name": "cheap", "max_import_kw": 500}
+    grid["devices"] = [cheap, cheap | {"name": "dear", "import_price": 0.5}]
+    document["events"] = [{"type": "site_silent", "sites": [grid["id"]], "at_minute": 3}]
+    district = RecordedDistrict(
+        builders.build_scenario(tmp_path, document, builders.build_rows(row_count=192))
+    )
+    district.run_until(32)
+    verdict = district.judge_schedules()
+    assert verdict.violations == {}
+    assert verdict.counts["offered rows"] >= 2

@@ -22,8 +22,7 @@ def describe_shortage(topology: Topology, solve: Solve, time_ms: int) -> SolveFa
     if solve.margins.unmet_grid_w:
         return SolveFailure(ELECTRICITY, correction.interval, solve.margins.unmet_grid_w)
     zones, power_w = solve.exchange.zones, solve.bids.answers.power_w
-    flow_w = zones.sum_rows(power_w)
-    excess_w = flow_w - flow_w.clip(zones.lower_w, zones.upper_w)
+    excess_w = zones.find_excesses(zones.sum_rows(power_w))
     excess_w[0] = solve.imbalance_w
     is_scarce = 2 * prices[..., 0] * np.sign(excess_w[..., 0]) > solve.exchange.max_price
     is_scarce &= task.is_threatened.any((0, 2))

@@ -37,7 +37,7 @@ from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, 
 from gridquorum.market.metering.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.failures import find_failing_excesses
-from gridquorum.market.solve.solve import CorrectionTask, Phase, Solve
+from gridquorum.market.solve.solve import CorrectionTask, Solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
@@ -237,11 +237,8 @@ def relax_correction(
         base_ppm = max(min(untraded_w, int((limits_w - scheduled_w)[key])), 0) * PPM // excess_w
         share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w - base_ppm
         min_share_ppm += base_ppm
-        if solve.correction and solve.progress.phase == Phase.PUBLISHED:
-            # The retry has less of the interval left, and would again balance only within the tolerance.
-            interval_end_ms = (interval + 1) * INTERVAL_MS
-            share_ppm *= max(interval_end_ms - time_ms - LEAD_MS, 0)
-            share_ppm //= max(interval_end_ms - solve.correction.start_ms, 1)
+        expired_w = _compute_expired_relief_w(state.roster.topology, solve, failure, time_ms)
+        share_ppm -= expired_w * PPM // excess_w
         share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
         retry, lost_limits = replace(retry, share_ppm=base_ppm + share_ppm), [[limit, failure.market]]
     else:
@@ -254,6 +251,17 @@ def relax_correction(
     for limit, market in lost_limits:
         lost_limits_ms[market][limit] = end_ms
     return replace(state, lost_limits_ms=lost_limits_ms), retry if is_retried else None
+
+
+def _compute_expired_relief_w(topology: Topology, solve: Solve, failure: SolveFailure, time_ms: int) -> int:
+    """Return the part of the relief in `solve` that a retry lacks the time for, and a small reserve."""
+    if (correction := solve.correction) is None:
+        return 0
+    sites = topology.member_sites if failure.feeder is None else topology.feeder_sites[failure.feeder]
+    change_w = (correction.expected_w - solve.bids.answers.power_w[..., 0])[sites, failure.market]
+    relief_w = int((change_w * np.sign(failure.imbalance_w)).clip(0).sum())
+    rest_ms = max((correction.interval + 1) * INTERVAL_MS - correction.start_ms, 1)
+    return relief_w * (time_ms + LEAD_MS - correction.start_ms) // rest_ms + MIN_TOLERANCE_W
 
 
 def reopen_limits(state: State, solve: Solve, time_ms: int) -> State:

@@ -1,9 +1,10 @@
-"""A row is marked as cut, which waives its deviation fee, only where a trading limit can have bound it."""
+"""A row is marked as cut, which waives its deviation fee, only where a limit can have bound it."""
 
 import numpy as np
 
 from tests.promises.checker import wire
 from tests.promises.checker.caps import compute_cap_w
+from tests.promises.checker.fallback_cuts import compute_fallback_cuts_w
 
 
 def check_cuts(district, ledger, signed, documents, verdict):
@@ -15,6 +16,12 @@ def check_cuts(district, ledger, signed, documents, verdict):
             continue
         has_correction |= solve.is_correction
         rows = wire.decode_rows(ledger.get_schedule_leaves(solve.last_height) or [])
+        if rows and not solve.is_amendment:
+            cuts_w = compute_fallback_cuts_w(district, signed, solve, rows, previous_rows)
+            marked_cells |= {
+                (site, market, solve.first_interval + column)
+                for site, market, column in np.argwhere(cuts_w).tolist()
+            }
         for row in (row for row in rows if row.is_cut.any()):
             # A correction can make a row count as missed, which the bills do not show.
             previous_row = None if has_correction else previous_rows.get(row.site)

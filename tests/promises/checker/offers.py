@@ -33,15 +33,14 @@ def compute_offered_range_w(district, ledger, signed, solve, site):
     prices = np.roll(wire.convert_prices(summary[2])[0], summary[1] - solve.first_interval)
     errors = np.maximum(PRICE_ERROR_FRACTION * abs(prices), MIN_PRICE_ERROR_MICROS)
     import_prices, export_prices = tariff_prices[0], tariff_prices.min(0)
+    lowest_costs = highest_costs = import_prices, export_prices
+    if signed.has_price_range(site, solve):
+        lowest_costs, highest_costs = (export_prices,) * 2, (import_prices,) * 2
     lowest_w, highest_w = (
-        np.select(
-            [edge > import_prices, edge > export_prices],
-            [-import_w, 0],
-            export_w,
-        )
-        for edge, import_w, export_w in (
-            (prices + errors, limits_w[0], full_export_w),
-            (prices - errors, full_import_w, limits_w[1]),
+        np.select([edge > cost for cost in costs], [-import_w, 0], export_w)
+        for edge, costs, import_w, export_w in (
+            (prices + errors, lowest_costs, limits_w[0], full_export_w),
+            (prices - errors, highest_costs, full_import_w, limits_w[1]),
         )
     )
     range_w = np.array([lowest_w - district.tolerance_w, highest_w + district.tolerance_w])

@@ -7,6 +7,7 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
+from tests.promises.checker.fallback_cuts import compute_fallback_cuts_w
 from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
 
@@ -49,6 +50,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
         ):
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
         _check_feeders(district, solve, rows, in_force_w, signed, verdict)
+        fallback_cuts_w = compute_fallback_cuts_w(district, signed, solve, rows, previous_rows)
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             previous_row = previous_rows and previous_rows[row.site]
@@ -60,7 +62,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
             offered_w = (
                 None if row.round else compute_offered_range_w(district, ledger, signed, solve, row.site)
             )
-            _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict)
+            _check_row(solve, row, previous_row, caps_w, offered_w, fallback_cuts_w, signed, verdict)
         _check_inclusion(solve, rows, timeline.find_excused_sites(ledger, solve), verdict)
         previous_rows, power_w = wire.decode_rows(leaves), np.array([row.power_w for row in rows])
         for interval in list_traded_intervals(ledger, solve):
@@ -81,7 +83,7 @@ def _check_feeders(district, solve, rows, in_force_w, signed, verdict):
             verdict.fail("bounded", f"solve {solve.number} overloads feeder {feeder} by {overload_w} W")
 
 
-def _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict):
+def _check_row(solve, row, previous_row, caps_w, offered_w, fallback_cuts_w, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
     lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
@@ -95,10 +97,7 @@ def _check_row(solve, row, previous_row, caps_w, offered_w, signed, verdict):
         if is_within_range(row.power_w[0], offered_w):
             verdict.count("offered rows")
             expected_w[0] = row.power_w[0]
-        if previous_row and row.is_cut is not None:  # A retry may cut a fallback, but no traded interval.
-            is_untraded = np.arange(-wire.HORIZON, 0) >= previous_row.first_interval - row.first_interval
-            is_reduced = row.power_w == row.power_w.clip(expected_w.clip(max=0), expected_w.clip(0))
-            expected_w = np.where(row.is_cut & is_untraded & is_reduced, row.power_w, expected_w)
+        expected_w -= fallback_cuts_w[row.site]
         if solve.is_correction:  # `check_corrections` checks that value.
             expected_w[:, 0] = row.power_w[:, 0]
             expected_w[:, 1:] *= not solve.is_amendment

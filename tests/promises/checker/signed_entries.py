@@ -137,12 +137,20 @@ class SignedEntries:
         column = solve.first_interval - tariff[3]
         return tariff[6] if column == -1 else wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
 
+    def find_tariff_limits_w(self, site, solve):
+        """Return a grid connection's import and export limit by interval, or None."""
+        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)) is None:
+            return None
+        return np.roll(wire.decode_vector(tariff[5]), tariff[3] - solve.first_interval, 1)
+
     def find_offered_limits_w(self, site, solve):
         """Return the import and the export limit by interval, or None unless the tariff is an offer."""
         tariff = self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)
-        if tariff is None or not any(tariff[9:10]):
-            return None
-        return np.roll(wire.decode_vector(tariff[5]), tariff[3] - solve.first_interval, 1)
+        return self.find_tariff_limits_w(site, solve) if tariff and any(tariff[9:10]) else None
+
+    def has_price_range(self, site, solve):
+        """Whether the prices of the site's tariff only bound its marginal cost."""
+        return any(self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)[11:12])
 
     def list_import_prices(self, interval, max_height):
         """Return the interval's import price in each tariff up to `max_height`."""

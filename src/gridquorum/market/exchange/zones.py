@@ -107,9 +107,13 @@ class Zones(Struct, frozen=True):
             add(0, len(rows), self.site_zones, is_selected, rows, sums)
         return sums
 
+    def find_excesses(self, flow_w: Int64Array) -> Int64Array:
+        """Return how far each flow is above its range, or below it if negative."""
+        return np.asarray(flow_w - flow_w.clip(self.lower_w, self.upper_w))
+
     def find_overloads(self, flow_w: Int64Array) -> Int64Array:
-        """Return how far each flow is above its range, or below it if negative; 0 within the tolerance."""
-        excess_w = flow_w - flow_w.clip(self.lower_w, self.upper_w)
+        """Return the excesses, or 0 within the tolerance."""
+        excess_w = self.find_excesses(flow_w)
         overload_w: Int64Array = excess_w * (
             (excess_w > self.upper_tolerance_w) | (-excess_w > self.lower_tolerance_w)
         )

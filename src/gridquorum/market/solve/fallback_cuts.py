@@ -34,6 +34,8 @@ def plan_fallback_cuts(
     if task.fallback_cut_count >= MAX_FALLBACK_CUT_COUNT or solve.correction or not bids.is_silent.any():
         return None
     excess_w = find_failing_excesses(solve, 0)
+    # A store also spreads an overload into the feeder's slack, where it fails nothing but sets the price.
+    excess_w[1:] = zones.find_excesses(zones.sum_rows(bids.answers.power_w))[1:]
     excess_w *= 2 * solve.exchange.requests.zone_prices * np.sign(excess_w) > solve.exchange.max_price
     # The shift gives way first.
     excess_w[0] = (excess_w[0] + task.shift_w).clip(excess_w[0].clip(max=0), excess_w[0].clip(0))

@@ -46,8 +46,7 @@ def _plan_slack_reduction(
 ) -> tuple[MarginCuts, SolveFailure] | None:
     """A flow that cannot leave a feeder's slack raises the price to its maximum, within the limit."""
     zones, cuts = solve.exchange.zones, solve.task.margin_cuts
-    flow_w = zones.sum_rows(solve.bids.answers.power_w)
-    excess_w = flow_w - flow_w.clip(zones.lower_w, zones.upper_w)
+    excess_w = zones.find_excesses(zones.sum_rows(solve.bids.answers.power_w))
     threshold, cap = compute_price_thresholds(topology)
     # A real cost could otherwise cause a retry of every solve.
     if solve.warm_start and any(np.abs(item).max() > threshold for _, item in solve.warm_start.premiums):
