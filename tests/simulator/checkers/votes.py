@@ -173,7 +173,9 @@ class VoteChecker:
         if abs(lead_ms) > MAX_CLOCK_SKEW_MS:
             return "for a block time far from its clock"
         # The node's clock is under test too. Only f + 1 physical clocks that were ahead may have moved it.
-        skews_ms = sorted(other.clock.max_skew_ms for other in self._cluster.hosts)
+        # That includes replaced validators, since the ledger can stay ahead after their handovers.
+        hosts = (*self._cluster.hosts, *self._cluster.network.replaced_hosts)
+        skews_ms = sorted(other.clock.max_skew_ms for other in hosts)
         max_skew_ms = max(skews_ms[self._quorum - self._committee.size - 1], host.clock.max_skew_ms)
         max_time_ms = self._cluster.scheduler.time_ms + max_skew_ms + MAX_SAMPLE_ERROR_MS + MAX_CLOCK_SKEW_MS
         return "for a block time ahead of the physical clocks" if context.time_ms > max_time_ms else None
