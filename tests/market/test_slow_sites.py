@@ -403,3 +403,20 @@ def test_site_that_delays_its_bids_does_not_make_a_solve_overdue():
     district = start_chp_district([slow], lambda _, result: overdue_marks.append(result.state.is_repeat_due))
     district.run_until(0)
     assert not any(overdue_marks)
+
+
+@pytest.mark.parametrize(
+    "delay_ms", [1900, pytest.param(2500, marks=mark_known_bug("a site that was held is not awaited again"))]
+)
+def test_outage_is_planned_although_a_slow_supplier_was_held_before(delay_ms):
+    """The drift solve does not change the prices of heat, so it ends before the boiler's first answer."""
+    events = (
+        SiteSlow(sites=("boiler",), at_minute=1, delay_ms=delay_ms),
+        LoadStep(sites=("works",), market="electricity", delta_kw=120, at_minute=2),
+        DeviceOutage(sites=("chp",), device_type="chp", at_minute=2.5),
+    )
+    district = start_chp_district(events, None)
+    district.run_until(1)
+    for time_s in range(118, 210):
+        district.run_until(time_s / 60)
+    assert not district.state.schedule.plan.power_w[2].any(), "the failed CHP is still scheduled"
