@@ -37,3 +37,7 @@ A check of a correction's rows alone is empty: rows that ignore the deviation ke
 - `test_more_than_f_equivocators_fork_a_real_district` needs the deceived validator to vote before it fetches the real block. Once behind, it stays behind
   until the ledger is idle. It failed to fork once in 11 runs, on 6 cores shared with two other districts.
   Its two earlier start times forked in five of five runs each, but one run took 108 s. The simulator forks deterministically.
+
+The dashboard's test with two withholding validators failed once, because those still vote with one honest validator, and
+withheld readings make no block due. It now isolates that validator too and begins at a roll, so the halt is certain, and
+its minute is checked exactly.

@@ -42,7 +42,7 @@ READ_STATE_SCRIPT = """() => {
 
 
 def read_halted_state(page, api, labels):
-    """Return the page's texts and the API's values of one time. Two withholders let some blocks pass."""
+    """Return the page's texts and the API's values of one time."""
 
     def read_values():
         answer, validators = api.get_json("v1/district"), api.get_json("v1/validators")["validators"]
@@ -88,7 +88,15 @@ def check_stall_start(answer, elapsed_s):
 @pytest.mark.parametrize("mode", ["crash", "split", "withhold"])
 def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     district = District(tmp_path, SIZE)
-    district.add_events(ValidatorFault(at_minute=6, duration_seconds=200, mode=mode, validators=(0, 1)))
+    # Withheld readings make no block due, but a roll does.
+    minute = 15 if mode == "withhold" else 6
+    faults = [ValidatorFault(at_minute=minute, duration_seconds=200, mode=mode, validators=(0, 1))]
+    if mode == "withhold":
+        # Both still vote with validator 2, so only its isolation makes the halt certain.
+        faults.insert(
+            0, ValidatorFault(at_minute=minute, duration_seconds=200, mode="split", validators=(2,))
+        )
+    district.add_events(*faults)
     # Validators that withhold ignore half of all clients, by their random keys. Such a gateway
     # cannot tell a halt from a fault of its own network, unless both other validators report one.
     labels = "Halted since|No quorum, last block" if mode == "withhold" else "Halted since"
@@ -104,10 +112,7 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
                 assert stall_time == "00:06", "the fault begins in minute 6"
                 assert is_answered == (mode == "split")
             else:
-                # Both still vote with one honest validator, so the halt begins with the reading after the
-                # last block. A skip of one reading period from late in a minute can pass two minute marks.
-                minutes = range(max(6, int(time[3:])), int(time[3:]) + 3)
-                assert not stall_time or stall_time in [f"00:{minute:02}" for minute in minutes]
+                assert stall_time in ("", "00:15"), "the fault begins in minute 15"
                 if not is_answered:
                     expected_labels.add(f"No quorum, last block {time}")
             assert state["label"] in expected_labels
