@@ -17,7 +17,7 @@ from tests.market.test_corrections import list_corrections, run_until
 OFFICE, GRID = 1, 3
 
 
-def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000):
+def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000):
     """Return the import in the second interval, and the final failures of that interval's corrections."""
     sites = [
         create_site("factory", create_load(600), electricity=(1000, 0)),
@@ -25,7 +25,7 @@ def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000):
         create_site("plant", Generator("electricity", plant_kw, 0.3), electricity=(10, 1500)),
     ]
     limits = FlowLimits(limit_kw, supply_limit_kw)
-    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, 3000)))
+    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw)))
     district = InProcessDistrict(
         replace(
             create_scenario([1], feeder_loss_fraction=0.02),
@@ -74,6 +74,15 @@ def test_limit_out_of_reach_is_reported(kind, limit_kw, plant_kw, has_departure)
     import_kw, failures = run_district(kind, limit_kw, plant_kw, has_departure)
     assert import_kw > limit_kw + 5
     assert failures
+
+
+@pytest.mark.parametrize("export_kw", [0, 100])
+def test_feeder_reverses_as_far_as_the_grid_takes_exports(export_kw):
+    import_kw, failures = run_district("feeder", 200, 1500, has_departure=True, export_kw=export_kw)
+    # The departed site draws 400 kW, and the losses are about 33 kW.
+    assert import_kw == pytest.approx(433 - export_kw, abs=5)
+    assert {failure.feeder_name for failure in failures} == {"feeder"}
+    assert failures[0].imbalance_w == pytest.approx(1000 * (import_kw - 200), abs=5000)
 
 
 @mark_known_bug("the rows would have to sum to an export that the grid connection does not make")

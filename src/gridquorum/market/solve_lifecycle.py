@@ -29,6 +29,7 @@ from gridquorum.market.credit.ranges import (
     measure_range,
 )
 from gridquorum.market.exchange.update import WarmStart, start_exchange
+from gridquorum.market.feeder_reversals import attribute_imbalance
 from gridquorum.market.grid_offers import create_grid_offer
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
@@ -318,7 +319,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         retry, failure = fallback_cuts
         state = _open_solve(state, block, retry)
     elif shortage := describe_shortage(state.roster.topology, solve, block.time_ms):
-        failure, solve = _name_feeder(state, shortage), structs.replace(solve, failure_cause=shortage.cause)
+        failure = _name_feeder(state, attribute_imbalance(solve, shortage))
+        solve = structs.replace(solve, failure_cause=shortage.cause)
         state = _retry_infeasible(
             structs.replace(state, after_failure_ms=block.time_ms + 1), solve, failure, block
         )
@@ -383,7 +385,7 @@ def _keep_held_cuts(old: Plan, new: Plan, is_silent: Mask) -> Plan:
 def _describe_failure(state: State, solve: Solve) -> SolveFailure | None:
     tolerance_w = state.roster.parameters.balance_tolerance_w
     failure = describe_failure(solve, _compute_standing_vectors(state, solve.task), tolerance_w)
-    return failure and _name_feeder(state, failure)
+    return failure and _name_feeder(state, attribute_imbalance(solve, failure))
 
 
 def _name_feeder(state: State, failure: SolveFailure) -> SolveFailure:
