@@ -75,7 +75,8 @@ def test_expected_mean_has_no_supply_before_the_correction(delay_s):
 def test_delay_does_not_excuse_a_later_withdrawal(delay_s):
     outage = DeviceOutage(("standby",), "generator", at_minute=(STEP_S + 10 + delay_s) / 60)
     district, _ = run_delayed_correction(delay_s, 49, events=[outage])
-    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+    # The fine is 1,939 if no supply counts as late, and only a few of the 43 s sold are late.
+    assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 1500
 
 
 @mark_known_bug("a correction's rows assume new set-points 3 s after its solve has opened")

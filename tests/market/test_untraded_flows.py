@@ -12,13 +12,13 @@ from gridquorum.site.specification import Generator
 from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
-from tests.market.test_corrections import list_corrections, run_until
+from tests.market.test_corrections import list_corrections, run_until, sum_lines
 
 OFFICE, GRID = 1, 3
 
 
-def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000):
-    """Return the import in the second interval, and the final failures of that interval's corrections."""
+def run_two_intervals(kind, limit_kw, plant_kw, has_departure, supply_limit_kw, export_kw):
+    """Return the grid connection's bill for the second interval, and that interval's corrections."""
     sites = [
         create_site("factory", create_load(600), electricity=(1000, 0)),
         create_site("office", create_load(400), electricity=(1000, 0)),
@@ -42,7 +42,13 @@ def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, 
     old_count = len(list_corrections(district))
     ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
     district.run_until(33)
-    import_kw = -4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] / 1000
+    return district.bills[1][1][GRID], ends
+
+
+def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000):
+    """Return the import in the second interval, and the final failures of that interval's corrections."""
+    bill, ends = run_two_intervals(kind, limit_kw, plant_kw, has_departure, supply_limit_kw, export_kw)
+    import_kw = -4 * bill.metered_wh[ELECTRICITY] / 1000
     # Between two limits of 0, every rounding error is an excess.
     assert len(ends) < 15 or limit_kw == supply_limit_kw == 0
     return import_kw, [end.failure for end in ends if end.failure and not end.is_retried]
@@ -88,3 +94,12 @@ def test_feeder_reverses_as_far_as_the_grid_takes_exports(export_kw):
 @mark_known_bug("the rows would have to sum to an export that the grid connection does not make")
 def test_grid_contract_below_a_departed_site_s_draw_is_kept():
     assert run_district("grid", 200, 1500, has_departure=True)[0] <= 200
+
+
+@pytest.mark.parametrize(
+    "export_kw", [0, pytest.param(100, marks=mark_known_bug("reversed rows set the export price"))]
+)
+def test_grid_connection_earns_its_import_price_beside_a_reversed_feeder(export_kw):
+    bill, _ = run_two_intervals("feeder", 200, 1500, True, 2000, export_kw)
+    # The import price is 0.2 per kWh, which is 200 micros per Wh.
+    assert sum_lines(bill) == pytest.approx(200 * bill.metered_wh[ELECTRICITY], rel=0.02)
