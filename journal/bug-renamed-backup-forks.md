@@ -6,7 +6,7 @@
 
 **Cause.** A copy was detected by a ctime that is over 1 s later than the marker's update. A running validator updates the marker every second, so nearly all its backups are within that tolerance, and renaming a directory changes no ctime within it.
 
-**Fix.** A witness is installed only if its blocks could be allocated. So one that has neither those nor the recorded birth time is a copy. Without a witness, a marker is a copy if it was created after the update that it records.
+**Fix.** A witness is installed only if its blocks could be allocated. Without those blocks, a directory is a copy if its marker was created after the update that it records, or its witness before. A wider rule [halted the ledger on btrfs](bug-btrfs-power-loss-counts-as-copy.md).
 
 **Option that was dropped, on paper.** Recording the marker's inode number. Some network file systems renumber inodes at each mount, so a power loss would halt the ledger.
 

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from gridquorum.validator.hosting import inode_witness
+from gridquorum.validator.hosting import copy_detection, inode_witness
 from gridquorum.validator.hosting.copy_detection import (
     MARKER_NAME,
     OFFSET_TOLERANCE_S,
@@ -131,9 +131,12 @@ def test_fresh_backup_that_is_renamed_into_place_is_detected(
     if not has_fallocate:
         monkeypatch.setattr(inode_witness._libc, "fallocate64", lambda *_: -1)
     (data := tmp_path / "data").mkdir()
+    # A stall of this test must not reveal the copy by its ctimes.
+    monkeypatch.setattr(copy_detection, "OFFSET_TOLERANCE_S", 50.0)
     for _ in range(1 + is_refresh):
-        update_marker(data)
         # More than a tick of the file system's clock.
+        time.sleep(0.05)
+        update_marker(data)
         time.sleep(0.05)
         subprocess.run(["cp", "-a", "data/.", "backup"], cwd=tmp_path, check=True)
     assert not is_directory_copied(data)
@@ -155,4 +158,28 @@ def test_crash_between_the_witness_and_the_marker_is_no_copy(tmp_path):
     update_marker(tmp_path)
     time.sleep(0.05)
     inode_witness.replace_witness(tmp_path)
+    assert not is_directory_copied(tmp_path)
+
+
+@pytest.mark.parametrize("update_count", [1, 2])
+@pytest.mark.parametrize("witness_state", ["later", "zero_birth_time", "absent"])
+def test_power_loss_that_damages_the_witness_is_no_copy(tmp_path, monkeypatch, witness_state, update_count):
+    """btrfs replays a new witness without its blocks, but not the marker's new mtime."""
+
+    def replace_witness_slowly(directory):
+        inode_witness.replace_witness(directory)
+        # More than a tick of the file system's clock.
+        time.sleep(0.05)
+
+    def read_birth_time_ns(path, read=inode_witness.read_birth_time_ns):
+        return 0 if path.name == inode_witness.WITNESS_NAME else read(path)
+
+    monkeypatch.setattr(copy_detection, "replace_witness", replace_witness_slowly)
+    for _ in range(update_count):
+        update_marker(tmp_path)
+    (path := tmp_path / inode_witness.WITNESS_NAME).unlink()
+    if witness_state != "absent":
+        path.touch()
+    if witness_state == "zero_birth_time":
+        monkeypatch.setattr(inode_witness, "read_birth_time_ns", read_birth_time_ns)
     assert not is_directory_copied(tmp_path)

@@ -12,7 +12,8 @@ That directory alone would miss a `cp -R` over the existing files.
 of a witness (`inode_witness.py`). While it does, the directory is no copy, whatever the ctimes are.
 
 A copy that is made just after an update has an offset within the tolerance, and keeps it if its directory is
-renamed. Its witness lacks the blocks; and without a witness, its marker is younger than that update.
+renamed. Its witness lacks the blocks, but so can an original's after a power loss. The birth times differ:
+a new copy's marker is younger than that update, and the witness of an overwritten copy is older.
 """
 
 import logging
@@ -41,18 +42,31 @@ def is_directory_copied(directory: Path) -> bool:
     except FileNotFoundError:
         return False
     update_time_ns = status.st_mtime_ns + _MTIME_OFFSET_NS
-    if witness := read_witness(directory):
-        is_current = witness.birth_time_ns == update_time_ns
-        # If only one property holds, a crash may have interrupted an update, and the ctimes decide.
-        if witness.has_blocks == is_current:
-            return not is_current
-    elif update_time_ns < (read_birth_time_ns(directory / MARKER_NAME) or 0) <= status.st_ctime_ns:
+    witness = read_witness(directory)
+    if witness and witness.has_blocks:
+        if witness.birth_time_ns == update_time_ns:
+            return False
+    elif _is_marker_younger_than_update(directory) or (
+        witness and not _may_be_replayed(directory, witness.birth_time_ns, update_time_ns)
+    ):
         return True
     with suppress(FileNotFoundError):
         directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
         if directory_status.st_mtime_ns == status.st_mtime_ns and not _has_offset_changed(directory_status):
             return False
     return _has_offset_changed(status)
+
+
+def _is_marker_younger_than_update(directory: Path) -> bool:
+    status, birth_time_ns = (directory / MARKER_NAME).stat(), read_birth_time_ns(directory / MARKER_NAME)
+    return status.st_mtime_ns + _MTIME_OFFSET_NS < (birth_time_ns or 0) <= status.st_ctime_ns
+
+
+def _may_be_replayed(directory: Path, witness_time_ns: int | None, update_time_ns: int) -> bool:
+    """After a power loss, btrfs replays a later witness without its blocks. Its birth time may be invalid."""
+    if witness_time_ns is None:
+        return False
+    return not (read_birth_time_ns(directory) or 1) <= witness_time_ns < update_time_ns
 
 
 def _has_offset_changed(status: os.stat_result) -> bool:
@@ -92,7 +106,9 @@ def update_marker(directory: Path) -> None:
     """Call periodically and after the last vote, so that every earlier backup has another mtime."""
     # A stall between reading the clock and setting an mtime leaves the offset of a copy.
     for _ in range(MAX_UPDATE_ATTEMPT_COUNT):
-        if not any(map(_has_offset_changed, _write_markers(directory))):
+        has_stalled = any(map(_has_offset_changed, _write_markers(directory)))
+        # A new marker is created after its witness, and would count as a copy if that were lost.
+        if not has_stalled and not _is_marker_younger_than_update(directory):
             return
 
 

@@ -31,7 +31,7 @@ class Witness(NamedTuple):
 
 
 def replace_witness(directory: Path) -> None:
-    """Leave no witness where the blocks cannot be allocated, so that only a copy has one without them."""
+    """Leave no witness where the blocks cannot be allocated, since one without them suggests a copy."""
     path, temporary_path = directory / WITNESS_NAME, directory / f".{WITNESS_NAME}"
     with suppress(OSError):
         temporary_path.unlink(missing_ok=True)
