@@ -1,4 +1,4 @@
-# A slow supplier that was held is not awaited by a solve that needs it
+# A slow supplier that was held was not awaited by a solve that needs it
 
 **Found by** the tester of the solves' fixes, a model, with real agents in one process. Two runs on real processes with a delayed link did not show it.
 
@@ -8,7 +8,8 @@ and the CHP stayed scheduled for 800 s, until the next roll. With 1.9 s, the out
 **Cause.** `list_lost_suppliers` awaits a large supplier only if it is expected, and its market's prices change. The boiler's agent had spent its requests of the interval on solves that changed no price of heat,
 so it was no longer expected.
 
-**Attempt.** Awaiting an unexpected large supplier as well, if the solve is infeasible, passed the test below and the other tests of slow and silent sites. Each infeasible solve beside a supplier that is really down would then
-take 10 s more. It is not applied, since the other market tests and the live tests were not run with it.
+**Fix.** An infeasible solve also awaits a large supplier that is not expected.
 
-**Test.** `tests/market/test_slow_sites.py`, `test_outage_is_planned_although_a_slow_supplier_was_held_before[2500]`, is expected to fail.
+**Cost.** Each infeasible solve beside a supplier that is really down takes 10 s more.
+
+**Test.** `tests/market/test_slow_sites.py`, `test_outage_is_planned_although_a_slow_supplier_was_held_before`.

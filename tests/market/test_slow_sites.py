@@ -405,9 +405,7 @@ def test_site_that_delays_its_bids_does_not_make_a_solve_overdue():
     assert not any(overdue_marks)
 
 
-@pytest.mark.parametrize(
-    "delay_ms", [1900, pytest.param(2500, marks=mark_known_bug("a site that was held is not awaited again"))]
-)
+@pytest.mark.parametrize("delay_ms", [1900, 2500])
 def test_outage_is_planned_although_a_slow_supplier_was_held_before(delay_ms):
     """The drift solve does not change the prices of heat, so it ends before the boiler's first answer."""
     events = (

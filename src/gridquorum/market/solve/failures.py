@@ -122,6 +122,8 @@ def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
     is_needed = is_changed | solve.is_at_offer[:, None]
     is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_needed).any(1)
     was_present = participation.is_expected | (participation.heard_rounds > 0)
+    # A slow supplier stops being expected like a dead one, but a shortage is worth the wait for it.
+    was_present |= solve.failure_cause == FailureCause.INFEASIBLE
     return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
 
 
