@@ -7,13 +7,14 @@ from msgspec import structs
 from gridquorum import market
 from gridquorum.market.solve.admission import EVIDENCE_ROUND_COUNT
 from gridquorum.protocol.encoding import decode_vector32, encode_vector32
-from gridquorum.protocol.entries import parse_entry, sign_entry
+from gridquorum.protocol.entries import Entry, parse_entry, sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback, Rejoin, VoteEvidence
 from gridquorum.protocol.units import VECTOR_SHAPE
 from gridquorum.protocol.votes import Statement, VoteKind
-from tests.market.district import FIRST_INTERVAL, LIMIT_W, District, create_key
+from tests.market.district import FIRST_INTERVAL, LIMIT_W, ROUND_MS, District, create_key
 
 
 @pytest.fixture
@@ -226,3 +227,39 @@ def test_vote_evidence_is_verified_and_flagged_once():
     outcome = district.commit(entries)
     assert get_reasons(outcome) == [Reason.INVALID_EVIDENCE, Reason.INVALID_EVIDENCE, Reason.REPLAY]
     assert [(flag.validator, flag.rule) for flag in outcome.flags] == [(1, "vote_equivocation")]
+
+
+def test_padding_a_block_with_forgeries_adds_no_signature_checks(district, monkeypatch):
+    forgeries = []
+    for _ in range(3):
+        district.commit(district.create_bids(excluded=[2]))
+        forgeries += [break_signature(district.create_bid(2, power_w)) for power_w in range(20)]
+    entries = EntryTable.from_entries([*district.create_bids(excluded=[2]), *forgeries])
+    checked_digests, is_signature_valid = [], Entry.is_signature_valid
+
+    def check_entry(entry, fingerprint):
+        checked_digests.append(entry.digest)
+        return is_signature_valid(entry, fingerprint)
+
+    def check_table(table, indexes, fingerprint):
+        return np.array([check_entry(table[index], fingerprint) for index in indexes.tolist()], np.bool_)
+
+    monkeypatch.setattr(Entry, "is_signature_valid", check_entry)
+    time_ms = district.time_ms + ROUND_MS
+    block = market.BlockInput(district.height + 1, 0, time_ms, True, entries, frozenset(), check_table)
+    outcome = market.execute_block(district.state, block).outcome
+    assert (get_flags(outcome), len(outcome.rejections)) == ([(2, "bad_signature")], len(forgeries))
+    assert len(checked_digests) == len(district.sites)
+
+
+def test_forger_keeps_its_last_signed_vector_in_an_overdue_solve(district):
+    district.commit(district.create_bids())
+    while not district.state.solve.is_past_closing_deadline:
+        district.commit(elapsed_ms=5000, closes_round=False)
+    signed_bid = district.create_bid(2)
+    district.commit([*district.create_bids(excluded=[2]), signed_bid])
+    outcome = district.commit([*district.create_bids(excluded=[2]), break_signature(district.create_bid(2))])
+    assert get_flags(outcome) == [(2, "bad_signature")]
+    assert district.run_solve().failure is None
+    row = district.get_rows()[2]
+    assert (row.round, row.power_w) == (signed_bid.payload.round, signed_bid.payload.power_w)

@@ -277,6 +277,10 @@ def exceed_bounds(bid):
     bid[3:5] = bid[3] + 1, np.full(2 * wire.HORIZON, 1 << 30, "<i4").tobytes()
 
 
+def advance_round(bid):
+    bid[3] += 1
+
+
 def advance_sequence(reading):
     reading[1] += 1
 
@@ -291,6 +295,7 @@ def turn_register_back(reading):
         (wire.BID_TAG, lambda bid: None, "is a replay"),
         (wire.BID_TAG, lambda bid: bytes(32), "has another key"),
         (wire.BID_TAG, exceed_bounds, "exceeds its signed bounds"),
+        (wire.BID_TAG, advance_round, "has an invalid signature"),
         (wire.READING_TAG, lambda reading: None, "is a replay"),
         (wire.READING_TAG, advance_sequence, "is not signed by a meter"),
     ],
@@ -352,15 +357,6 @@ def test_tampering_without_a_flag(history, monkeypatch):
     assert find_violations(history) == {"caught"}
     monkeypatch.setattr(wire.Header, "flags", [wire.Flag(3, "meter_forgery", None)])
     assert "caught" not in find_violations(history)
-
-
-def test_forged_last_bid_needs_a_flag_in_its_own_solve(history):
-    def advance_round(bid):
-        bid[3] += 1
-
-    verdict = judge_history(history, create_ledger=accept_entry(wire.BID_TAG, advance_round))
-    assert "is forged, without a flag" in verdict.violations["caught"][0]
-    assert verdict.counts["unflagged forgeries"] == 1
 
 
 def test_flag_for_a_forgery_needs_a_forged_bid(history):

@@ -10,7 +10,6 @@ from tests.promises.checker.timeline import HONEST_SITE_MODES, METER_MODES
 
 MINUTE_MS, HOUR_MS = 60_000, 3_600_000
 ROUNDING_ALLOWANCE_WH = 2
-MAX_STALE_ROUND_COUNT = 12
 # The attacks that a site's own entries prove, and the block time within which each gets its flag.
 RULE_AND_MINUTES_BY_MODE = {
     "out_of_bounds": ("out_of_bounds", 20),
@@ -22,8 +21,9 @@ METER_RULES = {"meter_rollback", "meter_equivocation", "meter_forgery"}
 BID_RULES = {"out_of_bounds", "non_convex", "equivocation", "bad_signature", "replay"}
 
 
-def check_accepted_bids(district, ledger, signed, verdict):
-    """A signature is checked only for a published row, because a MAC can admit a bid."""
+def check_accepted_bids(district, history, ledger, signed, verdict):
+    # The simulated sites signed these, which saves most signature checks.
+    sent_digests = {record.entry_digest for record in history["BidSigned"]}
     last_rounds = {}
     for solve in ledger.solves.values():
         bounds_w = [signed.get_bounds_w(site, solve.first_height) for site in range(len(district.sites))]
@@ -40,6 +40,10 @@ def check_accepted_bids(district, ledger, signed, verdict):
                     verdict.fail("admitted", f"{location} exceeds its signed bounds")
                 if number != solve.number or round_number <= last_rounds.get((site, number), 0):
                     verdict.fail("admitted", f"{location} is a replay")
+                if not (
+                    wire.hash_leaf(entry) in sent_digests or district.is_entry_signed_by(entry, entry[:32])
+                ):
+                    verdict.fail("admitted", f"{location} has an invalid signature")
                 last_rounds[site, number] = round_number
 
 
@@ -129,22 +133,12 @@ def check_flagged_attacks(ledger, timeline, verdict):
 
 
 def check_forged_bids(district, ledger, verdict):
-    """A published solve flags each site whose last accepted bid is forged, and only sites that forged one."""
+    """A solve flags only the sites that have a bid with an invalid signature in its blocks."""
     for solve in ledger.solves.values():
         heights = range(solve.first_height + 1, (solve.last_height or len(ledger.blocks)) + 1)
         blocks = [ledger.blocks[height] for height in heights]
         flags = [flag for block in blocks for flag in block.header.flags]
         flagged_sites = {flag.site for flag in flags if flag.rule == "bad_signature"}
-        last_entries = dict(list_accepted_bids(ledger, solve)) if solve.is_published else {}
-        for site, entry in last_entries.items():
-            if not district.is_entry_signed_by(entry, district.sites[site].key):
-                verdict.count("caught")
-                verdict.count("unflagged forgeries", site not in flagged_sites)
-                # A violation, or a shortage that a stale bid adds to, discards the bid before it is checked.
-                is_stale = decode(entry[96:])[3] < solve.round_count - MAX_STALE_ROUND_COUNT
-                if not is_stale and all(flag.site != site for flag in flags):
-                    text = f"site {site}'s last bid of solve {solve.number} is forged, without a flag"
-                    verdict.fail("caught", text)
         for site in flagged_sites:
             key = district.sites[site].key
             entries = (entry for block in blocks for entry in block.entries if entry[:32] == key)
@@ -152,16 +146,6 @@ def check_forged_bids(district, ledger, verdict):
                 verdict.fail(
                     "blameless", f"site {site} has `bad_signature` in solve {solve.number}, but forged no bid"
                 )
-
-
-def list_accepted_bids(ledger, solve):
-    """Return the site and the entry of each bid of the ended `solve`, in the ledger's order."""
-    heights = range(solve.first_height + 1, solve.last_height + 1)
-    return [
-        (fields[0], entry)
-        for height in heights
-        for entry, fields in _list_accepted(ledger, height, wire.BID_TAG)
-    ]
 
 
 def _list_accepted(ledger, height, tag):

@@ -147,7 +147,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_inter
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
     check_accounts(district, ledger, signed, documents, timeline, verdict)
     corrections.check_corrections(district, ledger, signed, timeline, verdict)
-    tampering.check_accepted_bids(district, ledger, signed, verdict)
+    tampering.check_accepted_bids(district, history, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)
     tampering.check_flagged_members(ledger, timeline, verdict)
     tampering.check_flagged_attacks(ledger, timeline, verdict)
