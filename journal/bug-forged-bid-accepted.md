@@ -24,5 +24,7 @@ Separate machines, faults and 40,000 sites were not measured. At 55 us per signa
 That also applies on slow or [lossy links](bug-lossy-bare-quorum.md), where 200 rounds under faults were already near the 60 s.
 The simulator's fitted `EXECUTION_MS` of 16 does not include it. With 52, the figure of a full round on the shared machine, charged to every block, five timing tests miss their limits.
 In them, a leader on a three times slower machine is replaced once, and its long solve does not end in time if all machines are three times slower again. The model was not refitted.
+If 36 ms are charged only for a full round's bids that a validator has not checked yet, the tests of long solves and slow validators pass. Two in `test_down_validators.py` miss limits that are no promises: two blocks within 1 s, and the number of tagged votes.
 
 **Tests.** `tests/simulator/test_forged_bids.py`, and `test_bid_with_an_invalid_signature_is_rejected_by_its_own_block` in `tests/market/test_admission.py`. The simulator's ledger checker no longer exempts dishonest sites from this rule.
+The promise checker requires a valid signature of every accepted bid. `test_admission.py` also counts the checks of a padded block, and covers a forger in an overdue solve.

@@ -8,12 +8,14 @@ import pytest
 
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.cases import Dispute
+from gridquorum.protocol.changes import Proposal, SiteExit
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import ProposalApproval
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.relay import Relay
-from gridquorum.validator.limits import Limits
+from gridquorum.validator.limits import Limits, compute_charged_batch_size, get_entry_weight
 from gridquorum.validator.messages import BatchMessage
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
@@ -66,3 +68,10 @@ def test_honest_relay_stays_within_its_peers_byte_budget():
             sent_entries += relayed.batch.entries
             relay.record_block(create_block((relayed.batch,)), ())
     assert Counter(sent_entries) == Counter(entries)
+
+
+def test_approval_is_charged_like_the_proposal_that_it_executes():
+    proposal, key = Proposal(SiteExit(1), 1), SigningKey.generate()
+    entries = [sign_entry(payload, key, DISTRICT) for payload in (proposal, ProposalApproval(0, proposal))]
+    assert get_entry_weight(entries[0]) == get_entry_weight(entries[1])
+    assert [compute_charged_batch_size(Batch(0, 0, (entry.data,))) for entry in entries] == [8192, 8192]

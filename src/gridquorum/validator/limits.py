@@ -8,7 +8,7 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_scanner import KIND
-from gridquorum.protocol.payloads import VoteEvidence
+from gridquorum.protocol.payloads import ProposalApproval, VoteEvidence
 from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 
@@ -24,7 +24,7 @@ _MAX_WAIT_FACTOR: Final = 2.5
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
-_COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal)
+_COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal, ProposalApproval)
 _COSTLY_KINDS: Final = tuple(item.__struct_config__.tag for item in _COSTLY_PAYLOAD_TYPES)
 _COSTLY_ENTRY_WEIGHT: Final = 16
 # In pools and blocks a unit of weight counts as at least this, so their sizes also bound the execution time.
