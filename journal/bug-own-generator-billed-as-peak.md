@@ -10,6 +10,8 @@
 
 **Cost.** One more tariff after such a solve.
 
-**Limit.** An agent that stops between its bid and the publication, and so loses the plan, does not revise its tariff.
+**Second fix.** The tester of the market's fixes, a model, confirmed that an agent which restarts between its bid and that tariff still had 300 kW billed. If a grid site with other devices adopts its own bid without the plan, it now asks for a solve, whose tariff replaces the terms. That costs one solve after each restart of such a site.
+
+**Open.** If the agent returns only after the solve's first interval has begun, that interval keeps the first bid's terms. No solve plans it any more, and no meter or stored record shows when the generator started.
 
 **Tests.** `tests/market/test_own_generator_bills.py`.

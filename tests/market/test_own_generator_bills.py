@@ -7,10 +7,11 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.attacks.test_money import sum_lines
+from tests.known_bugs import mark_known_bug
 from tests.market import limited_district
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_correction_retries import run_step
-from tests.market.test_corrections import create_step, list_corrections
+from tests.market.test_corrections import create_step, list_corrections, restart_agent
 
 
 def get_peak_w(district):
@@ -19,19 +20,63 @@ def get_peak_w(district):
     return peak.excess_w
 
 
-def test_generator_that_a_solve_starts_is_no_import():
-    """From minute 15 on, the works draws 700 kW, of which the generator supplies 300 kW."""
+def start_outage_district(outage_minute):
+    """From minute 15 on, the works draws 700 kW, of which the grid site's generator supplies 300 kW."""
+    load = create_load(700, profile="load")
     grid = create_grid_site(1000, 0, peak_charge_per_kw=12, base_peak_kw=400).devices[0]
     sites = (
         create_site("grid", grid, Generator("electricity", 400, 0.5), electricity=(0, 1000)),
-        create_site("works", create_load(700), Generator("electricity", 400, 0.01), electricity=(1200, 0)),
+        create_site("works", load, Generator("electricity", 400, 0.01), electricity=(1200, 0)),
     )
-    district = start_district(sites, [DeviceOutage(("works",), "generator", at_minute=14.9)])
+    outage = DeviceOutage(("works",), "generator", at_minute=outage_minute)
+    return start_district(sites, [outage], {"load": [outage_minute > 14] + [1] * 95})
+
+
+def test_generator_that_a_solve_starts_is_no_import():
+    district = start_outage_district(14.9)
     district.run_until(31)
     assert district.bills[-1][1][0].metered_wh[0] == pytest.approx(-700_000 / 4, rel=0.01)
     assert get_peak_w(district) == pytest.approx(0, abs=5_000)
     rent = sum_lines(district, 0, LineKind.RENT, bills=slice(-1, None))
     assert rent == pytest.approx(100 / 4 * (0.5 - 0.2), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    "restart_minute", [6, pytest.param(15, marks=mark_known_bug("no solve plans an interval that has begun"))]
+)
+def test_generator_is_no_import_after_a_restart_between_bid_and_publication(restart_minute):
+    district = start_outage_district(5)
+    district.run_until(4.9)
+    agent = district.agents[0]
+    agent.adopt_row = lambda *_: False
+    district.run_until(5.5)
+    agent.request_solve = agent.answer_request = lambda *_: []
+    district.run_until(restart_minute)
+    restart_agent(district, 0, agent.controller.update_record())
+    district.run_until(31)
+    assert district.bills[-1][1][0].metered_wh[0] == pytest.approx(-700_000 / 4, rel=0.01)
+    assert get_peak_w(district) == pytest.approx(0, abs=5_000)
+
+
+@pytest.mark.parametrize("method_name", ["update_tariff", "revise_tariff"])
+def test_device_that_is_added_between_a_bid_and_its_tariff_is_declared(method_name):
+    """A device is added once the forecast has its column, which can happen at any time in a solve."""
+    district = start_outage_district(5)
+    district.run_until(4.9)
+    agent, solve_count = district.agents[0], len(district.solve_ends)
+    site = agent.planner.specification
+
+    def add_device():
+        if method_name == "update_tariff" or len(district.solve_ends) > solve_count:
+            delattr(agent, method_name)
+            devices = create_load(0), *site.devices
+            agent.controller.set_devices(replace(site, devices=devices), ["load", "0", "1"])
+        return getattr(type(agent), method_name)(agent)
+
+    setattr(agent, method_name, add_device)
+    district.run_until(31)
+    assert len(agent.planner.timelines) == 3
+    assert get_peak_w(district) == pytest.approx(0, abs=5_000)
 
 
 @pytest.mark.parametrize("later_steps", [(), (create_step(100, 25, 30),)], ids=["one", "two"])

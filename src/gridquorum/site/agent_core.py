@@ -36,7 +36,7 @@ from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
 from gridquorum.site.problem import W_PER_KW, Remainder
-from gridquorum.site.tariff import create_tariff, has_changed_controls, select_own_controls
+from gridquorum.site.tariff import create_tariff, has_changed_controls, has_own_devices, select_own_controls
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
 # connection's width.
@@ -242,6 +242,9 @@ class AgentCore:
             self._published_plan = plan if schedule.solve == self._tariff_solve else None
             if plan is not None and plan.problem.remainder is not None and self.planner.has_grid:
                 self._correction_plan = plan
+        if not (row.is_held or self._has_current_devices(plan)) and has_own_devices(self.planner):
+            # `revise_tariff` has no plan to declare, so a new solve must replace the terms of the first bid.
+            self.controller.record.needs_solve = True
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
             commitment = create_commitment(schedule, row, plan, self.controller.record.correction_bid)
             self.controller.adopt_commitment(commitment, plan)
@@ -253,6 +256,10 @@ class AgentCore:
         if plan is not None and plan.problem.remainder is None and prices is not None:
             self.planner.record_own_row(row.first_interval, power_w, prices, self._shift_w)
         return True
+
+    def _has_current_devices(self, plan: LocalPlan | None) -> bool:
+        """False if a restart has lost `plan`, or if the devices were edited after its inputs were frozen."""
+        return plan is not None and plan.problem.specification is self.planner.specification
 
     @property
     def _is_balancing(self) -> bool:
@@ -307,6 +314,8 @@ class AgentCore:
         (solve, _), _, plan = self._unsigned_plan
         if solve == self._tariff_solve:
             return self._withdraw_outdated_offer(plan)
+        if not self._has_current_devices(plan):
+            return None
         self._tariff_solve, self._published_plan = solve, None
         self._offer_controls_kw = select_own_controls(self.planner, plan) if self.planner.has_grid else {}
         return self._sign_tariff(plan, solve)
@@ -327,7 +336,8 @@ class AgentCore:
         otherwise count their power as the utility's.
         """
         plan, self._published_plan = self._published_plan, None
-        if plan is None or not has_changed_controls(plan, self._offer_controls_kw):
+        is_changed = plan is not None and has_changed_controls(plan, self._offer_controls_kw)
+        if not (is_changed and self._has_current_devices(plan)):
             return None
         entry = self._sign_tariff(plan, self._tariff_solve)
         self._tariff_forecast = None  # `declare_limits` then declares a forecast that is newer than `plan`.

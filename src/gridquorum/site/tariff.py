@@ -84,6 +84,11 @@ def create_tariff(
     )
 
 
+def has_own_devices(planner: SitePlanner) -> bool:
+    """Whether the site is a grid connection with devices beside its grids."""
+    return planner.has_grid and not all(isinstance(item, Grid) for item in planner.specification.devices)
+
+
 def select_own_controls(planner: SitePlanner, plan: LocalPlan) -> dict[int, FloatArray]:
     """Return by index the controls of the devices beside the grids that can change the site's electricity."""
     controls_kw = plan.get_controls()
@@ -172,8 +177,7 @@ def _compute_own_use_kw(
 
 def _compute_mean_offset_kw(planner: SitePlanner, plan: LocalPlan | None, interval: int) -> FloatArray:
     """Return the mean own use in `interval` less that of the set-points, which a correction has changed."""
-    has_own_devices = not all(isinstance(device, Grid) for device in planner.specification.devices)
-    if plan is None or not has_own_devices:
+    if plan is None or not has_own_devices(planner):
         return np.zeros((2, 1))
     problem = plan.problem
     if (
