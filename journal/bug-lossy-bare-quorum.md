@@ -30,7 +30,7 @@ Real processes ran through the same device in real time: 31 validators, 62 sites
 
 **Cost.** On lossy links a validator used 8 to 15% more CPU time. On that overloaded machine the healthy solve was slower by as much.
 
-**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing.
+**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. The check of every bid's signature adds a calculated 4.4 s to it, so it would probably time out; no test shows that.
 
 Forwarding was then built: while `f` peers are down, a validator sent each certificate to its next three peers. In the simulator, whose losses cost up to 200 ms, a round went from 330 to 298 ms with 13 validators (six seeds), and from 447 to 387 ms with 31 (two seeds). Forwarding to all peers gained no more, since batches and bids are lost too. That still misses 300 ms, so it was not kept.
 
