@@ -14,3 +14,7 @@ receipts since the call restores its due date too.
 
 **Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue` and the
 test before it.
+
+**Still open:** If the older receipt has exactly the amount that was paid since the call, as with a standing order, its
+reversal is taken for that payment's. The entries are the same, so a fix needs the receipt's batch number in each reversal,
+which was not tried. `test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_overdue` is expected to fail.
