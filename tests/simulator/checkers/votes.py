@@ -174,8 +174,12 @@ class VoteChecker:
             return "for a block time far from its clock"
         # The node's clock is under test too. Only f + 1 physical clocks that were ahead may have moved it.
         # That includes replaced validators, since the ledger can stay ahead after their handovers.
-        hosts = (*self._cluster.hosts, *self._cluster.network.replaced_hosts)
-        skews_ms = sorted(other.clock.max_skew_ms for other in hosts)
+        # A seat's successive holders count as one clock, since no committee has two of them.
+        replaced_hosts = self._cluster.network.replaced_hosts
+        skews_ms = sorted(
+            max(other.clock.max_skew_ms for other in (holder, *replaced_hosts) if other.index == holder.index)
+            for holder in self._cluster.hosts
+        )
         max_skew_ms = max(skews_ms[self._quorum - self._committee.size - 1], host.clock.max_skew_ms)
         max_time_ms = self._cluster.scheduler.time_ms + max_skew_ms + MAX_SAMPLE_ERROR_MS + MAX_CLOCK_SKEW_MS
         return "for a block time ahead of the physical clocks" if context.time_ms > max_time_ms else None
