@@ -7,6 +7,7 @@ import pytest
 
 from gridquorum.market import solve_lifecycle
 from gridquorum.market.metering import drift_trigger
+from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import (
@@ -19,7 +20,7 @@ from gridquorum.protocol.units import (
     PRICE_SCALE,
 )
 from gridquorum.simulation import in_process
-from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
 from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
@@ -418,3 +419,29 @@ def test_outage_is_planned_although_a_slow_supplier_was_held_before(delay_ms):
     for time_s in range(118, 210):
         district.run_until(time_s / 60)
     assert not district.state.schedule.plan.power_w[2].any(), "the failed CHP is still scheduled"
+
+
+def test_infeasible_solve_does_not_await_a_supplier_that_is_down():
+    """The wait would delay the correction that the engine's outage needs."""
+    engine, reserve = (Generator(market="electricity", max_kw=400, cost_per_kwh=cost) for cost in (0.05, 3))
+    sites = (
+        create_grid_site(500, 200),
+        create_site("reserve", reserve, electricity=(0, 400)),
+        create_site("engine", engine, electricity=(0, 400)),
+        create_site("works", create_load(600), electricity=(1500, 0)),
+    )
+    events = (
+        SiteSilent(sites=("reserve",), at_minute=1),
+        DeviceOutage(sites=("engine",), device_type="generator", at_minute=17),
+    )
+    times_ms = []
+
+    def record_failure_time(block, transition):
+        end = transition.outcome.solve_end
+        if end and end.trigger == Trigger.REQUEST and end.failure and not end.is_retried:
+            times_ms.append(block.time_ms)
+
+    district = start_district(sites, events, on_block=record_failure_time)
+    district.run_until(17.01)
+    assert list_final_failures(district)[0].cause == FailureCause.INFEASIBLE
+    assert times_ms[0] % INTERVAL_MS - 2 * 60_000 < RETURN_TIMEOUT_MS

@@ -296,7 +296,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, slow_sites=solve.list_overrunning_sites())
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
     scarcity = _plan_scarcity_extension(state, solve, block)
-    if lost_sites := list_lost_suppliers(solve):
+    if lost_sites := list_lost_suppliers(solve, state.standings):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
         # A restarted agent can answer only a solve with a new number.

@@ -1,5 +1,6 @@
 """What a failed solve's last vectors show: whether a retry can help, and which sites to name."""
 
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -14,6 +15,7 @@ from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.range_extensions import plan_extension
 from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -106,11 +108,12 @@ def describe_missed_solve(solve: Solve) -> MissedSolve | None:
     return MissedSolve(solve.number, tuple(sites.tolist())) if len(sites) else None
 
 
-def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
+def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()) -> tuple[int, ...]:
     """Return the large suppliers that have just fallen silent, if `solve` is to await them.
 
     That is so once, unless the solve is a correction, is late, or has kept the prices of their markets.
     Prices that a grid connection's offer has kept do not count, since its own bids may differ.
+    An infeasible solve also awaits those whose `standings` show a recent request for a solve.
     """
     task, prices, participation = solve.task, solve.progress.prices, solve.participation
     has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
@@ -122,8 +125,9 @@ def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
     is_needed = is_changed | solve.is_at_offer[:, None]
     is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_needed).any(1)
     was_present = participation.is_expected | (participation.heard_rounds > 0)
-    # A slow supplier stops being expected like a dead one, but a shortage is worth the wait for it.
-    was_present |= solve.failure_cause == FailureCause.INFEASIBLE
+    # A slow supplier stops being expected like a dead one, but it requests a solve whenever it is held.
+    if standings and solve.failure_cause == FailureCause.INFEASIBLE:
+        was_present |= np.array([item.request_debt_end_ms > solve.time_ms for item in standings])
     return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
 
 
