@@ -14,4 +14,4 @@
 
 **Open.** If the agent returns only after the solve's first interval has begun, that interval keeps the first bid's terms. No solve plans it any more, and no meter or stored record shows when the generator started.
 
-**Tests.** `tests/market/test_own_generator_bills.py`.
+**Tests.** `tests/market/test_own_generator_bills.py`, whose case with that late return is expected to fail.

@@ -97,6 +97,11 @@ def test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withd
     assert (end.solve, district.state.is_solve_requested) == (2 + is_restarted, not is_restarted)
 
 
+@mark_known_bug("an early withdrawal counts even if the restart cannot finish")
+def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds():
+    assert run_long_solve(round_ms=250, withdrawal_ms=14_500)[1].failure is None
+
+
 def test_restart_that_times_out_is_followed_by_another_solve():
     district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000)
     assert end.failure.cause == FailureCause.TIMEOUT
