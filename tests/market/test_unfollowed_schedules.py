@@ -102,6 +102,13 @@ def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds():
     assert run_long_solve(round_ms=250, withdrawal_ms=14_500)[1].failure is None
 
 
+def test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long():
+    district, end = run_long_solve(round_ms=200, withdrawal_ms=0)
+    assert end.failure is None
+    district.commit(elapsed_ms=15_000)
+    assert district.state.solve is None
+
+
 def test_restart_that_times_out_is_followed_by_another_solve():
     district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000)
     assert end.failure.cause == FailureCause.TIMEOUT

@@ -229,7 +229,7 @@ def close_round(
     )
     step_scale = _choose_step_scale(solve, accuracy, is_step and not is_balanced)
     if solve.may_end and solve.is_closing and is_balanced:
-        solve = _publish_solve(include_all_sites(solve), tolerance_w)
+        solve = _publish_solve(include_all_sites(solve), parameters)
     elif solve.may_end and solve.standing is None and not is_pacing_due:
         solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
@@ -408,9 +408,12 @@ def _needs_full_round(solve: Solve, observation: Observation, parameters: Market
     )
 
 
-def _publish_solve(solve: Solve, tolerance_w: int) -> Solve:
+def _publish_solve(solve: Solve, parameters: MarketParameters) -> Solve:
     if is_overdue := solve.progress.phase == Phase.OVERDUE:
-        solve = limit_overdue_prices(solve, tolerance_w)
+        # If forced rounds have used up the time of an accurate search, a repeat would only force them again.
+        is_forced = parameters.min_round_count > 0 and solve.progress.search_step_count == 0
+        is_overdue = not (is_forced and solve.progress.error_percent <= STRICT_ERROR_PERCENT)
+        solve = limit_overdue_prices(solve, parameters.balance_tolerance_w)
     return replace(
         solve, progress=replace(solve.progress, phase=Phase.PUBLISHED, is_published_overdue=is_overdue)
     )
