@@ -9,7 +9,7 @@
 **Still open.** Shorter times would only move the boundary: some step always comes too late for a reading, a solve and its finality. A margin for it would have to cover every site's whole connection.
 In the test, 2 s remain after the reading and the solve. They would need 1,350 kW of relief, and the sites have 900 kW.
 The boundary itself is a choice. With 1 s instead of 5 s for `MIN_REMAINING_MS`, steps 11, 10 and 9 s before the end left 998.3, 1,000.5 and 1,000.9 kW instead of over 1,003 kW, in one process.
-That was not adopted: it switches all flexibility for a second or two, and [has no time for a retry](bug-short-correction-sets-price.md). Real processes have not run it.
+That was not adopted: it switches all flexibility for a second or two, and has no time for a retry. Real processes have not run it.
 The step adds at most 1.3% of its size to the mean.
 
 **Test.** `test_step_in_the_last_15_seconds_is_corrected` is expected to fail for 9 s.

@@ -12,9 +12,9 @@
 
 **Cost.** One or two more attempts, during which about 3 kW more enter the interval's mean.
 
-**Still open.** With no retry left, in the interval's last 8 s, or if the shortage is at a limit that is given up, any relief is published at the maximum price.
-A step of 1,200 kW, 14 s before the end, cost its site 39 instead of 16. Failing such a correction gives up its relief (1,008.7 instead of 1,005.8 kW),
-and the bids do not show at which lower price the sites would give the same relief.
+**Without a retry.** In the interval's last 8 s, or if the shortage was at a limit that is given up, any relief was still published at the maximum price.
+A step of 1,200 kW, 14 s before the end, cost its site 39 instead of 16. Failing such a correction gives up its relief (1,008.7 instead of 1,005.8 kW).
+The earlier rounds show a lower price for the same relief. So a correction records the marginal cost at which each site first signed its value, and a price beyond the scarcity price
+returns to the highest of them (`solve/relief_prices.py`). A site can only raise that limit. It includes one step of the search: 30 late steps gave up to 0.82 for a cost of 0.60.
 
-**Test.** `tests/market/test_correction_grid_limit.py`, `test_correction_that_lacks_less_than_the_tolerance_publishes_no_scarcity_price`.
-`test_short_correction_without_time_for_a_retry_publishes_no_scarcity_price` is expected to fail.
+**Tests.** `tests/market/test_correction_grid_limit.py`: `test_correction_that_lacks_less_than_the_tolerance_publishes_no_scarcity_price` and `test_short_correction_*`.

@@ -7,7 +7,6 @@ from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.simulation.events import SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     GRID,
     LIMIT_KINDS,
@@ -118,7 +117,7 @@ def test_correction_without_any_relief_publishes_no_scarcity_price():
     assert district.state.accounts.positions[scenario.start_interval].power_w[0, 0] <= 950_000
 
 
-def run_late_step(kind, step_kw, remaining_s):
+def run_late_step(kind, step_kw, remaining_s, devices=(PROCESS,)):
     """Return the interval's mean flow and the highest published price. The process can shed 390 kW."""
     prices = []
 
@@ -128,7 +127,7 @@ def run_late_step(kind, step_kw, remaining_s):
             prices.extend((plan.prices + item).max() for item in (0, *dict(plan.premiums).values()))
 
     step = create_step(step_kw, 30 - remaining_s / 60)
-    district = start_district(kind, (PROCESS,), events=(step,), on_block=record_prices)
+    district = start_district(kind, devices, events=(step,), on_block=record_prices)
     district.run_until(28.9)
     run_until(run_until(district, 30.2, spacing_s=1), 31.5, spacing_s=20)
     return list_imports_kw(district)[1], max(prices) / PRICE_SCALE
@@ -143,8 +142,21 @@ def test_retry_late_in_the_interval_uses_the_relief_that_is_left(kind, step_kw, 
     assert price < 1
 
 
-@mark_known_bug("with no time for a retry, the relief is published at the maximum price")
-def test_short_correction_without_time_for_a_retry_publishes_no_scarcity_price():
-    flow_kw, price = run_late_step("grid", 1200, 14)
+@pytest.mark.parametrize(
+    ("kind", "step_kw", "remaining_s", "max_flow_kw"),
+    [("grid", 1200, 14, 1007), ("grid", 900, 13, 1002), ("feeder", 900, 15, 1003)],
+)
+def test_short_correction_without_time_for_a_retry_publishes_no_scarcity_price(
+    kind, step_kw, remaining_s, max_flow_kw
+):
+    flow_kw, price = run_late_step(kind, step_kw, remaining_s)
+    assert flow_kw < max_flow_kw
+    # The process is shed at a cost of 0.60.
+    assert 0.59 < price < 1
+
+
+def test_short_correction_pays_the_cost_of_expensive_relief():
+    devices = replace(PROCESS, scale_kw=290), replace(PROCESS, scale_kw=100, cost_per_kwh=3)
+    flow_kw, price = run_late_step("grid", 1200, 14, devices)
     assert flow_kw < 1007
-    assert price < 1
+    assert 2.99 < price < 6

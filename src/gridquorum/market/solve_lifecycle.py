@@ -59,6 +59,7 @@ from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.range_extensions import plan_scarcity_extension
+from gridquorum.market.solve.relief_prices import limit_relief_prices, record_first_values
 from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.requests import encode_terms
 from gridquorum.market.solve.shifts import (
@@ -127,6 +128,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return state
     if block.closes_round and not solve.has_ended:
         solve = close_round(solve, current, state.roster, block.check_signatures, findings)
+        solve = record_first_values(solve)
     if solve.failure_cause == FailureCause.WITHDRAWN:
         return _restart_after_withdrawal(state, solve, block, findings)
     if solve.has_ended:
@@ -324,7 +326,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = _retry_infeasible(
             structs.replace(state, after_failure_ms=block.time_ms + 1), solve, failure, block
         )
-    elif result := solve.get_result():
+    elif result := limit_relief_prices(state.roster.topology, solve).get_result():
         plan, warm_start = result
         if state.schedule is not None:
             plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)

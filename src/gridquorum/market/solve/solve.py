@@ -51,6 +51,13 @@ class CorrectionTask(Struct, frozen=True):
     is_single_interval: bool = False
 
 
+class FirstValues(Struct, frozen=True):
+    """By site and market: a correction's first value, and the marginal cost at which it was first signed."""
+
+    power_w: Int64Array
+    prices: Int64Array
+
+
 class Containment(Struct, frozen=True):
     """What `count` retries of an infeasible solve have refused. Masks are by site, market and direction."""
 
@@ -180,6 +187,7 @@ class Solve(Struct, frozen=True, dict=True):
     failure_cause: FailureCause | None = None
     # Where the search stood when it became overdue.
     unfinished_search: WarmStart | None = None
+    first_values: FirstValues | None = None
 
     @property
     def site_count(self) -> int:

@@ -1,0 +1,51 @@
+"""The price of a correction that is published with a shortage, since no retry could give as much relief.
+
+The shortage has kept raising the price, long after the sites reached their last values. The price
+returns to the highest marginal cost at which a site first signed its value, so each site has accepted it.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.solve.shifts import compute_price_thresholds
+from gridquorum.market.solve.solve import FirstValues, Solve
+
+# Two answers at the same bound differ by at most this rounding error.
+MAX_ROUNDING_W: Final = 4
+
+
+def record_first_values(solve: Solve) -> Solve:
+    """Record the marginal cost of each value that the last round of a correction has changed."""
+    if solve.correction is None:
+        return solve
+    asked = solve.bids.answers
+    answers = asked if solve.standing is None else solve.standing.answers
+    power_w, prices = answers.power_w[..., 0].copy(), -answers.gradient[..., 0]
+    power_w[solve.bids.sites], prices[solve.bids.sites] = asked.power_w[..., 0], -asked.gradient[..., 0]
+    if (old := solve.first_values) is not None:
+        is_unchanged = np.abs(power_w - old.power_w) <= MAX_ROUNDING_W
+        power_w, prices = np.where(is_unchanged, (old.power_w, old.prices), (power_w, prices))
+    return replace(solve, first_values=FirstValues(power_w, prices))
+
+
+def limit_relief_prices(topology: Topology, solve: Solve) -> Solve:
+    """Limit the first interval's prices beyond the scarcity price, in the markets of threatened limits."""
+    task, values, prices = solve.task.correction, solve.first_values, solve.progress.prices
+    if task is None or values is None or prices is None:
+        return solve
+    prices, site_zones = prices.copy(), solve.exchange.zones.site_zones
+    scarcity_price, _ = compute_price_thresholds(topology)
+    for market in np.flatnonzero(task.is_threatened.any((0, 2))).tolist():
+        for sign in (1, -1):
+            zone_prices = sign * prices[:, market, 0]
+            is_scarce = zone_prices > scarcity_price
+            limits = np.full_like(zone_prices, sign * solve.first_prices[market, 0])
+            np.maximum.at(limits, site_zones, sign * values.prices[:, market])
+            limits = np.where(is_scarce, np.minimum(limits, zone_prices), zone_prices)
+            # No feeder's premium may change its sign.
+            limits = np.maximum(limits, limits.max() if is_scarce[0] else limits[0])
+            prices[is_scarce, market, 0] = sign * np.minimum(limits, zone_prices)[is_scarce]
+    return replace(solve, progress=replace(solve.progress, prices=prices))
