@@ -14,3 +14,4 @@ out.
 
 **Test:** `tests/market/test_unfollowed_schedules.py`,
 `test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long`.
+The opposite case is `test_inaccurate_solve_is_repeated_although_its_rounds_were_forced` in `tests/market/test_slow_sites.py`.

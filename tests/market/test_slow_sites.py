@@ -10,6 +10,7 @@ from gridquorum.market.metering import drift_trigger
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import (
     ELECTRICITY,
     HEAT,
@@ -103,7 +104,7 @@ def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
     assert district.state.schedule.plan.rounds.all()
 
 
-def start_chp_district(events, on_block):
+def start_chp_district(events, on_block, **keys):
     battery = Storage(market="electricity", capacity_kwh=200, max_kw=100, initial_kwh=100, efficiency=0.92)
     chp = Chp(max_kw=300, cost_per_kwh=0.25, heat_to_power_ratio=1.2)
     loads = create_load(350, profile="load"), create_load(250, "heat")
@@ -119,7 +120,7 @@ def start_chp_district(events, on_block):
         "tariff": np.where((hours >= 8) & (hours < 17), 0.3, 0.12),
         "load": 0.7 + 0.3 * np.sin(hours / 3.82),
     }
-    return start_district(sites, events, columns, on_block=on_block)
+    return start_district(sites, events, columns, on_block=on_block, **keys)
 
 
 @pytest.mark.parametrize(
@@ -193,6 +194,16 @@ def test_drift_is_planned_within_a_minute_although_a_solve_with_a_slow_site_is_o
     assert max(latencies_s) < 60
     assert list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
+
+
+def test_inaccurate_solve_is_repeated_although_its_rounds_were_forced(monkeypatch):
+    """The forced rounds end after the closing deadline, before the cold search has converged."""
+    monkeypatch.setattr(in_process, "ROUND_MS", 1700)
+    district = start_chp_district([], None, parameters=MarketParameters(min_round_count=20))
+    district.run_until(0)
+    first, repeat, *_ = district.solve_ends
+    assert (first.failure, repeat.trigger, repeat.failure) == (None, Trigger.REQUEST, None)
+    assert district.state.warm_start.overdue_count == 0
 
 
 def test_repeat_of_an_overdue_solve_gives_way_to_drift():

@@ -10,8 +10,10 @@ from msgspec import structs
 from numpy.testing import assert_array_equal
 
 from gridquorum.client import SubmitResult, Verifier
+from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
@@ -399,3 +401,10 @@ def test_outage_is_announced_after_a_request_that_no_solve_has_answered(ledger):
     report_outage(core, "fixed_load")
     assert core.request_solve(ledger.finalize()).payload.is_urgent
     assert core.request_solve(ledger.finalize()) is None
+
+
+def test_site_that_has_left_signs_no_bid(ledger):
+    core = create_core(ledger)
+    assert core.answer_request(*open_round(ledger))
+    core.record_members(Members(ledger.genesis, [AppliedChange(1, 5000, SiteExit(SITE))]))
+    assert core.answer_request(*open_round(ledger)) == []

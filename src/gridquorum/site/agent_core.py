@@ -159,7 +159,9 @@ class AgentCore:
     def plan_answer(self, header: Header, request: Request) -> tuple[StepInput, LocalPlan] | None:
         """Run the local step, which `answer_request` then reuses. Signs nothing."""
         solve, schedule = header.outcome.open_solve, header.outcome.schedule
-        if solve is None or (round_id := (solve.solve, solve.round)) < self._min_round_id:
+        if solve is None or self.planner.has_left:
+            return None
+        if (round_id := (solve.solve, solve.round)) < self._min_round_id:
             return None
         # Device states follow from the row in force, so a solve's inputs are not frozen before it is adopted.
         # A new grid connection must bid without a row, since no solve can publish one before it does.
