@@ -20,10 +20,13 @@ range was too little. Widening at an unusual price for every site let an energy 
 (`test_honest_site_that_misses_promises_obeys_its_cap`).
 
 **Cost:** Up to three more attempts per solve while that lasts. A supplier with equipment may then sell 64 times its range without
-credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pays.md) is charged. After missed rows a range can still
-set a price below the scarcity price. A late solve's price is in force until its repeat is published.
+credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pays.md) is charged. A late solve's price is in force until its repeat is published.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_range_does_not_shed_load` and `test_range_does_not_shed_load_after_a_solve_that_had_no_time_to_retry`.
 
-What remains is shown by `test_range_does_not_set_the_price_after_missed_rows`, which is expected to fail. At that roll, the boiler's meter has shown three missed rows and no repair, so its entries are those of a boiler that still delivers
-nothing. No rule can widen the one's range and not the other's.
+**After missed rows.** A repaired boiler still set a price of 0.3 instead of 0.07, for one roll if its last full row was in force, and otherwise while its range grew by a quarter per interval. But its meter does show the repair.
+So every solve now widens a range to the part of the current row that a reading of this interval projects (`market/repaired_ranges.py`). A site that is delivering 90% of a row of at least a tenth of its connection also gets its range doubled at
+an unusual price. Such a site can so regain eight times its range before its misses have expired. The tests are `test_range_does_not_set_the_price_after_missed_rows` and `test_site_that_still_misses_its_rows_keeps_its_range`.
+
+**Still open.** A plant that is repaired after its row was cut can show no more than that row. If the row is under a tenth of its connection, the range sets the price until a larger one is delivered, and nothing replans before the next roll. Its entries are those of a
+plant that has only that small output. The last case of the first test is expected to fail.

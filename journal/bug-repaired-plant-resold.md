@@ -8,7 +8,7 @@
 
 **Fix:** Every later solve in a corrected interval does too, so both kinds have the same range.
 
-**Failed attempt:** Widening it in every solve ended the cap after missed rows at once (`test_honest_site_that_misses_promises_obeys_its_cap`).
+**Failed attempt:** Widening it in every solve ended the cap after missed rows at once (`test_honest_site_that_misses_promises_obeys_its_cap`). Other solves now [need a reading of the interval](bug-range-sets-scarcity-price.md) for that.
 
 **Cost:** After missed rows and a correction, a range returns up to one interval before the meter's history confirms it.
 

@@ -436,12 +436,36 @@ def test_later_retries_pass_the_ramps_only_by_the_shortage(small_kws, rising_cou
     assert -district.state.schedule.plan.power_w[boilers, HEAT, 0].sum() <= 700_000 + 2 * TOLERANCE_W
 
 
-@mark_known_bug("after missed rows, a range is widened only at a scarcity price")
-def test_range_does_not_set_the_price_after_missed_rows():
+def run_shortfall(repair_minute, end_minute, shortfall_kw=800, **keys):
+    """The boiler misses its rows without declaring an outage. The works sheds heat at a price of 0.3."""
     process = CurtailableLoad(market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=0.3)
     works = create_site("works", create_load(600), process, electricity=(700, 0), heat=(1000, 0))
-    shortfall = LoadStep(("boiler",), "heat", 800, at_minute=0, duration_minutes=45)
+    shortfall = LoadStep(("boiler",), "heat", shortfall_kw, at_minute=0, duration_minutes=repair_minute)
     sites = create_grid_site(1000, 0), works, create_boiler_site(1000)
-    district = start_district(sites, [shortfall], reading_period_ms=300_000)
-    district.run_until(46)
+    district = start_district(sites, [shortfall], **keys)
+    district.run_until(end_minute)
+    return district
+
+
+@pytest.mark.parametrize(
+    ("repair_minute", "end_minute"),
+    [
+        (40, 46),
+        (45, 46),
+        (55, 76),
+        pytest.param(55, 61, marks=mark_known_bug("a meter can show no more than the site's small row")),
+    ],
+)
+def test_range_does_not_set_the_price_after_missed_rows(repair_minute, end_minute):
+    district = run_shortfall(repair_minute, end_minute, reading_period_ms=300_000)
     assert get_prices(district)[HEAT].max() == pytest.approx(0.07, abs=0.005)
+
+
+@pytest.mark.parametrize("reading_period_ms", [60_000, 300_000])
+@pytest.mark.parametrize("end_minute", [46, 61, 76])
+@pytest.mark.parametrize(("shortfall_kw", "max_supply_w"), [(800, 65_000), (500, 440_000)])
+def test_site_that_still_misses_its_rows_keeps_its_range(
+    shortfall_kw, max_supply_w, end_minute, reading_period_ms
+):
+    district = run_shortfall(90, end_minute, shortfall_kw=shortfall_kw, reading_period_ms=reading_period_ms)
+    assert -district.state.schedule.plan.power_w[2, HEAT].min() <= max_supply_w

@@ -286,6 +286,19 @@ def test_solve_that_a_halt_interrupts_is_retried(halt_ms):
     assert district.run_solve().failure is None
 
 
+def test_repeat_that_a_halt_interrupts_still_gives_way_to_the_roll():
+    district = District()
+    district.open_solve()
+    for _ in range(4):
+        district.commit(district.create_bids(), elapsed_ms=8000)
+    district.run_solve()
+    district.open_solve()
+    assert district.state.solve.task.is_repeat
+    halt_ms = INTERVAL_MS - district.time_ms % INTERVAL_MS - 1000
+    assert district.commit(elapsed_ms=halt_ms).solve_end.failure.cause == FailureCause.INTERRUPTED
+    assert district.commit(elapsed_ms=5000).open_solve.trigger == Trigger.ROLL
+
+
 @pytest.mark.parametrize("offset_ms", [5_000, 450_000, 899_000])
 def test_solve_request_starts_a_solve_in_its_own_block(offset_ms):
     district = District()

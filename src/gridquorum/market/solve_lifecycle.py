@@ -13,7 +13,6 @@ from gridquorum.market.corrections import (
     MIN_REMAINING_MS,
     open_correction,
     plan_correction,
-    project_delivered_ranges,
     relax_correction,
     reopen_limits,
 )
@@ -33,6 +32,7 @@ from gridquorum.market.feeder_reversals import attribute_imbalance
 from gridquorum.market.grid_offers import create_grid_offer
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
+from gridquorum.market.repaired_ranges import find_repaired_sites, project_repaired_ranges
 from gridquorum.market.schedule import (
     Correction,
     Plan,
@@ -177,8 +177,10 @@ def _open_solve(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
     # With a narrower range than a correction's, a site would have to buy back what that has sold.
-    if task.correction is not None or block.time_ms // INTERVAL_MS in credit.redispatches:
-        limits = _include_delivered_rows(state, block, limits, bounds_w)
+    is_corrected = task.correction is not None or block.time_ms // INTERVAL_MS in credit.redispatches
+    if (repaired_w := project_repaired_ranges(state, block.time_ms, is_corrected)).any():
+        is_trusted = _find_trusted_sites(state, block)[:, None, None]
+        limits = limits.include_rows(np.minimum(repaired_w, bounds_w) * is_trusted)
     if task.correction is not None:
         limits = _keep_ranges_in_force(state, block, limits, bounds_w, task.first_interval)
     for extension_w in task.range_extensions_w:
@@ -235,18 +237,6 @@ def _open_solve(
         first_prices=exchange.requests.prices,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
-
-
-def _include_delivered_rows(
-    state: State, block: BlockInput, limits: BidRanges, bounds_w: Int64Array
-) -> BidRanges:
-    """A repaired plant's output enters its metered range only when the current interval is settled."""
-    is_failing = find_failing_ranges(state.accounts.credit) & _find_trusted_sites(state, block)[:, None, None]
-    if not is_failing.any():
-        return limits
-    return limits.include_rows(
-        np.minimum(project_delivered_ranges(state, block.time_ms), bounds_w) * is_failing
-    )
 
 
 def _keep_ranges_in_force(
@@ -503,9 +493,9 @@ def _plan_scarcity_extension(
     prices = compute_highest_usual_prices(state.roster.parameters, accounts.price_history, first_interval)
     scarcity_price, _ = compute_price_thresholds(state.roster.topology)
     is_failing = np.asarray(find_failing_ranges(accounts.credit).any((1, 2)))
-    return plan_scarcity_extension(
-        solve, _find_extendable_sites(state, solve, block), is_failing, prices, scarcity_price
-    )
+    is_eligible = _find_extendable_sites(state, solve, block)
+    is_repaired = find_repaired_sites(state, block.time_ms)
+    return plan_scarcity_extension(solve, is_eligible, is_failing, is_repaired, prices, scarcity_price)
 
 
 def _retry_with_extension(state: State, block: BlockInput, task: Task, extension_w: Int64Array) -> State:
@@ -542,6 +532,7 @@ def _restart_solve(
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
     if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
+        state = structs.replace(state, is_repeat_due=task.is_repeat)
         state = start_solve(state, block, task.trigger, task.shift_w)
     else:
         state = start_shifted_solve(state, block, Trigger.ROLL)

@@ -48,12 +48,17 @@ def plan_extension(
 
 
 def plan_scarcity_extension(
-    solve: Solve, is_trusted: Mask, is_failing: Mask, usual_prices: Int64Array, scarcity_price: int
+    solve: Solve,
+    is_trusted: Mask,
+    is_failing: Mask,
+    is_repaired: Mask,
+    usual_prices: Int64Array,
+    scarcity_price: int,
 ) -> tuple[Int64Array, SolveFailure] | None:
     """Return the extension that retries a balanced solve, and its failure, if ranges bind at unusual prices.
 
     No imbalance shows what is needed, so each retry multiplies those ranges. A site that `is_failing` has
-    missed its rows, so its ranges only double, and only above `scarcity_price`.
+    missed its rows, so its ranges only double, and unless it `is_repaired` only above `scarcity_price`.
     """
     prices = solve.progress.prices
     if solve.progress.phase != Phase.PUBLISHED or prices is None:
@@ -63,7 +68,9 @@ def plan_scarcity_extension(
         return None
     spread, is_failing = solve.exchange.zones.spread, is_failing[:, None, None]
     is_high = np.where(
-        is_failing, np.abs(spread(prices)) > scarcity_price, spread(is_unusual.astype(np.int64))
+        is_failing & ~is_repaired[:, None, None],
+        np.abs(spread(prices)) > scarcity_price,
+        spread(is_unusual.astype(np.int64)),
     )
     signs = np.sign(spread(prices)) * is_high
     needed_w = solve.bids.limits.allowed_w * np.where(is_failing, 1, RANGE_GROWTH_FACTOR - 1)
