@@ -119,6 +119,29 @@ def test_format_of_the_forecasts_does_not_apply_to_a_plain_tariff(grid, tmp_path
     assert list(prices.get_series("spot", START, 2)) == [0.1, 0.2]
 
 
+def read_tariff_column(setup, path, name, interval_count=2):
+    path.write_bytes(
+        create_rows(dict.fromkeys(range(START, START + 100), 20)).replace(b"base", name.encode())
+    )
+    prices = _read_tariff(setup, Tariff(name, 0.0), path, range(START, START + interval_count))
+    return prices.get_series(name, START, 1)[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "unit", "expected_price"),
+    [("price_eur_mwh", " EUR/MWh", 0.02), ("Price (pence)", " p/kWh", 0.2)],
+)
+def test_tariff_whose_name_suggests_another_unit_must_state_it(grid, tmp_path, name, unit, expected_price):
+    with pytest.raises(InputError, match="would be read per kWh"):
+        read_tariff_column(grid, tmp_path / "tariff.csv", name)
+    assert read_tariff_column(grid, tmp_path / "tariff.csv", name + unit) == pytest.approx(expected_price)
+
+
+def test_short_tariff_is_refused_with_the_end_of_the_last_day(grid, tmp_path):
+    with pytest.raises(InputError, match="needs 2027-03-26T23:00Z to 2027-03-28T23:00Z"):
+        read_tariff_column(grid, tmp_path / "tariff.csv", "spot", interval_count=192)
+
+
 @pytest.mark.parametrize("night_kw", [0, 1999])
 def test_past_rows_outside_the_range_of_later_rows_are_repeated(grid, night_kw):
     forecasts = ForecastStore(grid, START + 36)

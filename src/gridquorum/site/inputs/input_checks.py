@@ -49,6 +49,11 @@ def list_column_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
     return {name for site in sites for device in site.devices for name in _get_columns(device).values()}
 
 
+def find_price_unit(column_name: str) -> str | None:
+    """Return the part of a price column's name that suggests a unit other than the currency per kWh."""
+    return match.group() if (match := _PRICE_NAME.search(column_name)) else None
+
+
 def _get_columns(device: spec.Device) -> dict[str, str]:
     return {key: value for key in _SERIES_KEYS if isinstance(value := getattr(device, key, None), str)}
 

@@ -197,7 +197,8 @@ class _RowMap:
         if start > required.start or self._end_interval < required.stop:
             is_one_row_late = start - self._durations[0] == required.start and not self._table.is_end_stamped
             hint = f"; {_END_STAMP_HINT}" if is_one_row_late else ""
-            plan_start, plan_end = (format_interval(self._first_interval + offset) for offset in (0, HORIZON))
+            end_interval = max(self._first_interval + HORIZON, required.stop)
+            plan_start, plan_end = map(format_interval, (self._first_interval, end_interval))
             raise InputError(
                 f"{self._table.path}: the rows cover {format_interval(start)} to "
                 f"{format_interval(self._end_interval)}, but the plan needs {plan_start} to {plan_end}{hint}"
