@@ -156,10 +156,10 @@ def test_wrong_clock_changes_no_set_point_once_it_is_corrected(step_minutes, is_
 def test_ledger_that_is_ahead_leaves_the_schedule_in_force_and_binds_at_its_time(lead_count, monkeypatch):
     site, built_intervals, build_problem = Site(LOAD), [], SitePlanner._build_problem
 
-    def record_problem(planner, first_interval, *arguments):
+    def record_problem(planner, first_interval, *arguments, **keywords):
         built_intervals.append(first_interval)
         assert len(built_intervals) < 100
-        return build_problem(planner, first_interval, *arguments)
+        return build_problem(planner, first_interval, *arguments, **keywords)
 
     monkeypatch.setattr(SitePlanner, "_build_problem", record_problem)
     before = site.list_set_points("curtailable_load")

@@ -284,10 +284,12 @@ class SitePlanner:
         margins_w: Int64Array | None = None,
         remainder: Remainder | None = None,
         is_ramp_relaxed: bool = False,
+        free_heat_kw: FloatArray | None = None,
     ) -> LocalProblem:
         context = PlanContext(
             self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
         )
+        context.free_heat_kw = free_heat_kw
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
@@ -338,9 +340,11 @@ class SitePlanner:
             self._set_controls(self._plan_local_control(self.end_interval))
 
     def _plan_local_control(self, first_interval: int) -> LocalPlan:
-        """Old prices would repeat a past shortage. Heat has no other source, so its supply goes on."""
-        problem, power_w = self._build_problem(first_interval), self.repeat_row(first_interval)
-        return problem.find_self_schedule(None if power_w is None or self.has_left else power_w[HEAT])
+        """Old prices would repeat a past shortage. Heat has no other source, so its trade goes on."""
+        power_w = None if self.has_left else self.repeat_row(first_interval)
+        heat_w = np.zeros(HORIZON, np.int64) if power_w is None else power_w[HEAT]
+        problem = self._build_problem(first_interval, free_heat_kw=heat_w.clip(0) / W_PER_KW)
+        return problem.find_self_schedule(heat_w)
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

@@ -21,6 +21,7 @@ from gridquorum.protocol.units import (
     Int64Array,
 )
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
+from gridquorum.site.local_heat import add_excess_heat_cost
 from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
@@ -147,6 +148,9 @@ class LocalProblem:
                 self.warnings.append(_describe_relaxation(description))
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
+        if context.free_heat_kw is not None and HEAT in exchanges:
+            available = (item.model.device for item in devices if item.outage_length < HORIZON)
+            add_excess_heat_cost(context, available, exchanges[HEAT], context.free_heat_kw)
         for warning in self.warnings:
             _logger.warning("site %s: %s", self._site_id, warning)
 

@@ -55,6 +55,8 @@ class PlanContext:
     ramp_excesses_kw: FloatArray | None = None
     # By market: each generator's share of that amount.
     ramp_excess_terms: dict[int, list[Term]] = field(default_factory=dict)
+    # Under local control: by interval, the draw of heat that other sites go on supplying.
+    free_heat_kw: FloatArray | None = None
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.

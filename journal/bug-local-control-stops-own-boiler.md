@@ -1,0 +1,17 @@
+# Local control switched a site's own boiler off
+
+**Found by:** the clients tester, a model.
+
+**Symptom:** A site with a heat load of 200 kW, a boiler and a heat connection had its boiler at 200 kW in every schedule.
+Before the district's start, and after a day without a schedule, the boiler got 0 kW, and no other site supplied the heat.
+A site that had left was planned in the same way.
+
+**Cause:** A self-schedule takes both markets as free, so any fuel cost loses. That suits electricity, which the grid
+balances, but the suppliers of heat only [repeat their last rows](bug-local-control-repeats-shedding.md).
+
+**Fix:** Heat above the site's repeated row costs slightly more than its own dearest source. A site without a source is
+planned as before. Tracking the row was rejected, since that [sheds load](bug-heat-supplier-sheds-locally.md).
+
+**Cost:** Such a site sheds a heat load that is worth less than its own heat, as 13 of 1,200 random sites did.
+
+**Test:** `tests/site/test_local_heat.py`.
