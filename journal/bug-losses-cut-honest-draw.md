@@ -13,6 +13,9 @@ It was not kept: every new site counts as equipped, and one that has lost all it
 Exempting only the sites whose meter has not shown mainly draw made all 12 solves of seed 7020 meet the bounds. But that exempts every idle new site, so one without credit could bid a draw of 1,000 instead of 10 kW
 (`test_new_plant_without_credit_keeps_its_supply_but_not_its_draw`). It would also leave a consumer's new load cut.
 
+Counting only settled losses also made the test pass, since that plant's loss of 2,217, against a collateral of 1,507, was on an outage's open trades. But a shell with a collateral of 4,000 that bids up prices for its
+partner then lost 157,000 instead of 80,000, all at the members' risk. A position does not record whether its loss came from a sale or a purchase.
+
 **Why it stays open.** Until the interval is metered, that need has the same bids as a phantom one. The site can restore its credit with more collateral.
 
 **Test.** `test_losses_do_not_cut_a_real_draw` in `tests/oracle/test_differential.py`, which is expected to fail.
