@@ -1,9 +1,12 @@
 """A standby plant that follows a delayed correction sells no supply for the past, and pays no penalty."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.settlement.accounts import book_correction, book_plan
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation.events import DeviceOutage, LoadStep
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
@@ -14,7 +17,7 @@ from tests.market.test_containment import record_idle_day
 STANDBY, STEP_S = 2, 29 * 60 + 10
 
 
-def run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed=False, events=()):
+def run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed=False, events=(), **keys):
     """The first step calls the plant, and the second makes the price scarce."""
     sites = (
         create_grid_site(1630, 0),
@@ -30,7 +33,7 @@ def run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed=False
         LoadStep(("works",), "electricity", delta_kw, at_minute=time_s / 60)
         for delta_kw, time_s in ((1550, STEP_S), (700, STEP_S + second_step_s))
     ]
-    district = start_district(sites, [*steps, *events])
+    district = start_district(sites, [*steps, *events], **keys)
     record_idle_day(district, [STANDBY])
     run_agents, pending_delays_s, plans = district._run_agents, [delay_s], {}
 
@@ -77,6 +80,28 @@ def test_delay_does_not_excuse_a_later_withdrawal(delay_s):
     district, _ = run_delayed_correction(delay_s, 49, events=[outage])
     # The fine is 1,939 if no supply counts as late, and only a few of the 43 s sold are late.
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 1500
+
+
+def test_late_supply_excuses_only_one_withdrawal_by_bid():
+    """Two corrections raise a scarce price. Each withdraws the late supply, and trades no deviation."""
+    states = []
+    run_delayed_correction(20, 49, on_block=lambda _, transition: states.append(transition.state))
+    state = next(
+        item for item in states if any(old.late_w.any() for old in item.accounts.credit.redispatches.values())
+    )
+    topology, accounts, plan = state.roster.topology, state.accounts, state.schedule.plan
+    interval, withdrawal_counts = plan.first_interval, []
+    late_w = accounts.credit.redispatches[interval].late_w[STANDBY, ELECTRICITY]
+    for price in (2, 3):
+        old_position = accounts.positions[interval]
+        power_w, prices = plan.power_w.copy(), np.full_like(plan.prices, price * PRICE_SCALE)
+        power_w[STANDBY, ELECTRICITY, 0] += late_w
+        correction = replace(plan.correction, expected_w=old_position.power_w.astype(np.int64))
+        plan = replace(plan, power_w=power_w, prices=prices, premiums=(), correction=correction)
+        accounts = book_plan(topology, accounts, plan, interval)
+        accounts = book_correction(topology, accounts, old_position, correction, state.time_ms)
+        withdrawal_counts.append(len(accounts.positions[interval].withdrawals))
+    assert withdrawal_counts == [0, 1]
 
 
 @mark_known_bug("a correction's rows assume new set-points 3 s after its solve has opened")

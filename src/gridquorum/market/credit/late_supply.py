@@ -25,6 +25,13 @@ def record_late_supply(credit: Credit, correction: Correction, row_w: Int64Array
     )
 
 
+def deduct_late_supply(credit: Credit, interval: int, withdrawn_w: Int64Array) -> Credit:
+    """Use up the late supply that has excused a withdrawal by bid, or it would excuse the next one too."""
+    redispatch = credit.redispatches[interval]
+    redispatch = replace(redispatch, late_w=(redispatch.late_w - withdrawn_w).clip(0))
+    return replace(credit, redispatches=credit.redispatches | {interval: redispatch})
+
+
 def compute_late_supply(credit: Credit, interval: int, row_w: Int64Array) -> Int64Array:
     """Return by site and market the late supply in `row_w` that no correction has traded back."""
     if (redispatch := credit.redispatches.get(interval)) is None:

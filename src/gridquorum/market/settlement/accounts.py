@@ -25,6 +25,7 @@ from gridquorum.market.credit.claims import (
     record_claims,
     spread_changes,
 )
+from gridquorum.market.credit.late_supply import deduct_late_supply
 from gridquorum.market.credit.ranges import Credit, create_credit, record_redispatch, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
@@ -52,7 +53,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import Tariffs, get_import_prices
-from gridquorum.market.settlement.withdrawn_supply import record_withdrawals
+from gridquorum.market.settlement.withdrawn_supply import find_scarce_price_rises, record_withdrawals
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure
@@ -152,6 +153,8 @@ def book_correction(
     credit = record_redispatch(
         accounts.credit, correction.interval, old_position.power_w, change_w, correction.untraded_w
     )
+    has_risen = find_scarce_price_rises(topology, old_position, accounts.positions[correction.interval])
+    credit = deduct_late_supply(credit, correction.interval, change_w.clip(0) * has_risen)
     return _set_drift(replace(accounts, credit=credit), replace(drift, published_accounts=drift.accounts))
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.late_supply import compute_late_supply
 from gridquorum.market.credit.ranges import MARGIN_PERCENT, SUPPLY, Credit
 from gridquorum.market.members.topology import Topology
@@ -55,7 +56,7 @@ def record_withdrawals(
         old_prices, prices = (item[interval].spread_prices(feeders)[0] for item in (old, new))
         # A higher price makes no site draw more in that market, so each rise has helped to cause it.
         change_w = new[interval].power_w - old_w
-        rise_w = change_w.clip(0) * ((prices > old_prices) & (prices >= cap))
+        rise_w = change_w.clip(0) * find_scarce_price_rises(topology, old[interval], new[interval])
         # A heat pump that gives up scarce electricity only follows that price.
         explained_w = MAX_CONVERSION_FACTOR * np.minimum(-change_w, old_w).clip(0) * (prices >= cap)
         late_w = compute_late_supply(credit, interval, old_w)
@@ -77,6 +78,14 @@ def record_withdrawals(
             )
         positions[interval] = replace(new[interval], withdrawals=tuple(records.values()))
     return positions
+
+
+def find_scarce_price_rises(topology: Topology, old: Position, new: Position) -> Mask:
+    """Return by site and market whether the price has risen to a scarce one."""
+    feeders = topology.meter_feeders[: topology.site_count]
+    old_prices, prices = (item.spread_prices(feeders)[0] for item in (old, new))
+    cap = get_scarcity_cap(topology.members.parameters.billing)
+    return np.asarray((prices > old_prices) & (prices >= cap))
 
 
 def compute_withdrawal_lines(
