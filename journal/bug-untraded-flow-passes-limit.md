@@ -11,14 +11,14 @@ showed a second cause, at any limit that is out of reach: a retry that only left
 It was published again and again, 141 times in one interval, so the limit was never given up or reported.
 
 **Fix:** A feeder's margin may exceed its limit, and its range of rows then shifts into the other direction
-(`clip_margins`). A correction that would need this of the grid connection fails once the rows import nothing, which
-reports the limit. `relax_correction` counts only the share beyond the untraded flow as relief.
+(`clip_margins`). `relax_correction` counts only the share beyond the untraded flow as relief.
 
-**Cost:** None.
+The grid connection's row cannot be reversed: its bounds may forbid an export, and its meter would never show one. So a
+contract of 200 kW was at first only reported, at a flow of 431 kW. Now a margin beyond the contract becomes a shift of
+the corrected interval. The balancing account buys the flow that it later bills to the departed site, or as losses, and
+the grid connection's row is its real import. A later correction returns that shift if the flow has ended.
 
-**Test:** `tests/market/test_untraded_flows.py`. `test_grid_contract_below_a_departed_site_s_draw_is_kept` is expected
-to fail.
+**Cost:** That shift is not capped, but both the grid's meter and the sites' meters must show its flow. The drift account
+lists it as repaid and as a negative write-off. Otherwise later plans would have scheduled the same energy as extra draw.
 
-**Still open:** A grid contract below the untraded flow is reported, but not kept: 431 kW under a contract of 200 kW. The
-other rows would have to sum to an export. A schedule must balance, so the grid connection's row would be that export,
-which its signed bounds may forbid and its meter would never show. This was not built.
+**Test:** `tests/market/test_untraded_flows.py`.

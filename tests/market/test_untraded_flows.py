@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from gridquorum.protocol.changes import Proposal, SiteExit
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
+from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
@@ -17,8 +18,7 @@ from tests.market.test_corrections import list_corrections, run_until, sum_lines
 OFFICE, GRID = 1, 3
 
 
-def run_two_intervals(kind, limit_kw, plant_kw, has_departure, supply_limit_kw, export_kw):
-    """Return the grid connection's bill for the second interval, and that interval's corrections."""
+def start_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000, events=()):
     sites = [
         create_site("factory", create_load(600), electricity=(1000, 0)),
         create_site("office", create_load(400), electricity=(1000, 0)),
@@ -28,7 +28,7 @@ def run_two_intervals(kind, limit_kw, plant_kw, has_departure, supply_limit_kw, 
     grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw)))
     district = InProcessDistrict(
         replace(
-            create_scenario([1], feeder_loss_fraction=0.02),
+            create_scenario([1], feeder_loss_fraction=0.02, events=tuple(events)),
             sites=(*(replace(site, feeder="feeder") for site in sites), grid),
             feeders=(FeederSpecification("feeder", limits),) * (kind == "feeder"),
         )
@@ -38,7 +38,12 @@ def run_two_intervals(kind, limit_kw, plant_kw, has_departure, supply_limit_kw, 
         proposal = Proposal(SiteExit(OFFICE), district.time_ms + INTERVAL_MS)
         for keys in district.district.keys.validators[:3]:
             district.submit(sign_entry(proposal, keys.owner, district.district.genesis.fingerprint))
-    run_until(district, 15, spacing_s=30)
+    return district
+
+
+def run_two_intervals(*arguments):
+    """Return the grid connection's bill for the second interval, and that interval's corrections."""
+    district = run_until(start_district(*arguments), 15, spacing_s=30)
     old_count = len(list_corrections(district))
     ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
     district.run_until(33)
@@ -59,6 +64,9 @@ def run_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, 
     ("kind", "limit_kw", "has_departure"),
     [
         ("grid", 500, True),
+        ("grid", 200, True),
+        ("grid", 5, False),
+        ("grid", 0, False),
         ("feeder", 500, True),
         ("feeder", 200, True),
         ("feeder", 5, False),
@@ -91,9 +99,27 @@ def test_feeder_reverses_as_far_as_the_grid_takes_exports(export_kw):
     assert failures[0].imbalance_w == pytest.approx(1000 * (import_kw - 200), abs=5000)
 
 
-@mark_known_bug("the rows would have to sum to an export that the grid connection does not make")
 def test_grid_contract_below_a_departed_site_s_draw_is_kept():
     assert run_district("grid", 200, 1500, has_departure=True)[0] <= 200
+
+
+def test_shift_for_losses_leaves_no_drift_to_repay():
+    district = start_district("grid", 5, 1500, has_departure=False)
+    run_until(district, 33, spacing_s=10)
+    assert district.bills[1][0].shift_w[ELECTRICITY] < -30_000
+    assert abs(district.state.accounts.metering.drift.accounts[ELECTRICITY].carried_qwh) < 5000
+    assert not district.state.schedule.plan.shift_w[:, 1:].any()
+
+
+def test_shift_for_a_departed_site_ends_with_its_draw():
+    """The plant can cover the members' steps, but not the departed site's projected draw too."""
+    events = [
+        LoadStep((site,), "electricity", delta_kw, at_minute=at_minute)
+        for site, delta_kw, at_minute in (("office", -400, 17), ("factory", 390, 17), ("plant", 100, 18))
+    ]
+    district = start_district("grid", 200, 1000, has_departure=True, events=events)
+    run_until(run_until(district, 15, spacing_s=30), 33, spacing_s=10)
+    assert -4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] == pytest.approx(199_000, abs=1500)
 
 
 @pytest.mark.parametrize(

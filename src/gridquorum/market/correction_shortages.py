@@ -1,7 +1,4 @@
-"""A correction that balances only within the tolerance, at the maximum price, counts as infeasible.
-
-So does one whose margin leaves the grid connection no row to reduce.
-"""
+"""A correction that balances only within the tolerance, at the maximum price, counts as infeasible."""
 
 import numpy as np
 
@@ -11,7 +8,6 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import GRID_LIMIT
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import SolveFailure
-from gridquorum.protocol.units import ELECTRICITY
 
 
 def describe_shortage(topology: Topology, solve: Solve, time_ms: int) -> SolveFailure | None:
@@ -19,8 +15,6 @@ def describe_shortage(topology: Topology, solve: Solve, time_ms: int) -> SolveFa
     task, correction, prices = solve.task.correction, solve.correction, solve.progress.prices
     if task is None or correction is None or prices is None or solve.failure_cause is not None:
         return None
-    if solve.margins.unmet_grid_w:
-        return SolveFailure(ELECTRICITY, correction.interval, solve.margins.unmet_grid_w)
     zones, power_w = solve.exchange.zones, solve.bids.answers.power_w
     excess_w = zones.find_excesses(zones.sum_rows(power_w))
     excess_w[0] = solve.imbalance_w

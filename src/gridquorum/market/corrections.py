@@ -8,7 +8,8 @@
    deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift. A
    site without readings is expected to draw what the other meters cannot explain.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means. If it exceeds a
-   feeder's limit, the rows must sum to a flow in the other direction.
+   feeder's limit, the rows must sum to a flow in the other direction. If it exceeds the grid contract, it
+   becomes a shift instead, since the grid connection's row cannot be an export that it does not make.
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
@@ -147,8 +148,11 @@ def plan_correction(
     bounds_w: Int64Array,
     time_ms: int,
     deadline_ms: int,
-) -> tuple[Correction, Margins]:
-    """Apply rules 2 and 3. No expected mean exceeds `bounds_w`, or both its row and its held range."""
+) -> tuple[Correction, Margins, Int64Array]:
+    """Apply rules 2 and 3. The last result is the first interval's shift, by market.
+
+    No expected mean exceeds `bounds_w`, or both its row and its held range.
+    """
     topology, interval = state.roster.topology, time_ms // INTERVAL_MS
     position, projection = state.accounts.positions[interval], _project_interval(state, interval, time_ms)
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
@@ -165,7 +169,8 @@ def plan_correction(
     expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
     is_beyond_range = find_excesses(measure_range(expected_w[..., None]), ranges.allowed_w)
     is_single_interval = task.is_single_interval or bool(is_beyond_range.any())
-    power_w = state.accounts.metering.drift.corrected_rows.get_rest_power_w(interval, row_w)
+    corrected_rows = state.accounts.metering.drift.corrected_rows
+    power_w = corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
 
     finite_w = limits_w * (limits_w < UNLIMITED_W)
@@ -184,22 +189,21 @@ def plan_correction(
         np.minimum(projection.flows_w, limits_w - slack_w) - sums_w,
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
-    # The grid connection cannot be made to reverse its row, so no correction lowers `sums_w` below 0.
-    unmet_w = (margins_w + sums_w - limits_w).clip(0)
-    unmet_w *= task.is_threatened & (margins_w > limits_w)
-    unmet_w *= sums_w <= state.roster.parameters.balance_tolerance_w + unmet_w * MIN_SHARE_PPM // PPM
-    margins = margins.replace_first_interval(
-        limits_w,
-        clip_margins(limits_w, margins_w, overloads_w),
-        int(unmet_w[GRID_LIMIT, ELECTRICITY] @ DIRECTION_SIGNS),
-    )
+    is_beyond_limit = task.is_threatened & (margins_w > limits_w)
+    # A negative margin returns the shift that earlier corrections have added for a flow which has ended.
+    earlier_w = -split_directions(np.array(corrected_rows.added_shift_w, np.int64))
+    returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0)
+    added_shift_w = (returned_w - (margins_w * is_beyond_limit)[GRID_LIMIT]) @ DIRECTION_SIGNS
+    margins_w[GRID_LIMIT] += split_directions(added_shift_w)
+    margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
         untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
         correction = replace(
             correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
         )
-    return correction, margins.remove_later_limits() if is_single_interval else margins
+    margins = margins.remove_later_limits() if is_single_interval else margins
+    return correction, margins, added_shift_w + position.shift_w
 
 
 def may_retry_correction(task: CorrectionTask, interval: int, time_ms: int) -> bool:

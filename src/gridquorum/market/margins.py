@@ -43,8 +43,6 @@ class Margins(Struct, frozen=True):
     # The part of `margins_w` that the usual error adds to the losses.
     errors_w: Int64Array
     full_feeders: tuple[int, ...]
-    # In a correction that can give no relief for it: the import, or export if negative, beyond the contract.
-    unmet_grid_w: int = 0
 
     @property
     def grid_margins_w(self) -> Int64Array:
@@ -70,15 +68,11 @@ class Margins(Struct, frozen=True):
         )
         return is_reached & (self.margins_w > 0)
 
-    def replace_first_interval(
-        self, limits_w: Int64Array, margins_w: Int64Array, unmet_grid_w: int
-    ) -> "Margins":
+    def replace_first_interval(self, limits_w: Int64Array, margins_w: Int64Array) -> "Margins":
         """The arrays have a row for every limit."""
         new_limits_w, new_margins_w = self.limits_w.copy(), self.margins_w.copy()
         new_limits_w[..., 0], new_margins_w[..., 0] = limits_w[self.limits], margins_w[self.limits]
-        return structs.replace(
-            self, limits_w=new_limits_w, margins_w=new_margins_w, unmet_grid_w=unmet_grid_w
-        )
+        return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w)
 
     def remove_later_limits(self) -> "Margins":
         is_first = np.arange(HORIZON) == 0

@@ -199,9 +199,10 @@ def _open_solve(
     )
     correction, warm_start = None, task.search or state.warm_start
     if task.correction is not None:
-        correction, margins = plan_correction(
+        correction, margins, first_shift_w = plan_correction(
             state, task.correction, margins, limits, bounds_w, block.time_ms, task.deadline_ms
         )
+        task = structs.replace(task, shift_w=np.column_stack((first_shift_w, task.shift_w[:, 1:])))
         if correction.is_single_interval:
             limits = limits.include_rows(measure_range(correction.expected_w[..., None]))
             standing_w[..., 1:] = 0

@@ -4,6 +4,7 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.market.arithmetic import ZERO_PAIR
 from gridquorum.market.arrays import Mask
 from gridquorum.market.metering.drift_trigger import SiteArray
 from gridquorum.market.metering.usage import END_MS, METER, START_MS
@@ -31,15 +32,21 @@ class CorrectedRows(Record, frozen=True):
     offsets_w: dict[int, SiteArray]
     # The latest in the current interval, oldest first.
     changes: tuple[SetPointChange, ...] = ()
+    # By market: what they, and any earlier ones, have added to that interval's shift.
+    added_shift_w: tuple[int, ...] = ZERO_PAIR
 
     @property
     def time_ms(self) -> int:
         """When the last correction took effect; 0 if the current interval has had none."""
         return self.changes[-1].time_ms if self.changes else 0
 
-    def add_correction(self, interval: int, offsets_w: Int64Array, change: SetPointChange) -> "CorrectedRows":
+    def add_correction(
+        self, interval: int, offsets_w: Int64Array, change: SetPointChange, added_shift_w: Int64Array
+    ) -> "CorrectedRows":
         return CorrectedRows(
-            self.offsets_w | {interval: offsets_w}, (*self.changes, change)[-MAX_CHANGE_COUNT:]
+            self.offsets_w | {interval: offsets_w},
+            (*self.changes, change)[-MAX_CHANGE_COUNT:],
+            tuple((added_shift_w + self.added_shift_w).tolist()),
         )
 
     def get_rest_power_w(self, interval: int, row_w: Int64Array) -> Int64Array:

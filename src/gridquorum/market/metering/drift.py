@@ -202,7 +202,9 @@ def record_correction(
     traded_power_w = correction.power_w - drift.corrected_rows.get_rest_power_w(interval, old_row_w)
     old_qwh = sum_deviations_qwh(drift, spans, shifts_wh, old_position)
     offsets_w, change = row_w - correction.power_w - changes_w, SetPointChange(time_ms, changes_w)
-    drift = replace(drift, corrected_rows=drift.corrected_rows.add_correction(interval, offsets_w, change))
+    added_shift_w = np.subtract(position.shift_w, old_position.shift_w)
+    corrected_rows = drift.corrected_rows.add_correction(interval, offsets_w, change, added_shift_w)
+    drift = replace(drift, corrected_rows=corrected_rows)
     new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position), drift.counted_qwh
     is_traded = correction.expected_w != old_row_w
     # A part of the old deviation may have been written off.
@@ -217,7 +219,9 @@ def record_correction(
     drift = _add_drift(topology, drift, positions, sites, believed_qwh, (new_qwh - old_qwh).sum(axis=0))
     trigger = drift_trigger.record_trades(drift.trigger, is_traded, traded_power_w, time_ms)
     projected_qwh = np.where(is_traded, trigger.power_w * rest_ms // INTERVAL_MS, drift.projected_qwh)
-    return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
+    # A shift that a correction adds covers a flow outside the rows, so it repays no carried drift.
+    accounts = tuple(map(_write_off, drift.accounts, added_shift_w.tolist()))
+    return replace(drift, accounts=accounts, projected_qwh=projected_qwh, trigger=trigger)
 
 
 def plan_shift(
