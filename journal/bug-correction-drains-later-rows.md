@@ -12,10 +12,11 @@ In the test, the load passes the limit by 206 kWh before the battery can charge 
 which `test_battery_that_later_intervals_need_still_keeps_the_current_limit` forbids for the same loads, or a later one does, and the brief then allows no schedule.
 Where there is other relief, a correction that plans the whole day uses it, and the rolls go on (`tests/market/test_random_districts.py`).
 
-**A feasible case fails too,** as the corrections tester, a model, found. Another site's missed heat rows make the correction plan a single interval. The battery then values its energy
-at the last prices, and undercuts a process that could have been shed at 0.60. The rolls lack 39 kW.
+**A feasible case is fixed.** The corrections tester, a model, found it. Another site's missed heat rows made the correction plan a single interval, since its row exceeded its bid range. The battery then valued its energy
+at the last prices, and undercut a process that could have been shed at 0.60. The rolls lacked 39 kW. Now a bid's first value alone may reach the expected mean (`BidTable.find_beyond_limits`),
+so that correction plans the whole day. It plans one interval only if a whole day is infeasible, or if rolls already fail.
 
 **Failed attempt:** A steeper cost for leaving the later rows. At 100 times, the rolls still lacked 7 kW. At 10,000 times they went on, but a step that only the battery could cover cost 284 instead of 65.
 A store cannot tell whether a limit needs its later rows.
 
-**Test:** `tests/market/test_correction_retries.py`, `test_rolls_continue_after_a_correction_has_drained_a_battery` and one case of the test after it are expected to fail.
+**Test:** `tests/market/test_correction_retries.py`, `test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need`. `test_rolls_continue_after_a_correction_has_drained_a_battery` is expected to fail.

@@ -462,6 +462,15 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     # Its set-point stays, although the row now includes the deviation.
     correction = planner.create_problem(START + 1, scheduled_w=plan.power_w, remainder=remainder)
     assert correction.compute_rest_power_w(plan.power_w).tolist() == [48_000, 0]
+    # Only the expected mean may exceed the trading limits.
+    correction = planner.create_problem(
+        START,
+        scheduled_w=plan.power_w,
+        trading_limits_w=np.array([[0, 40_000], [0, 0]]),
+        remainder=remainder._replace(allowed_w=(70_000, 0)),
+    )
+    plan = correction.solve_step(0 * electricity, 8000 * electricity, PRICE_SCALE * electricity)
+    assert plan.power_w[0, :2].tolist() == [70_000, 40_000]
     problem = planner.create_problem(START + 1, trading_limits_w=np.array([[0, 60_000], [0, 5000]]))
     assert optimizer.upper_kw == [60, 0]
     with pytest.raises(ServiceError, match=r"61 kW of electricity in column 0, outside .* 0 to 60 kW"):

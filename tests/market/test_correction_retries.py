@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.credit.ranges import BidRanges
+from gridquorum.market.solve.admission import BidTable
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.units import VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FlowLimits
@@ -53,6 +56,19 @@ def test_missed_heat_rows_do_not_fail_another_feeder_s_correction():
     assert list_imports_kw(run_until(district, 61, spacing_s=30))[3] <= LIMIT_KW
 
 
+@pytest.mark.parametrize(
+    ("first_w", "later_w", "is_beyond"),
+    [(600, 200, False), (400, -50, False), (601, 200, True), (600, 201, True), (-51, 0, True)],
+)
+def test_only_the_first_value_may_reach_an_expected_mean_beyond_the_range(first_w, later_w, is_beyond):
+    allowed_w, held_w = np.array([[[50, 200], [0, 0]]]), np.zeros((1, *VECTOR_SHAPE), np.int64)
+    held_w[0, 0, 0] = 600
+    bids = BidTable.create(10 * allowed_w, held_w, BidRanges(*[allowed_w] * 4, np.array([False])))
+    power_w = np.zeros_like(held_w)
+    power_w[0, 0, [0, -1]] = first_w, later_w
+    assert bids.find_beyond_limits(np.array([0]), power_w).tolist() == [is_beyond]
+
+
 def test_heat_limit_out_of_reach_does_not_block_the_feeder_s_electricity_correction():
     excess = LoadStep(sites=("homes",), market="heat", delta_kw=60, at_minute=16)
     scenario = create_limited_scenario("feeder", (PROCESS,), events=(excess, create_step(300, 17)))
@@ -96,10 +112,7 @@ def test_rolls_continue_after_a_correction_has_drained_a_battery():
     assert run_step(scenario, 10, 16).state.schedule.plan.first_interval == scenario.start_interval + 2
 
 
-@pytest.mark.parametrize(
-    "has_missed_heat_rows",
-    [False, pytest.param(True, marks=mark_known_bug("a single-interval correction ignores later limits"))],
-)
+@pytest.mark.parametrize("has_missed_heat_rows", [False, True])
 def test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need(has_missed_heat_rows):
     """The process runs for an hour, and the plant needs the battery in the four hours after it."""
     scenario = add_heat_sites(create_peak_scenario(create_step(550, 54, 60)), "west")

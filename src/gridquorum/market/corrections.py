@@ -6,7 +6,8 @@
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
    deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift. A
-   site without readings is expected to draw what the other meters cannot explain.
+   site without readings is expected to draw what the other meters cannot explain. A row in force can put an
+   expected mean beyond its site's bid range, so only the first value may reach it.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means. If it exceeds a
    feeder's limit, the rows must sum to a flow in the other direction. If it exceeds the grid contract, it
    becomes a shift instead, since the grid connection's row cannot be an export that it does not make.
@@ -16,8 +17,7 @@
    given up in that market, so that it cannot block the correction of another. That ends after GIVE_UP_MS, or
    when a site that can relieve it returns.
 5. If any later interval is infeasible, a *single-interval* correction balances only the first. The sites bid
-   0 in the others, and the result amends the schedule in force. The same holds if a row in force puts an
-   expected mean beyond its site's bid range, since a wider range would apply to every interval.
+   0 in the others, and the result amends the schedule in force.
 """
 
 from typing import Final, NamedTuple
@@ -28,7 +28,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import get_flagged_sites
-from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, find_excesses, measure_range
+from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, measure_range
 from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W
 from gridquorum.market.limits import list_current_limits
 from gridquorum.market.margins import Margins, clip_margins
@@ -167,8 +167,6 @@ def plan_correction(
     expected_w = row_w + projection.deviations_w * shares_ppm // PPM
     range_w = np.maximum(ranges.held_w, np.minimum(measure_range(row_w[..., None]), bounds_w))
     expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
-    is_beyond_range = find_excesses(measure_range(expected_w[..., None]), ranges.allowed_w)
-    is_single_interval = task.is_single_interval or bool(is_beyond_range.any())
     corrected_rows = state.accounts.metering.drift.corrected_rows
     power_w = corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
@@ -196,13 +194,13 @@ def plan_correction(
     added_shift_w = (returned_w - (margins_w * is_beyond_limit)[GRID_LIMIT]) @ DIRECTION_SIGNS
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
     margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
-    correction = Correction(start_ms, deadline_ms, expected_w, power_w, is_single_interval)
+    correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
         untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
         correction = replace(
             correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
         )
-    margins = margins.remove_later_limits() if is_single_interval else margins
+    margins = margins.remove_later_limits() if task.is_single_interval else margins
     return correction, margins, added_shift_w + position.shift_w
 
 

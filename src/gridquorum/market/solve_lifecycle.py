@@ -204,7 +204,6 @@ def _open_solve(
         )
         task = structs.replace(task, shift_w=np.column_stack((first_shift_w, task.shift_w[:, 1:])))
         if correction.is_single_interval:
-            limits = limits.include_rows(measure_range(correction.expected_w[..., None]))
             standing_w[..., 1:] = 0
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)

@@ -263,7 +263,8 @@ class SiteCorrection(Record, frozen=True):
     """A bid's first value is `expected_w` plus the mean of what the site changes from `start_ms` on."""
 
     start_ms: Counter
-    # By market: the current interval's mean if the site keeps its set-points.
+    # By market: the current interval's mean if the site keeps its set-points. A bid's first value may reach
+    # it even beyond the request's allowed range.
     expected_w: tuple[int, int]
     # If so, the bid is 0 in the later intervals, and the site's row in force stays there.
     is_single_interval: bool = False

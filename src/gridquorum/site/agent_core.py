@@ -429,7 +429,7 @@ class AgentCore:
             expected_w = np.array(correction.expected_w, np.int64)
             if self.planner.has_available_grids(solve.first_interval):
                 expected_w[ELECTRICITY] = self._compute_own_mean_w(solve.first_interval)
-            remainder = Remainder(rest_ms / INTERVAL_MS, expected_w)
+            remainder = Remainder(rest_ms / INTERVAL_MS, expected_w, allowed_w=correction.expected_w)
             if correction.is_single_interval:
                 row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))

@@ -61,6 +61,8 @@ class Remainder(NamedTuple):
     expected_w: Int64Array
     # In a single-interval correction: the row in force and its prices, near which the later intervals stay.
     later_terms: tuple[Int64Array, Int64Array] | None = None
+    # By market: a first value that the ledger accepts even beyond the trading limits.
+    allowed_w: Sequence[int] = (0,) * MARKET_COUNT
 
 
 class Rescheduling(NamedTuple):
@@ -121,7 +123,8 @@ class LocalProblem:
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
-        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
+        bounds_w = expand_limits(limits_w, connection_w, remainder)
+        lower_kw, upper_kw = bounds_w / W_PER_KW
         upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0].clip(0)).clip(0)
         lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1].clip(0)).clip(max=0)
         fixed_kw, terms = self._add_devices(context, devices)
@@ -131,9 +134,7 @@ class LocalProblem:
             if not self._grid_variables:  # The connection also limits the power in the rest of the interval.
                 reach_w = np.rint(uncontrolled_kw * W_PER_KW + remainder.fraction * connection_w.T)
                 lower_kw[:, 0], upper_kw[:, 0] = (reach_w / W_PER_KW).clip(lower_kw[:, 0], upper_kw[:, 0])
-        self._fixed_power_w = (
-            np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int64)
-        )
+        self._fixed_power_w = np.rint(fixed_kw * W_PER_KW).clip(*bounds_w).astype(np.int64)
         markets = [market for market in range(MARKET_COUNT) if terms[market]]
         exchanges = {}
         for market, name in enumerate(MARKETS):
@@ -274,6 +275,15 @@ class LocalProblem:
             if len(shares) > 1:
                 context.builder.add_row([*shares, Term(context.builder.add_variable(0.0, np.inf), 1.0)], 1.0)
         return fixed_kw, terms
+
+
+def expand_limits(limits_w: Int64Array, connection_w: Int64Array, remainder: Remainder | None) -> Int64Array:
+    """Return the lower and the upper bounds by market and interval. The limits are by market and side."""
+    bounds_w = np.repeat(limits_w.T[..., None], HORIZON, -1)
+    if remainder is not None:
+        allowed_w = np.clip(remainder.allowed_w, *connection_w.T)
+        bounds_w[..., 0] = np.minimum(limits_w[:, 0], allowed_w), np.maximum(limits_w[:, 1], allowed_w)
+    return bounds_w
 
 
 def _get_fraction(device: DeviceInput, first_fraction: float) -> float:

@@ -11,7 +11,7 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, find_rows
 from gridquorum.market.block import Findings
-from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges, find_excesses
+from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges, find_excesses, measure_range
 from gridquorum.market.exchange.bids import read_answers
 from gridquorum.market.exchange.convexity import Answers, find_non_convex
 from gridquorum.market.exchange.history import AnswerHistory
@@ -134,6 +134,13 @@ class BidTable(Struct, frozen=True):
         """
         return find_non_convex(self.answers, self.first) & self.has_first & (self.answered_rounds > 0)
 
+    def find_beyond_limits(self, sites: Int64Array, power_w: Int64Array) -> Mask:
+        """A first value may reach the held one, which in a correction can be beyond the site's range."""
+        allowed_w = self.limits.allowed_w[sites]
+        first_allowed_w = np.maximum(allowed_w, measure_range(self.held_w[sites, :, :1]))
+        is_beyond = find_excesses(measure_range(power_w[..., :1]), first_allowed_w)
+        return is_beyond | find_excesses(measure_range(power_w[..., 1:]), allowed_w)
+
     def find_cuts(self, is_clipped: Mask | None) -> Mask | None:
         """Return where a bid is at a limit of its range, within its bounds. All sites must be asked.
 
@@ -144,6 +151,8 @@ class BidTable(Struct, frozen=True):
         is_limited = (allowed_w < self.bounds_w) & is_eligible[:, None, None]
         is_cut: Mask = (power_w >= allowed_w[..., DRAW, None]) & is_limited[..., DRAW, None]
         is_cut |= (power_w <= -allowed_w[..., SUPPLY, None]) & is_limited[..., SUPPLY, None]
+        # See `find_beyond_limits`.
+        is_cut[..., 0] &= np.sign(power_w[..., 0]) * (power_w[..., 0] - self.held_w[..., 0]) >= 0
         if is_clipped is not None:
             is_cut |= is_clipped & self.is_silent[:, None, None]
         return is_cut if is_cut.any() else None
@@ -295,6 +304,9 @@ class Admission:
         bounds_w = table.bounds_w.take(sites, 0)
         is_out_of_bounds = find_excesses(range_w, bounds_w)
         is_beyond_limit, is_unannounced = table.limits.find_violations(sites, range_w, candidates.has_notice)
+        if is_beyond_limit.any():
+            power_w = answers.power_w[rows[is_beyond_limit]]
+            is_beyond_limit[is_beyond_limit] = table.find_beyond_limits(sites[is_beyond_limit], power_w)
         # A retry may refuse the metered range's margin, but a bid within that range is no violation.
         is_margin = is_beyond_limit & ~find_excesses(range_w, table.limits.metered_w.take(sites, 0))
         if table.is_single_interval:

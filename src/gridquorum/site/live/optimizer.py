@@ -15,7 +15,7 @@ from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAP
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
-from gridquorum.site.problem import W_PER_KW, Remainder
+from gridquorum.site.problem import W_PER_KW, Remainder, expand_limits
 from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import SiteSpecification
 
@@ -74,10 +74,11 @@ class OptimizerPlanner(SitePlanner):
         limits_w = self._limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
-        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
+        bounds_w = expand_limits(limits_w, self._limits_w, remainder)
+        lower_kw, upper_kw = bounds_w / W_PER_KW
         if remainder is None:
             step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
-            return _OptimizerProblem(self.specification, context, step, limits_w)
+            return _OptimizerProblem(self.specification, context, step, bounds_w)
         fraction, power_w = remainder.fraction, self._power_w.get(first_interval)
         uncontrolled_kw = (
             remainder.expected_w - fraction * (remainder.expected_w if power_w is None else power_w)
@@ -89,14 +90,14 @@ class OptimizerPlanner(SitePlanner):
         start = None if power_w is None else getattr(self._optimizer, "start_correction", None)
         if correction_step := start and start(first_interval, lower_kw, upper_kw, fraction):
             step = partial(_solve_remainder, correction_step, fraction, uncontrolled_kw)
-            problem = _OptimizerProblem(self.specification, context, step, limits_w, remainder)
+            problem = _OptimizerProblem(self.specification, context, step, bounds_w, remainder)
         else:
             row_w = np.array(
                 self.compute_fallback(first_interval) if scheduled_w is None else scheduled_w, np.int64
             )
             row_w[:, 0] = remainder.expected_w
-            row_kw = row_w.clip(limits_w[:, :1], limits_w[:, 1:]) / W_PER_KW
-            problem = _OptimizerProblem(self.specification, context, lambda *_: row_kw, limits_w, remainder)
+            row_kw = row_w.clip(*bounds_w) / W_PER_KW
+            problem = _OptimizerProblem(self.specification, context, lambda *_: row_kw, bounds_w, remainder)
         problem.uncontrolled_kw = uncontrolled_kw
         return problem
 
@@ -107,7 +108,8 @@ class OptimizerPlanner(SitePlanner):
         self._optimizer.adopt_schedule(first_interval, power_w / W_PER_KW)
 
     def compute_fallback(self, first_interval: int) -> Int64Array:
-        return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
+        bounds_w = expand_limits(self._limits_w, self._limits_w, None)
+        return _convert_to_w(bounds_w, self._optimizer.compute_fallback(first_interval))
 
     def cover_intervals(self, end_interval: int) -> None:
         """There are no devices, so no interval lacks set-points."""
@@ -119,11 +121,11 @@ class _OptimizerProblem(LocalProblem):
         site: SiteSpecification,
         context: PlanContext,
         step: StepFunction,
-        limits_w: Int64Array,
+        bounds_w: Int64Array,
         remainder: Remainder | None = None,
     ) -> None:
         super().__init__(site, context, (), remainder=remainder)
-        self._step, self._limits_w, self._unit_value = step, limits_w, context.account_unit_value
+        self._step, self._bounds_w, self._unit_value = step, bounds_w, context.account_unit_value
 
     def _solve_proximal(
         self,
@@ -134,7 +136,7 @@ class _OptimizerProblem(LocalProblem):
     ) -> LocalPlan:
         step_kw, scale = step_w / (W_PER_KW * self._unit_value), PRICE_SCALE / self._unit_value
         power_kw = self._step(reference_w / W_PER_KW, step_kw, np.asarray(prices) / scale)
-        return LocalPlan(_convert_to_w(self._limits_w, power_kw), prices, self, None)
+        return LocalPlan(_convert_to_w(self._bounds_w, power_kw), prices, self, None)
 
 
 def _solve_remainder(
@@ -154,15 +156,15 @@ def _solve_remainder(
     return offsets_kw + durations * power_kw if power_kw.shape == VECTOR_SHAPE else power_kw
 
 
-def _convert_to_w(limits_w: Int64Array, power_kw: FloatArray) -> Int64Array:
+def _convert_to_w(bounds_w: Int64Array, power_kw: FloatArray) -> Int64Array:
     """Raises ServiceError rather than sign a vector that validators would count against the site."""
     power_w = np.rint(np.asarray(power_kw, np.float64) * W_PER_KW)
     if power_w.shape != VECTOR_SHAPE:
         raise ServiceError(f"the optimizer returned the shape {power_w.shape}; expected {VECTOR_SHAPE}")
-    bounded_w: FloatArray = power_w.clip(limits_w[:, :1], limits_w[:, 1:])
+    bounded_w: FloatArray = power_w.clip(*bounds_w)
     if (violations := np.argwhere(~(np.abs(bounded_w - power_w) <= 1))).size:
         market, column = violations[0]
-        lower_kw, upper_kw = limits_w[market] / W_PER_KW
+        lower_kw, upper_kw = bounds_w[:, market, column] / W_PER_KW
         raise ServiceError(
             f"the optimizer returned {power_w[market, column] / W_PER_KW:g} kW of {MARKETS[market]} in "
             f"column {column}, outside the site's limits of {lower_kw:g} to {upper_kw:g} kW"
