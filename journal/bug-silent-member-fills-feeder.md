@@ -17,5 +17,9 @@ the limit only nominally. A failed roll would not have kept it either, and would
 **Still open.** A traded row is not cut, since the site will follow it. A silent generator's fallback is not raised: that would sell supply
 which nobody has offered. In both cases the limit really cannot be kept without that agent, and the failure names it.
 
+**Failed attempt.** Raising the generator's fallback like a cut. No roll failed then, instead of 102 in a day. But a plant of 120 kW was scheduled for 168 kW, which hid a real overload,
+and after its return it paid 51 as `failed_solve` and 27 for deviations from rows that it had never offered. A limit at its metered history would not prevent that for a solar plant or a battery,
+and the ledger does not know a site's devices.
+
 **Tests.** `tests/market/test_missed_solves.py`: `test_silent_member_on_a_congested_feeder_fails_no_roll`,
 `test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns`, and `test_silent_generator_on_a_congested_feeder_fails_no_roll`, which is expected to fail.
