@@ -11,7 +11,7 @@ from typing import Protocol
 import numpy as np
 
 from gridquorum.protocol.errors import ServiceError
-from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
+from gridquorum.protocol.units import MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
