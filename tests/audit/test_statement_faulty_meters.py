@@ -64,6 +64,13 @@ READINGS_BY_FAULT = {
     ],
     "short outage": [item for item in list_readings() if not 44 < item[1] < 52],
     "undone high values": list_readings(extra_wh=lambda minute: 9_000 * (22 <= minute < 44)),
+    "high values that end at a boundary": list_readings(extra_wh=lambda minute: 9_000 * (7 <= minute < 90)),
+    "high values with a late fall": list_readings(
+        delay=delay_until(52, 97), extra_wh=lambda minute: 9_000 * (22 <= minute < 59)
+    ),
+    "late high values": list_readings(
+        delay=delay_until(16, 52), extra_wh=lambda minute: 9_000 * (22 <= minute < 74)
+    ),
     "first heat value": list_readings(heat_wh=lambda minute: (70_000_123 + minute) * (minute >= 37)),
     "high boundary reading": list_readings(extra_wh=lambda minute: 9_000 * (minute == 45)),
     "high boundary reading, late successors": list_readings(
@@ -156,3 +163,15 @@ def test_estimated_bills_have_a_statement_after_a_move(readings, is_recomputed, 
         if is_recomputed and len(whole.intervals) - index > 5:
             last_row = [row for row in statement.rows if row["line"] == "deviation"][-1]
             assert last_row["recomputed_metered_kwh"] == last_row["metered_kwh"]
+
+
+def test_fall_whose_spike_is_in_moved_heights_is_no_difference(tmp_path):
+    district = run_district(READINGS_BY_FAULT["high values that end at a boundary"], None)
+    assert any(bills[SITE].correction_wh[0] < -5_000 for bills in district.bills)
+    write_copy(tmp_path, district.seal_ledger())
+    reader = MovedReader(Verifier(district.genesis), create_key("owner", SITE), {0: tmp_path})
+    whole, _ = asyncio.run(read_statement(reader, district.members, SITE, range(1 << 40), lambda _: None))
+    for moved, first in zip(whole.intervals, whole.intervals[3:], strict=False):
+        reader.moved_height, period = moved.height, range(first.bill.interval, 1 << 40)
+        _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
+        assert statement.differing_row_count == 0

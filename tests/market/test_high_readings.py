@@ -10,10 +10,11 @@ from gridquorum.market.state import _encode_custom_value, decode_snapshot
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.known_bugs import mark_known_bug
-from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
+from tests.market.test_late_readings import CHECK_METER, GRID, OWN_KINDS, ExactDistrict
 from tests.market.test_metering import CLEAN_WH, Bench
 
 HIGH_READING_MS, MIDDLE_MS = 6 * INTERVAL_MS, 7 * MINUTE_MS
+EVERY_MINUTE_MS = range(MINUTE_MS, INTERVAL_MS, MINUTE_MS)
 
 
 def add_glitch(district, meter_index, register, glitch_wh, high_minutes):
@@ -95,7 +96,6 @@ def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
     assert billed_wh[:3] == [60_000] * 3
 
 
-@mark_known_bug("a measured interval's terms are not kept, so a later fall cannot correct its bill")
 def test_high_value_that_falls_back_after_a_boundary_moves_no_energy():
     """The register is 10 kWh high from minute 20 to minute 35, and then falls by 6 kWh."""
     bench = Bench()
@@ -112,6 +112,38 @@ def start_steady_district(seed=0):
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
     return district
+
+
+def run_with_backlogs(seed, glitch_wh):
+    """One site's register is `glitch_wh` high for 2 to 80 minutes. Odd seeds deliver its readings late."""
+    district, generator = start_steady_district(seed), np.random.default_rng(seed)
+    site, first_minute, count = (0, GRID)[seed % 3 == 0], *generator.integers((20, 2), (50, 81)).tolist()
+    add_glitch(district, site, int(site == GRID), glitch_wh, range(first_minute, first_minute + count))
+    for reading_count in generator.choice([0, 0, 7, 16, 40], 10).tolist() + [99] * 9:
+        district.run_interval({site: reading_count} if seed % 2 else {}, (), EVERY_MINUTE_MS)
+    return district
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_high_value_that_falls_back_changes_no_own_line(seed):
+    exact, glitched = run_with_backlogs(seed, 0), run_with_backlogs(seed, 14_001)
+    assert glitched.list_totals(*OWN_KINDS) == pytest.approx(exact.list_totals(*OWN_KINDS), abs=5_000)
+    assert glitched.sum_lines(GRID) == pytest.approx(exact.sum_lines(GRID), abs=5_000)
+    assert glitched.sum_billed_wh(0) == exact.sum_billed_wh(0)
+    assert {flag.rule for flag in glitched.flags} <= {"meter_silent"}
+    transfers = glitched.accounts.metering.transfers
+    assert (len(transfers.pending), len(transfers.terms)) == (0, 0)
+
+
+@pytest.mark.parametrize(("unmetered_index", "expected_wh"), [(3, -14_001), (2, 0)])
+def test_fall_after_a_departure_refunds_nothing(unmetered_index, expected_wh):
+    """The spike is in index 1 and the fall in index 2."""
+    district = start_steady_district()
+    add_glitch(district, 0, 0, 14_001, range(20, 36))
+    run_with_outages(district, 1, 2)
+    district.topology.members.unmetered_intervals[0] = district.start_ms // INTERVAL_MS + unmetered_index
+    run_with_outages(district, 1, 1)
+    assert district.bills[-1][0].correction_wh[0] == expected_wh
 
 
 def run_with_outages(district, period_minutes, interval_count, lost=(), late=()):
@@ -199,6 +231,7 @@ def test_deferred_gap_survives_a_snapshot():
     add_glitch(district, 0, 0, 32_768, range(50, 90))
     run_with_outages(district, 5, 5)
     checks = district.accounts.metering.gap_checks
+    assert len(district.accounts.metering.transfers.terms)
     assert checks.feeder_deferrals.gaps and checks.feeder_deferrals.credits
     data = msgspec.msgpack.encode(district.accounts, enc_hook=_encode_custom_value)
     district.accounts = decode_snapshot(district.genesis, data, Accounts)

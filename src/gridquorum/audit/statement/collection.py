@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import Final, NamedTuple
 
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.gap_checks import RULE_DISTRICT_GAP
 from gridquorum.market.metering.retired_meters import compute_last_interval
+from gridquorum.market.metering.spike_transfers import MAX_TRANSFER_INTERVAL_COUNT
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
 from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.changes import MeterExchange, TimedMeterExchange
@@ -20,6 +22,8 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 _CASE_KINDS: Final = (LineKind.HELD, LineKind.PENALTY, LineKind.RESTITUTION)
 _JUDGED_REASONS: Final = (None, Reason.IMPLAUSIBLE_REGISTER, Reason.METER_SUSPENDED, Reason.STALE_READING)
+# The bills that can have the spike of a later fall, and the spikes that compete with it for a meter's slot.
+_SPIKE_HISTORY_COUNT: Final = MAX_TRANSFER_INTERVAL_COUNT + 3
 
 
 class JudgedReading(NamedTuple):
@@ -94,7 +98,8 @@ class Collector:
     """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done.
 
     With `is_cross_checked` no validator can omit a reading, at the cost of asking several for each block.
-    Of `complete_intervals` it reads all readings, even if they were measured exactly.
+    Of `complete_intervals` it reads all readings, even if they were measured exactly. So it does of the
+    intervals before them whose spikes they may correct.
     """
 
     def __init__(
@@ -152,7 +157,9 @@ class Collector:
         )
         await self._read_readings(records.intervals)
         if is_truncated and records.intervals:
-            records.first_replayable_interval = self._find_replayable_interval(records.intervals)
+            records.first_replayable_interval = max(
+                self._find_replayable_interval(records.intervals), self._skip_unread_spikes(records.intervals)
+            )
         return records
 
     async def _find_first_height(self, tip: Header, intervals: list[BilledInterval], period: range) -> int:
@@ -180,6 +187,24 @@ class Collector:
             if timely_count == 2 or self._is_final(bill, height):
                 break
         return bill.interval + 1
+
+    def _skip_unread_spikes(self, intervals: list[BilledInterval]) -> int:
+        """Return the first interval whose bill cannot correct a spike from before `intervals`, or 0."""
+        end_ms = (intervals[0].bill.interval + _SPIKE_HISTORY_COUNT) * INTERVAL_MS
+        for index in reversed(range(len(intervals))):
+            if any(
+                item.rejection == Reason.IMPLAUSIBLE_REGISTER and item.reading.time_ms < end_ms
+                for item in intervals[index].readings
+            ):
+                # A refused reading at a boundary has its transfer in the next bill.
+                return self._find_replayable_interval(intervals[index + 1 :] or intervals[index:])
+        return 0
+
+    def _count_history(self, count: int, interval: BilledInterval) -> int:
+        """Return how many more final bills before `interval` need all readings, if `count` did after it."""
+        if interval.bill.interval in self._complete_intervals:
+            return _SPIKE_HISTORY_COUNT
+        return max(count - self._is_final(interval.bill, interval.height), 0)
 
     async def _find_height(self, tip: Header, is_reached: Callable[[Header], bool]) -> int:
         """Return the first height at which the monotonic `is_reached` holds, or else the tip's.
@@ -224,6 +249,7 @@ class Collector:
         Also return whether a moved height has ended the search before that.
         """
         intervals: list[BilledInterval] = []
+        history_count = 0
         while height:
             try:
                 result = await self._reader.read_own_bill(height)
@@ -240,7 +266,8 @@ class Collector:
             summary, bill = result.value
             if bill.interval < period.stop:
                 intervals.append(BilledInterval(reference.height, summary, bill, []))
-            if bill.interval < period.start and self._is_final(bill, reference.height):
+                history_count = self._count_history(history_count, intervals[-1])
+            if bill.interval < period.start and self._is_final(bill, reference.height) and not history_count:
                 break
             height = summary.previous_height
         return intervals[::-1], False
@@ -321,11 +348,12 @@ class Collector:
 
     async def _read_readings(self, intervals: list[BilledInterval]) -> None:
         height, last_time_ms = self._first_height, -1
+        history_counts = list(accumulate(reversed(intervals), self._count_history, initial=0))[::-1]
         for index, interval in enumerate(intervals):
             end_ms = (interval.bill.interval + 1) * INTERVAL_MS
             # Registers are cumulative, so the readings at both ends give an exact interval's energy.
             is_exact = self._is_final(interval.bill, interval.height) and interval.summary.previous_height > 0
-            is_exact &= interval.bill.interval not in self._complete_intervals
+            is_exact &= not history_counts[index]
             skipped_heights = range(0)
             if is_exact:
                 skipped_heights = range(

@@ -21,6 +21,7 @@ from gridquorum.market.metering.meter_table import (
     rebase_meter,
 )
 from gridquorum.market.metering.register_checks import BELIEVED
+from gridquorum.market.metering.spike_transfers import SpikeTransfers, add_transfers
 from gridquorum.market.metering.usage import NO_SPANS
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import MeterCard
@@ -37,6 +38,11 @@ class MeterReplay:
         self._rows: dict[PublicKey, Int64Array] = {}
         self._service_counts: dict[PublicKey, int] = {}
         self._holds: Holds = {}
+        self.transfers = SpikeTransfers()
+
+    def get_table(self, card: MeterCard) -> Int64Array:
+        """Return the ledger's table of meters for a district whose only meter has `card`."""
+        return self._rows[card.key][None] if card.key in self._rows else create_rows((Meter(card),))
 
     def add_reading(self, card: MeterCard, judged: JudgedReading, is_clock_confirmed: bool) -> Int64Array:
         """Return the spans to bill. With `is_clock_confirmed`, an earlier reading may have been timely."""
@@ -85,6 +91,7 @@ class MeterReplay:
                 row[LAST_REFUSED : LAST_REFUSED + SAMPLE_SIZE] = sample
             if not judged.is_believed:
                 return NO_SPANS
+        self.transfers = add_transfers(self.transfers, advances, 1)
         self._holds, spans = pass_advances(self._holds, advances, [0], lambda _: key)
         return spans
 

@@ -13,6 +13,7 @@ from gridquorum.audit.statement.trades import iterate_positions
 from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.deliveries import create_usage, settle_usage
+from gridquorum.market.metering.spike_transfers import settle_transfers
 from gridquorum.market.metering.usage import add_spans
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.bills import (
@@ -50,6 +51,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     feeder = Topology(members, quorum=1).site_feeders[site]
     usage = create_usage(1, 0)
     replay = MeterReplay(members.metering_starts_ms.get(site, 0))
+    unmetered_intervals = (
+        {0: members.unmetered_intervals[site]} if site in members.unmetered_intervals else {}
+    )
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
         counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
         if change_counts != (change_counts := counts):
@@ -70,6 +74,11 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         prices = np.array([position.prices_micros_per_kwh], np.int64)
         expected_w = position.power_w * (bill.interval >= members.takeover_intervals.get(site, 0))
         usage, deliveries = settle_usage(usage, bill.interval, expected_w, np.array([departed_count]))
+        table = replay.get_table(topology.meter_cards[0])
+        transfers, estimates, deliveries = settle_transfers(
+            replay.transfers, usage.estimates, deliveries, table, unmetered_intervals
+        )
+        usage = structs.replace(usage, estimates=estimates)
         if is_partial:
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
         adder, has_row = (
@@ -79,7 +88,11 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
         terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
         amounts = compute_energy_lines(position, terms, deliveries)
-        usage = record_terms(usage, bill.interval, deliveries, terms, 0, *np.zeros((2, 1), np.int64))
+        usage, spike_usage = (
+            record_terms(item, bill.interval, deliveries, terms, 0, *np.zeros((2, 1), np.int64))
+            for item in (usage, structs.replace(usage, estimates=transfers.terms))
+        )
+        replay.transfers = structs.replace(transfers, terms=spike_usage.estimates)
         if not departed_count:
             amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
         if feeder is not None and height > records.earlier_rules_height:

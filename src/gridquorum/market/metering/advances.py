@@ -26,6 +26,7 @@ from gridquorum.market.metering.register_checks import (
     replace_base,
     write_span,
 )
+from gridquorum.market.metering.spike_matches import MATCH_COLUMN_COUNT, confirm_match, write_match
 from gridquorum.market.metering.usage import (
     END_MS,
     FIRST_STEP_WH,
@@ -43,7 +44,9 @@ from gridquorum.protocol.units import (
 # An advance is a row. It begins with the span from the base, and then has the one from the last refused
 # reading; the end of either is 0 if there is none. CLOCK_STEP_MS is to be added to the held spans' times.
 TAIL: Final = SPAN_COLUMN_COUNT
-HOLD, CLOCK_STEP_MS, ADVANCE_COLUMN_COUNT = range(2 * SPAN_COLUMN_COUNT, 2 * SPAN_COLUMN_COUNT + 3)
+# It ends with a match of `spike_matches.py`.
+HOLD, CLOCK_STEP_MS, MATCH = range(2 * SPAN_COLUMN_COUNT, 2 * SPAN_COLUMN_COUNT + 3)
+ADVANCE_COLUMN_COUNT: Final = MATCH + MATCH_COLUMN_COUNT
 # Why its span is not billed yet; see `held_spans.py`.
 NO_HOLD, CLOCK_HOLD, BOUNDARY_HOLD = range(3)
 # A step is a jump if it exceeds the previous power's by this energy and by 2% of an interval's.
@@ -70,7 +73,9 @@ def advance_meter(
         meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     if has_sample(meter, LAST_REFUSED):
         write_span(meter, meter[LAST_REFUSED:], sample, advance[TAIL:])
+        write_match(meter, advance[TAIL:], advance[MATCH:])
     result = judge_registers(meter, sample, advance)
+    confirm_match(meter, advance[MATCH:])
     if result != BELIEVED:
         if not is_believed:
             return result

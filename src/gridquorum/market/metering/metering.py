@@ -35,6 +35,7 @@ from gridquorum.market.metering.meter_table import (
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
 from gridquorum.market.metering.span_shifts import SpanShifts, compute_span_shifts
+from gridquorum.market.metering.spike_transfers import SpikeTransfers, add_transfers, settle_transfers
 from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
 from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, METER, START_MS, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
@@ -66,6 +67,7 @@ class Metering(Record, frozen=True, dict=True):
     retired_meters: RetiredMeters = field(default_factory=dict)
     holds: Holds = field(default_factory=dict)
     uninstalled_meters: UninstalledMeters = field(default_factory=UninstalledMeters)
+    transfers: SpikeTransfers = field(default_factory=SpikeTransfers)
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
@@ -125,7 +127,10 @@ def apply_readings(
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
     installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
-    metering = replace(metering, meters=installed, table=table, usage=usage, drift=drift, holds=holds)
+    transfers = add_transfers(metering.transfers, verdicts.advances, topology.site_count)
+    metering = replace(
+        metering, meters=installed, table=table, usage=usage, drift=drift, holds=holds, transfers=transfers
+    )
     return metering, rejections, flags
 
 
@@ -169,6 +174,7 @@ def apply_backlog(
         metering,
         usage=add_spans(metering.usage, spans),
         holds=holds,
+        transfers=add_transfers(metering.transfers, advances, topology.site_count),
         retired_meters={**metering.retired_meters, key: replace(retired, table=table)},
     ), _list_rejections(topology, readings, rows + index, reasons, table[:, _ORDER_COLUMNS][rows])
 
@@ -277,6 +283,21 @@ def measure_interval(
         retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
+
+
+def apply_transfers(
+    topology: Topology, metering: Metering, deliveries: Deliveries
+) -> tuple[Metering, Deliveries]:
+    """Return the energy to bill. `metering` and `deliveries` are results of `measure_interval`."""
+    site_table, unmetered_intervals = (
+        metering.table[: topology.site_count],
+        topology.members.unmetered_intervals,
+    )
+    transfers, estimates, deliveries = settle_transfers(
+        metering.transfers, metering.usage.estimates, deliveries, site_table, unmetered_intervals
+    )
+    usage = replace(metering.usage, estimates=estimates)
+    return replace(metering, usage=usage, transfers=transfers), deliveries
 
 
 def _mark_counted_estimates(usage: Usage, table: Int64Array, interval: int) -> Usage:

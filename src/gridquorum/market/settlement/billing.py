@@ -176,14 +176,19 @@ def bill_interval(
     price_history = accounts.price_history
     if is_planned:
         price_history = record_prices(parameters, price_history, interval, position.shadow_prices)
-    usage = record_peak_limits(draft.record_estimates(accounts.metering.usage), interval, peak_limits)
+    usage, transfers = accounts.metering.usage, accounts.metering.transfers
+    usage, spike_usage = (
+        record_peak_limits(draft.record_estimates(item), interval, peak_limits)
+        for item in (usage, replace(usage, estimates=transfers.terms))
+    )
+    transfers = replace(transfers, terms=spike_usage.estimates)
     accounts = replace(
         accounts,
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
         peak_charges=peak_charges,
-        metering=replace(accounts.metering, usage=usage),
+        metering=replace(accounts.metering, usage=usage, transfers=transfers),
         credit=credit,
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,

@@ -11,7 +11,7 @@ from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.drift import count_late_drift, restore_confirmed_drift
-from gridquorum.market.metering.metering import has_all_readings, measure_interval
+from gridquorum.market.metering.metering import apply_transfers, has_all_readings, measure_interval
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.protocol.bills import BillsReference
@@ -63,6 +63,7 @@ def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -
     drift = count_late_drift(topology, drift, corrections, accounts.positions, flagged_sites)
     metering = replace(metering, drift=drift)
     cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
+    metering, deliveries = apply_transfers(topology, metering, measured.deliveries)
     # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
     secret = derive_salt(encode((accounts.secret, [meter.secret for meter in metering.meters])))
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
@@ -71,7 +72,7 @@ def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -
     if (members := rewind_parameters(topology.members, interval)) is not topology.members:
         topology = Topology(members, topology.quorum)
     accounts, summary, bills = bill_interval(
-        topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts, time_ms
+        topology, accounts, position, deliveries, measured.undecided_feeders, salts, time_ms
     )
     overdue_sites = set(np.flatnonzero(accounts.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
