@@ -10,14 +10,14 @@
 
 **Failed attempt.** Without an allowance for the resolution, registers that count 10 kWh had a jump at many boundaries.
 
-**Not chosen.** Correcting a measured interval needs every meter's terms in the state, and a later alarm for every theft.
-
 **Cost.** After a real jump, the bills wait for the meter's next reading, which the service signs after 4 s. If that takes over 120 s, the span is estimated, and corrected by the next bill.
 
-**Limits.** A meter that signs only at boundaries has no earlier span to compare with. A high value that begins before an interval's last span and lasts beyond the boundary still moves its energy into that interval. Neither [opens a case](bug-high-reading-opens-district-gap.md).
+**Second fix.** A high value that began before an interval's last span, and fell back in a later interval, billed 70 and 50 kWh for 60 each. The fall is now matched with a recent spike of its size (`spike_matches.py`), and the bills move that energy from the spike's interval to the fall's (`spike_transfers.py`). The gap checks and drift keep the readings' own energies, so a false spike hides no theft. In 79 runs with two such glitches, varying loads, and late or lost readings, the mean error of the site's own lines fell from 7.04 to 1.73. It rose in 9 of them, by up to 3.8.
+
+**Its cost.** The state keeps the terms of each interval in which a site has had a spike of at least 1 kWh in the last 90 minutes. After a difference, `statement` reads all readings of the 10 exact intervals before it.
 
 **Tests.** `tests/market/test_late_readings.py`: `test_high_reading_at_a_boundary_has_no_lasting_effect`, `test_high_reading_of_a_gateway_at_a_boundary_changes_no_total` and `test_jump_in_a_meters_last_reading_is_billed`.
 
-**Still open.** If the load adds more than the error between two readings, the register never falls. The test's meter then shows 30 kWh in one span and 10 kWh in a later one, exactly as for a true peak and pause, so no rule on its readings can bill both right. A register that does fall proves the glitch, but correcting it needs the terms of each measured interval for 90 minutes, also in `statement`. That was not built. The error costs its energy times the two prices' difference and two fees.
+`tests/market/test_high_readings.py`: `test_high_value_that_falls_back_changes_no_own_line` and `test_fall_after_a_departure_refunds_nothing`.
 
-`test_high_value_that_lasts_beyond_a_boundary_moves_no_energy` shows the first case, and the test after it the second, which bills 70 and 50 kWh for 60 each. Both are expected to fail.
+**Still open.** If the load adds more than the error between two readings, the register never falls. The test's meter then shows 30 kWh in one span and 10 kWh in a later one, exactly as for a true peak and pause, so no rule on its readings can bill both right. `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy` is expected to fail. Nor is energy moved for a check meter, for a high value in an interval's only reading, or for a spike that lost readings hide. The error costs its energy times the two prices' difference and two fees, and [opens no case](bug-high-reading-opens-district-gap.md).
