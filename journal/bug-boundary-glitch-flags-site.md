@@ -12,7 +12,7 @@
 
 **Cost.** After a real jump, the bills wait for the meter's next reading, which the service signs after 4 s. If that takes over 120 s, the span is estimated, and corrected by the next bill.
 
-**Second fix.** A high value that began before an interval's last span, and fell back in a later interval, billed 70 and 50 kWh for 60 each. The fall is now matched with a recent spike of its size (`spike_matches.py`), and the bills move that energy from the spike's interval to the fall's (`spike_transfers.py`). The gap checks and drift keep the readings' own energies, so a false spike hides no theft. In 79 runs with two such glitches, varying loads, and late or lost readings, the mean error of the site's own lines fell from 7.04 to 1.73. It rose in 9 of them, by up to 3.8.
+**Second fix.** A high value that began before an interval's last span, and fell back in a later interval, billed 70 and 50 kWh for 60 each. The fall is now matched with a recent spike of its size (`spike_matches.py`), and the bills move that energy from the spike's interval to the fall's (`spike_transfers.py`). The gap checks and drift keep the readings' own energies, so a false spike hides no theft. In 79 runs with two such glitches, varying loads, and late or lost readings, the mean error of the site's own lines fell from 7.04 to 1.73. It rose in 9 of them, by up to 3.8. With one glitch it fell from 4.40 to 1.01, and rose in 1 of 80 runs.
 
 **Its cost.** The state keeps the terms of each interval in which a site has had a spike of at least 1 kWh in the last 90 minutes. After a difference, `statement` reads all readings of the 10 exact intervals before it.
 

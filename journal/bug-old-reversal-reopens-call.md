@@ -7,14 +7,16 @@
 **Cause:** A regression of [restoring a call](bug-reversed-receipt-keeps-call-paid.md). A reversal does not name its
 receipt, so it was taken from the receipts since the call.
 
-**Fix:** What a reversal adds is shown at once, but has the next call's time to pay. Only a reversal of exactly the
-receipts since the call restores its due date too.
+**Fix:** What a reversal adds is shown at once, but has the next call's time to pay. It restores the call's due date too
+only if it cannot concern an older receipt: it is exactly the receipts since the call, and exceeds the sum of all earlier ones.
 
-**Cost:** After a partial reversal, a site that does not pay is flagged one call later.
+**Failed attempt:** The first fix lacked that last condition. With a standing order, an older receipt has exactly the amount
+that was paid since the call, and the site was still flagged.
+
+**Not chosen:** Naming the receipt's batch in each reversal would change the entry and the command, and one wrong number
+would flag the site again.
+
+**Cost:** After most reversals, a site that does not pay is flagged one call later. The state has one more number per site.
 
 **Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue` and the
-test before it.
-
-**Still open:** If the older receipt has exactly the amount that was paid since the call, as with a standing order, its
-reversal is taken for that payment's. The entries are the same, so a fix needs the receipt's batch number in each reversal,
-which was not tried. `test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_overdue` is expected to fail.
+tests before and after it.

@@ -7,7 +7,7 @@
 **Cause:** Each receipt reduced the call for good, and negative payments were ignored.
 
 **Fix:** The receipts since a call are kept beside it, so a reversal restores what they had paid. It [becomes overdue on
-time](bug-old-reversal-reopens-call.md) only if it undoes all of those.
+time](bug-old-reversal-reopens-call.md) only if it undoes all of those, and cannot be of older ones.
 
 **Cost:** Two more numbers per site in the state.
 

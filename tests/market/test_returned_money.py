@@ -14,7 +14,6 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -187,9 +186,7 @@ def test_reversal_of_an_older_receipt_makes_no_paid_call_overdue(reversed_micros
     assert district.accounts.clearing.calls.overdue_micros[1] == 0
 
 
-@pytest.mark.parametrize(
-    "added_micros", [1, pytest.param(0, marks=mark_known_bug("a reversal does not name its receipt"))]
-)
+@pytest.mark.parametrize("added_micros", [1, 0])
 def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_overdue(added_micros):
     district, amount_micros = ClearedDistrict(SIX_DAYS), 5 * 10**8
     district.run_days(1)
@@ -202,6 +199,10 @@ def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_over
     district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
     district.run(2)
     assert district.accounts.clearing.calls.overdue_micros[1] == 0
+    district.run_days(2)
+    district.pay({}, is_complete=True)
+    district.run(2)
+    assert district.accounts.clearing.calls.overdue_micros[1] > 0
 
 
 def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():

@@ -15,6 +15,8 @@ from gridquorum.protocol.units import DAY_MS, Int64Array
 
 # A debt spans at most two calls. The third leaves time to record the payments that were due.
 CALLS_PER_PERIOD: Final = 3
+# No reversal exceeds this, since no deposit does.
+MAX_EARLIER_MICROS: Final = 1 << 60
 
 
 class Calls(Record, frozen=True):
@@ -25,6 +27,8 @@ class Calls(Record, frozen=True):
     receipts_micros: Annotated[Int64Array, BY_SITE]
     # Their highest sum. A reversal may concern an older receipt, so what it adds gets the next call's time.
     max_receipts_micros: Annotated[Int64Array, BY_SITE]
+    # The sum of those before the call, up to MAX_EARLIER_MICROS.
+    earlier_receipts_micros: Annotated[Int64Array, BY_SITE]
     due_ms: int = 0
 
     @property
@@ -57,10 +61,13 @@ def advance_calls(
     receipts_micros = (calls.receipts_micros + payments_micros).clip(0)
     issued_micros = np.minimum(calls.issued_micros, uncovered_micros + receipts_micros).clip(0)
     carried_micros = np.minimum(calls.carried_micros, issued_micros)
-    # A reversal of exactly the receipts since the call concerns those.
-    is_undone = calls.max_receipts_micros + payments_micros == 0
+    # A reversal of exactly the receipts since the call concerns those, unless it could be of earlier ones.
+    earlier_micros = calls.earlier_receipts_micros
+    is_undone = (calls.max_receipts_micros + payments_micros == 0) & (earlier_micros < -payments_micros)
     max_receipts_micros = np.maximum(calls.max_receipts_micros * ~is_undone, receipts_micros)
-    calls = Calls(issued_micros, carried_micros, receipts_micros, max_receipts_micros, calls.due_ms)
+    calls = Calls(
+        issued_micros, carried_micros, receipts_micros, max_receipts_micros, earlier_micros, calls.due_ms
+    )
     # Only a record that is complete past the due date shows that a call is unpaid.
     if calls.due_ms > (complete_until_ms if calls.unpaid_micros.any() else time_ms):
         return calls
@@ -69,4 +76,5 @@ def advance_calls(
     due_ms = start_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
     zeros = np.zeros_like(receipts_micros)
     issued_micros = uncovered_micros.clip(0)
-    return Calls(issued_micros, calls.unpaid_micros, zeros, zeros, due_ms)
+    earlier_micros = (earlier_micros + max_receipts_micros).clip(max=MAX_EARLIER_MICROS)
+    return Calls(issued_micros, calls.unpaid_micros, zeros, zeros, earlier_micros, due_ms)

@@ -110,7 +110,7 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
         zeros,
         zeros,
         period,
-        Calls(zeros, zeros, zeros, zeros),
+        Calls(zeros, zeros, zeros, zeros, zeros),
         {},
     )
 

@@ -7,7 +7,7 @@ from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_2 import layout
 from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.bills import Funds
-from gridquorum.market.settlement.calls import Calls
+from gridquorum.market.settlement.calls import MAX_EARLIER_MICROS, Calls
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
@@ -19,6 +19,8 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     energy_qwh = np.sum([item.energy_qwh for item in (*clearing.closed_periods, clearing.open_period)], 0)
     energy_qwh[roster.topology.member_sites] += 1
     zeros = np.zeros_like(calls.called_micros)
+    # The earlier receipts are unknown, so any reversal may concern one of them.
+    earlier_micros = np.full_like(zeros, MAX_EARLIER_MICROS)
     return {
         "funds": copy_record(
             funds,
@@ -31,7 +33,9 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         "clearing": copy_record(
             clearing,
             Clearing,
-            calls=Calls(calls.called_micros, calls.overdue_micros, zeros, zeros, calls.due_ms),
+            calls=Calls(
+                calls.called_micros, calls.overdue_micros, zeros, zeros, earlier_micros, calls.due_ms
+            ),
             recurring_micros=clearing.open_period.amounts_micros - funds.held_micros,
             allocations=_estimate_allocations(
                 clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
