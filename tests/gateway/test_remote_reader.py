@@ -37,6 +37,12 @@ async def test_tls_needs_a_trusted_certificate(ledger_directory, tmp_path):
 
 
 @run_in_loop
+async def test_token_may_have_the_line_end_of_its_file(site_api):
+    async with open_reader(site_api.url, f"{TOKEN}\n") as reader:
+        assert (await reader.read_header(7)).height == 7
+
+
+@run_in_loop
 async def test_remote_reader_recomputes_a_statement(site_api):
     genesis = get_ledger().genesis
     period = range(genesis.first_interval + 2, genesis.first_interval + 4)

@@ -38,7 +38,7 @@ class RemoteReader(VerifyingReader):
         self._url = f"{url.rstrip('/')}/v1/proof"
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls_context or True),
-            headers={"Authorization": f"Bearer {token}"},
+            headers={"Authorization": f"Bearer {token.strip()}"},
             timeout=aiohttp.ClientTimeout(total=TIMEOUT_S),
         )
 
