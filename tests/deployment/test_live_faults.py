@@ -87,6 +87,18 @@ def test_files_with_equal_times_are_applied_in_the_order_of_their_numbers(
     run_with_inbox(root, setup, check)
 
 
+def test_file_without_a_kind_is_reported_until_an_input_is_accepted(root, setup, caplog):
+    async def check(site, gateway, inbox):
+        for name, kinds in (("1-override", ["file"]), ("override-1", [])):
+            write_input(inbox / name, OVERRIDE)
+            for _ in range(2):
+                await gateway.scan_inbox()
+            assert list(site.get_status().input_errors) == kinds
+        assert "1-override: the name must begin with" in caplog.text
+
+    run_with_inbox(root, setup, check)
+
+
 def test_prepared_file_counts_from_its_arrival_and_not_from_its_modification(root, setup):
     async def check(site, gateway, inbox):
         write_input(root / "end.json", OVERRIDE_END)

@@ -9,7 +9,7 @@ import msgspec
 from gridquorum.config.durable_files import replace_file, sync_directory
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.live.inbox import Inbox, InboxFile
-from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, MISNAMED_FILE_KEY, InputKind
 from gridquorum.site.live.site import LiveSite
 
 POLL_S: Final = 1.0
@@ -61,12 +61,12 @@ class FileGateway:
 
     def _apply_file(self, file: InboxFile) -> bool:
         """Return False if the file has changed since the scan."""
-        if (kind := _get_kind(file)) is None:
-            raise InputError(f"{file.source}: the name must begin with one of {', '.join(InputKind)}")
         try:
+            if (kind := _get_kind(file)) is None:
+                raise InputError(f"{file.source}: the name must begin with one of {', '.join(InputKind)}")
             data = file.read_data(MAX_INPUT_BYTES + 1)
         except InputError as error:
-            self._site.record_refusal(kind, error)
+            self._site.record_refusal(kind or MISNAMED_FILE_KEY, error)
             raise
         if data is not None:
             self._site.accept_input(kind, file.source, data)

@@ -29,7 +29,7 @@ from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.ledger_reads import LedgerReads, wait_for_meter
-from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, MISNAMED_FILE_KEY, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner
 from gridquorum.site.live.optimizer_process import OptimizerProcess
 from gridquorum.site.live.optimizer_thread import OptimizerThread
@@ -79,7 +79,7 @@ class LiveSite:
         self._controller: Controller | None = None
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
-        self._input_errors: dict[InputKind, str] = {}
+        self._input_errors: dict[str, str] = {}
         # None after a change, until they are next needed.
         self._set_points: SetPoints | None = None
         # The times for which the set-points are valid.
@@ -135,9 +135,10 @@ class LiveSite:
             self.record_refusal(kind, error)
             raise
         self._input_errors.pop(kind, None)
+        self._input_errors.pop(MISNAMED_FILE_KEY, None)
         self._advance_time()
 
-    def record_refusal(self, kind: InputKind, error: InputError) -> None:
+    def record_refusal(self, kind: str, error: InputError) -> None:
         _logger.warning("refused a %s: %s", kind, error, extra={"input": kind})
         self._input_errors[kind] = str(error)
 
