@@ -8,10 +8,15 @@
 
 **Fix.** A witness is installed only if its blocks could be allocated. Without those blocks, a directory is a copy if its marker was created after the update that it records, or its witness before. A wider rule [halted the ledger on btrfs](bug-btrfs-power-loss-counts-as-copy.md).
 
+That missed two cases. Without `fallocate`, a backup that had overwritten an earlier one had the times of an original, as had any backup without birth times. And on every file system a backup by `cp -al` shared the marker, which the validator kept current.
+So the empty directory `last-run.static` is created once and never updated. Its mtime equals its ctime, and a copy that preserves the mtime has a later ctime. A copy that does not has the wrong offset in `last-run.d`, which now suffices too.
+Each rule reads one inode, so a power loss cannot trigger it. A valid witness still overrides both, as after `chmod -R`.
+
 **Option that was dropped, on paper.** Recording the marker's inode number. Some network file systems renumber inodes at each mount, so a power loss would halt the ledger.
 
-**Cost.** One more `stat` per second.
+**Cost.** Five more `stat` calls per second. Without a witness, a mode change of the directories alone now counts as a copy too.
 
-**What stays open.** Without `fallocate`, such a backup is missed if the file system has no birth times either, as on ramfs, or if the backup overwrote an earlier one in place. Its marker then has the times of an original. Backups by `cp`, `tar` and `rsync` were detected on ext4, ext2 and tmpfs. The documented `touch` covers all cases.
+**Limits.** A backup within the same tick of the file system's clock as the creation of `last-run.static` has its times. That tick is at most the first second of the first start, or of the one after a restore or a mode change.
+A backup by hard links is also missed if the validator crashed before its next update, within a second.
 
-**Test.** `test_fresh_backup_that_is_renamed_into_place_is_detected` in `tests/deployment/test_copied_directory.py`, whose last case is expected to fail.
+**Tests.** `test_fresh_backup_that_is_renamed_into_place_is_detected` and `test_backup_that_is_swapped_in_after_later_updates_is_detected` in `tests/deployment/test_copied_directory.py`.

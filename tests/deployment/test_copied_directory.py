@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import time
+from itertools import count
 
 import pytest
 
@@ -15,7 +16,6 @@ from gridquorum.validator.hosting.copy_detection import (
     update_marker,
 )
 from tests.deployment.test_loss_suspicion import open_service, poll_health
-from tests.known_bugs import mark_known_bug
 
 RESTORE_COMMANDS = [
     "rm -r data && cp -R backup data",
@@ -115,15 +115,8 @@ def test_restore_beside_a_running_validator_is_detected(root, command):
         assert service.process.node.recovery.has_lost_votes
 
 
-@pytest.mark.parametrize(
-    ("has_fallocate", "is_refresh"),
-    [
-        (True, False),
-        (True, True),
-        (False, False),
-        pytest.param(False, True, marks=mark_known_bug("without a witness, only a new inode shows a copy")),
-    ],
-)
+@pytest.mark.parametrize("is_refresh", [False, True])
+@pytest.mark.parametrize("has_fallocate", [False, True])
 def test_fresh_backup_that_is_renamed_into_place_is_detected(
     tmp_path, monkeypatch, has_fallocate, is_refresh
 ):
@@ -144,6 +137,28 @@ def test_fresh_backup_that_is_renamed_into_place_is_detected(
     assert is_directory_copied((tmp_path / "backup").rename(data))
 
 
+@pytest.mark.parametrize("restore_command", ["mv backup data", "cp -al backup data"])
+@pytest.mark.parametrize("copy_options", ["-a", "-al", "-Rl"])
+@pytest.mark.parametrize("missing_functions", [(), ("fallocate64",), ("fallocate64", "statx")])
+def test_backup_that_is_swapped_in_after_later_updates_is_detected(
+    tmp_path, monkeypatch, missing_functions, copy_options, restore_command
+):
+    """A backup by hard links shares the marker, so the validator keeps that current in both directories."""
+    for name in missing_functions:
+        monkeypatch.setattr(inode_witness._libc, name, lambda *_: -1)
+    (data := tmp_path / "data").mkdir()
+    update_marker(data)
+    # More than a tick of the file system's clock.
+    time.sleep(0.05)
+    subprocess.run(["cp", copy_options, "data", "backup"], cwd=tmp_path, check=True)
+    update_marker(data)
+    assert not is_directory_copied(data)
+    subprocess.run(f"mv data old && {restore_command}", shell=True, cwd=tmp_path, check=True)
+    assert is_directory_copied(data)
+    update_marker(data)
+    assert not is_directory_copied(data)
+
+
 def test_failed_allocation_is_no_copy(tmp_path, monkeypatch):
     """As on a full disk, or on a file system without `fallocate`."""
     update_marker(tmp_path)
@@ -152,6 +167,23 @@ def test_failed_allocation_is_no_copy(tmp_path, monkeypatch):
     for _ in range(2):
         update_marker(tmp_path)
         assert not is_directory_copied(tmp_path)
+
+
+@pytest.mark.parametrize("call_index", range(6))
+def test_crash_during_the_first_update_of_the_marker_is_no_copy(tmp_path, monkeypatch, call_index):
+    def set_times(path, *arguments, utime=os.utime, **options):
+        if path != tmp_path and next(call_indexes) == call_index:
+            raise KeyboardInterrupt
+        utime(path, *arguments, **options)
+
+    call_indexes = count()
+    # A valid witness would override the other markers.
+    monkeypatch.setattr(inode_witness._libc, "fallocate64", lambda *_: -1)
+    monkeypatch.setattr(os, "utime", set_times)
+    with pytest.raises(KeyboardInterrupt):
+        for _ in range(2):
+            update_marker(tmp_path)
+    assert not is_directory_copied(tmp_path)
 
 
 def test_crash_between_the_witness_and_the_marker_is_no_copy(tmp_path):

@@ -14,6 +14,9 @@ of a witness (`inode_witness.py`). While it does, the directory is no copy, what
 A copy that is made just after an update has an offset within the tolerance, and keeps it if its directory is
 renamed. Its witness lacks the blocks, but so can an original's after a power loss. The birth times differ:
 a new copy's marker is younger than that update, and the witness of an overwritten copy is older.
+
+Those need `fallocate` and birth times, and a copy by hard links shares the marker and its later updates. So a
+second empty directory is never updated. Its mtime equals its ctime, but not in a copy that preserves mtimes.
 """
 
 import logging
@@ -26,6 +29,7 @@ from gridquorum.validator.hosting.inode_witness import read_birth_time_ns, read_
 
 MARKER_NAME: Final = "last-run"
 MARKER_DIRECTORY_NAME: Final = "last-run.d"
+STATIC_DIRECTORY_NAME: Final = "last-run.static"
 MTIME_OFFSET_S: Final = 60.0
 # Some file systems store whole seconds.
 OFFSET_TOLERANCE_S: Final = 1.0
@@ -50,11 +54,22 @@ def is_directory_copied(directory: Path) -> bool:
         witness and not _may_be_replayed(directory, witness.birth_time_ns, update_time_ns)
     ):
         return True
+    if _has_ctime_after_mtime(directory / STATIC_DIRECTORY_NAME):
+        return True
     with suppress(FileNotFoundError):
         directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
-        if directory_status.st_mtime_ns == status.st_mtime_ns and not _has_offset_changed(directory_status):
+        if _has_offset_changed(directory_status):
+            return True
+        if directory_status.st_mtime_ns == status.st_mtime_ns:
             return False
     return _has_offset_changed(status)
+
+
+def _has_ctime_after_mtime(path: Path) -> bool:
+    with suppress(FileNotFoundError):
+        status = path.stat()
+        return status.st_ctime_ns > status.st_mtime_ns
+    return False
 
 
 def _is_marker_younger_than_update(directory: Path) -> bool:
@@ -104,12 +119,26 @@ class MarkerUpdater:
 
 def update_marker(directory: Path) -> None:
     """Call periodically and after the last vote, so that every earlier backup has another mtime."""
+    with suppress(OSError):
+        _reset_static_directory(directory / STATIC_DIRECTORY_NAME)
     # A stall between reading the clock and setting an mtime leaves the offset of a copy.
     for _ in range(MAX_UPDATE_ATTEMPT_COUNT):
         has_stalled = any(map(_has_offset_changed, _write_markers(directory)))
         # A new marker is created after its witness, and would count as a copy if that were lost.
         if not has_stalled and not _is_marker_younger_than_update(directory):
             return
+
+
+def _reset_static_directory(path: Path) -> None:
+    """Leave none on a file system that cannot make its mtime equal its ctime."""
+    if _has_ctime_after_mtime(path):
+        path.rmdir()
+    if not path.exists():
+        path.mkdir()
+        # An inherited ACL may be set after the creation.
+        os.utime(path)
+        if _has_ctime_after_mtime(path):
+            path.rmdir()
 
 
 def _write_markers(directory: Path) -> list[os.stat_result]:
@@ -129,11 +158,19 @@ def _write_markers(directory: Path) -> list[os.stat_result]:
         temporary_path.replace(directory / MARKER_NAME)
     statuses = [(directory / MARKER_NAME).stat()]
     mtime_ns = statuses[0].st_mtime_ns
-    # After a failure the mtimes differ, so `is_directory_copied` uses only the marker.
-    with suppress(OSError):
-        (directory / MARKER_DIRECTORY_NAME).mkdir(exist_ok=True)
-        os.utime(directory / MARKER_DIRECTORY_NAME, ns=(mtime_ns, mtime_ns))
-        statuses.append((directory / MARKER_DIRECTORY_NAME).stat())
+    path = directory / MARKER_DIRECTORY_NAME
+    try:
+        # A crash must not leave a new one without the offset.
+        written_path = path if path.exists() else directory / f".{MARKER_DIRECTORY_NAME}"
+        written_path.mkdir(exist_ok=True)
+        os.utime(written_path, ns=(mtime_ns, mtime_ns))
+        if written_path != path:
+            written_path.rename(path)
+        statuses.append(path.stat())
+    except OSError:
+        # It may have the offset of a copy. Without it, `is_directory_copied` uses the marker's.
+        with suppress(OSError):
+            path.rmdir()
     return statuses
 
 
