@@ -8,11 +8,13 @@
 
 **Fix.** It now stays until a quorum is known to have the upgrade's block, from their statuses or because they run the next release. Then `f + 1` honest validators have it, and each serves it until it switches. Once all of those have switched, the rest follow by the existing rule for validators that are left behind.
 
-Release 0.2.0 still switches by the old rule. Two ways to repair that from the new release were dropped. A courier that speaks the old protocol cannot deliver to higher seats, since those dial and accept only probes.
-Running the old release again as a child would let it open a data directory that the new one has written. Returning to it before the first write would avoid that, but 0.2.0 switches again within 0.25 s unless a peer has connected, so its watcher would have to be patched at run time. None of these was built. The manual's step 4 instead restarts the validators with the new release, which fetches and executes the missed block, and `peers_not_upgraded` names that remedy.
+Release 0.2.0 still switches by the old rule, and only it can serve the block to its peers. So before this release first opens the data directory, it replaces itself with 0.2.0 once more,
+whose watcher a script exchanges for the new one (`hosting/early_switch.py`). It skips that if 0.2.0 is gone or fails, or if the validator lacks the block. The marker `last-run` shows that this release has opened the directory.
 
-**Cost.** The switch waits for one more status, about 0.2 s, or for a probe of at most 3 s.
+**Option that was dropped.** A courier that speaks the old protocol cannot deliver to higher seats, since those dial and accept only probes.
 
-**Tests.** `tests/simulator/test_upgrade_switch.py`, and for the manual's step `test_district_boots_and_publishes_the_next_schedule[0.2.0]`, in which three of four validators lack the finalization.
+**Cost.** The switch waits for one more status, about 0.2 s, or for a probe of at most 3 s. From 0.2.0 it takes two more starts: on a loaded machine, 8 s instead of 2 s for each validator.
 
-What remains is shown by `test_validator_of_release_0_2_0_that_alone_has_the_upgrade_stays`, which is expected to fail.
+**Limit.** A validator that returned to 0.2.0 after it had run this release, as after many lost disks, has the marker, and switches by the old rule. The manual's step 4 covers that: the others fetch the block once they are restarted with this release.
+
+**Tests.** `tests/simulator/test_upgrade_switch.py`, `tests/upgrades/test_split.py`, and for step 4 `test_district_boots_and_publishes_the_next_schedule[0.2.0]`, in which three of four validators lack the finalization.

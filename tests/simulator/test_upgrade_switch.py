@@ -1,8 +1,7 @@
 """When a validator that has finalized an upgrade may leave for the next release."""
 
 import asyncio
-import subprocess
-from types import ModuleType, SimpleNamespace
+from types import SimpleNamespace
 
 import pytest
 
@@ -12,11 +11,9 @@ from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.hosting import upgrade_watcher
 from gridquorum.validator.hosting.upgrade_watcher import UpgradeWatcher
 from gridquorum.validator.messages import SyncResponse
-from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.scripting import drop_messages, heal_network
 from tests.simulator.test_approved_changes import TIMEOUT_MS, approve_changes
-from tests.upgrades.installations import COMMIT_BY_RELEASE, ROOT
 
 
 @pytest.fixture(autouse=True)
@@ -26,17 +23,15 @@ def prepare_upgrade(monkeypatch):
         monkeypatch.setattr(upgrade_watcher, name, 0.001)
 
 
-def is_switch_due(host, switched_indexes=(), module=upgrade_watcher):
+def is_switch_due(host, switched_indexes=()):
     async def fetch_rules_version(index):
         return RULES_VERSION + 1 if index in switched_indexes else None
 
     async def watch():
-        watcher = module.UpgradeWatcher(
-            host.node, SimpleNamespace(fetch_rules_version=fetch_rules_version), None
-        )
+        watcher = UpgradeWatcher(host.node, SimpleNamespace(fetch_rules_version=fetch_rules_version), None)
         tasks = [asyncio.create_task(item) for item in (watcher.await_switch(), watcher.probe_peers())]
         done, _ = await asyncio.wait(tasks, timeout=0.5, return_when=asyncio.FIRST_COMPLETED)
-        return [type(task.exception()) for task in done] == [module.SwitchDue]
+        return [type(task.exception()) for task in done] == [upgrade_watcher.SwitchDue]
 
     return asyncio.run(watch())
 
@@ -60,19 +55,6 @@ def finalize_upgrade_on_first_validator(cluster):
     for peer in (second, third):
         assert peer.node.committee.epoch == 0
         first.node.disconnect_peer(peer.index)
-
-
-@mark_known_bug("release 0.2.0 waits only for connected peers, and the others then cannot fetch the block")
-def test_validator_of_release_0_2_0_that_alone_has_the_upgrade_stays(create_cluster):
-    """Runs that release's watcher on a simulated validator."""
-    revision = f"{COMMIT_BY_RELEASE['0.2.0']}:src/gridquorum/validator/hosting/upgrade_watcher.py"
-    module = ModuleType("earlier_upgrade_watcher")
-    exec(subprocess.check_output(["git", "show", revision], cwd=ROOT), vars(module))
-    module.UpgradeWatcher._is_prepared = lambda _: True
-    finalize_upgrade_on_first_validator(cluster := create_cluster())
-    first, *_, down = cluster.hosts
-    first.node.disconnect_peer(down.index)
-    assert not is_switch_due(first, module=module)
 
 
 def test_validator_that_alone_has_the_upgrade_stays_until_a_quorum_has_it(create_cluster):

@@ -28,6 +28,7 @@ from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
 from gridquorum.validator.hosting.copy_detection import MARKER_NAME, MarkerUpdater, is_directory_copied
+from gridquorum.validator.hosting.early_switch import resume_earlier_release
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 from gridquorum.validator.hosting.upgrade_watcher import (
@@ -259,6 +260,7 @@ async def run_validator(setup: ValidatorSetup) -> None:
         raise SafetyError(_describe_safety_stop(stop_path))
     if has_switched(setup.data_directory):
         start_next_release(setup.data_directory)
+    resume_earlier_release(setup.data_directory)
     try:
         with explain_storage_errors(setup.data_directory):
             await ValidatorService(setup).run()
