@@ -5,6 +5,7 @@ release's interpreter, and those of `gridquorum`.
 """
 
 import os
+import runpy
 import sys
 import traceback
 from importlib.util import module_from_spec, spec_from_file_location
@@ -13,7 +14,6 @@ from typing import Any, NoReturn
 
 
 def _run_validator() -> None:
-    from gridquorum.cli.main import app
     from gridquorum.validator.hosting import service
 
     spec: Any = spec_from_file_location("later_watcher", Path(__file__).with_name("upgrade_watcher.py"))
@@ -29,7 +29,7 @@ def _run_validator() -> None:
     vars(service).update(
         UpgradeWatcher=create_watcher, SwitchDue=module.SwitchDue, has_switched=lambda _: False
     )
-    app(prog_name="gridquorum")
+    runpy.run_module("gridquorum", run_name="__main__", alter_sys=True)
 
 
 def main() -> NoReturn:
