@@ -4,16 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.changes import Proposal, SiteExit
+from gridquorum.protocol.encoding import decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
-from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
 from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
 from tests.market.test_corrections import list_corrections, run_until, sum_lines
+from tests.promises.recorded_district import RecordedDistrict
 
 OFFICE, GRID = 1, 3
 
@@ -26,7 +27,7 @@ def start_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000
     ]
     limits = FlowLimits(limit_kw, supply_limit_kw)
     grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw)))
-    district = InProcessDistrict(
+    district = RecordedDistrict(
         replace(
             create_scenario([1], feeder_loss_fraction=0.02, events=tuple(events)),
             sites=(*(replace(site, feeder="feeder") for site in sites), grid),
@@ -109,6 +110,18 @@ def test_shift_for_losses_leaves_no_drift_to_repay():
     assert district.bills[1][0].shift_w[ELECTRICITY] < -30_000
     assert abs(district.state.accounts.metering.drift.accounts[ELECTRICITY].carried_qwh) < 5000
     assert not district.state.schedule.plan.shift_w[:, 1:].any()
+
+
+def test_checker_accepts_a_correction_s_shift_only_for_a_threatened_contract():
+    def reverse_shift(ledger):
+        solve = next(solve for solve in ledger.solves.values() if solve.is_correction)
+        solve.shift = encode_power_vector(-decode_power_vector(solve.shift))
+
+    district = run_until(start_district("grid", 5, 1500, has_departure=False), 33, spacing_s=10)
+    verdict = district.judge_schedules()
+    assert verdict.counts["shifted corrections"] > 0
+    assert verdict.violations == district.judge_accounts().violations == {}
+    assert "changes the shift in force" in district.judge_schedules(reverse_shift).violations["corrected"][0]
 
 
 def test_shift_for_a_departed_site_ends_with_its_draw():

@@ -17,7 +17,7 @@ NOISE_FRACTION = 0.01
 
 
 def check_corrections(district, ledger, signed, timeline, verdict):
-    shifts_w, rows_w = {}, {}
+    shifts_w, planned_shifts_w, rows_w = {}, {}, {}
     for solve in ledger.solves.values():
         rows = ledger.list_planned_rows(solve) if solve.is_published else []
         shift_w = wire.decode_vector(solve.shift)
@@ -26,6 +26,7 @@ def check_corrections(district, ledger, signed, timeline, verdict):
         if solve.is_correction:
             verdict.count("corrected")
             _check_terms(ledger, solve, shifts_w, verdict)
+            _check_added_shift(district, solve, signed, shifts_w, planned_shifts_w, verdict)
             if solve.first_height == solve.deadline_height:
                 _check_threat(district, solve, signed, verdict)
             if solve.is_published:
@@ -37,6 +38,8 @@ def check_corrections(district, ledger, signed, timeline, verdict):
                     _check_held_mean(district, ledger, solve, row, in_force_w, signed, verdict)
         for interval in list_traded_intervals(ledger, solve):
             column = interval - solve.first_interval
+            if column or not solve.is_correction:
+                planned_shifts_w[interval] = shift_w[:, column]
             shifts_w[interval], rows_w[interval] = (
                 shift_w[:, column],
                 [row.power_w[:, column] for row in rows],
@@ -52,10 +55,27 @@ def _check_terms(ledger, solve, shifts_w, verdict):
     in_force_w = [shifts_w.get(solve.first_interval + column, (0, 0)) for column in range(wire.HORIZON)]
     # The target of a single-interval correction is 0 in the later intervals.
     targets_w = [np.transpose(in_force_w)]
+    targets_w[0][0, 0] = wire.decode_vector(solve.shift)[0, 0]  # See `_check_added_shift`.
     if solve.is_amendment or not solve.is_published:
         targets_w.append(isolate_column(targets_w[0], 0))
     if not any(np.array_equal(wire.decode_vector(solve.shift), item) for item in targets_w):
         verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
+
+
+def _check_added_shift(district, solve, signed, shifts_w, planned_shifts_w, verdict):
+    """The first electricity shift may change by over the grid contract, or back towards the planned one."""
+    old_w, planned_w = (int(item.get(solve.first_interval, [0])[0]) for item in (shifts_w, planned_shifts_w))
+    if min(old_w, planned_w) <= (new_w := wire.decode_vector(solve.shift)[0, 0]) <= max(old_w, planned_w):
+        return
+    verdict.count("shifted corrections")
+    direction, sign = (1, 1) if new_w > old_w else (0, -1)
+    for index, site in enumerate(district.sites):
+        if (contract_w := signed.find_contract_w(index, solve)) is not None:
+            mean_w, limit_w = signed.project_mean_w(site.meter_key, solve), contract_w[direction]
+            is_threatened = mean_w is None or sign * mean_w[0] > limit_w - TOLERANCE_W
+            if is_threatened and abs(new_w - old_w) > limit_w:
+                return
+    verdict.fail("corrected", f"solve {solve.number} changes the shift in force from {old_w} to {new_w} W")
 
 
 def _list_limits(district, solve, signed):
