@@ -12,6 +12,8 @@
 
 **Second fix.** The tester of the market's fixes, a model, confirmed that an agent which restarts between its bid and that tariff still had 300 kW billed. If a grid site with other devices adopts its own bid without the plan, it now asks for a solve, whose tariff replaces the terms. That costs one solve after each restart of such a site.
 
-**Open.** If the agent returns only after the solve's first interval has begun, that interval keeps the first bid's terms. No solve plans it any more, and no meter or stored record shows when the generator started.
+**Third fix.** An agent that had missed the publication, and returned only within the solve's first interval, started the generator under the first bid's terms. It now declares a tariff that begins with that interval and has the devices' mean, and the ledger revises the interval's trades. A tariff revises no interval outside its own day.
 
-**Tests.** `tests/market/test_own_generator_bills.py`, whose case with that late return is expected to fail.
+**Open.** An agent can stop in the milliseconds between storing the row and sending its tariff. The generator then follows the stored set-points, and the restarted agent does not know that the ledger lacks their terms. Declaring them after every restart was not chosen: it would replace right terms with a later forecast's, and could not reach an interval that is billed before the agent returns. Nor is an interval revised that a correction has changed.
+
+**Tests.** `tests/market/test_own_generator_bills.py`, whose test of that stop is expected to fail.

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation.events import DeviceOutage
+from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.attacks.test_money import sum_lines
 from tests.known_bugs import mark_known_bug
@@ -41,9 +42,7 @@ def test_generator_that_a_solve_starts_is_no_import():
     assert rent == pytest.approx(100 / 4 * (0.5 - 0.2), rel=0.05)
 
 
-@pytest.mark.parametrize(
-    "restart_minute", [6, pytest.param(15, marks=mark_known_bug("no solve plans an interval that has begun"))]
-)
+@pytest.mark.parametrize("restart_minute", [6, 15])
 def test_generator_is_no_import_after_a_restart_between_bid_and_publication(restart_minute):
     district = start_outage_district(5)
     district.run_until(4.9)
@@ -55,6 +54,44 @@ def test_generator_is_no_import_after_a_restart_between_bid_and_publication(rest
     restart_agent(district, 0, agent.controller.update_record())
     district.run_until(31)
     assert district.bills[-1][1][0].metered_wh[0] == pytest.approx(-700_000 / 4, rel=0.01)
+    assert get_peak_w(district) == pytest.approx(0, abs=5_000)
+
+
+def run_until_restart(is_row_stored):
+    """The agent stops at minute 5, before the tariff of its published bid. Also return that solve's row."""
+    district = start_outage_district(5)
+    district.run_until(4.9)
+    agent, rows = district.agents[0], []
+
+    def record_row(header, row):
+        if header.outcome.schedule.binding_interval is None:
+            return False
+        rows.append(create_commitment(header.outcome.schedule, row, None, None))
+        return is_row_stored and type(agent).adopt_row(agent, header, row)
+
+    agent.adopt_row, agent.revise_tariff = record_row, lambda: None
+    district.run_until(5.5)
+    agent.adopt_row = lambda *_: False
+    agent.request_solve = agent.answer_request = agent.declare_limits = lambda *_: []
+    district.run_until(20)
+    restart_agent(district, 0, agent.controller.update_record())
+    return district, rows[-1]
+
+
+def test_generator_that_a_missed_row_starts_within_its_interval_counts_with_its_mean():
+    district, commitment = run_until_restart(is_row_stored=False)
+    district.run_until(21)
+    controller = district.agents[0].controller
+    controller.insert_commitments([commitment], controller.record.height)
+    district.run_until(31)
+    # The generator's 300 kW were missing for 6 of 15 minutes.
+    assert get_peak_w(district) == pytest.approx(120_000, abs=5_000)
+
+
+@mark_known_bug("a restarted agent does not know whether its last tariff has reached the ledger")
+def test_generator_is_no_import_after_a_stop_between_the_stored_row_and_its_tariff():
+    district, _ = run_until_restart(is_row_stored=True)
+    district.run_until(31)
     assert get_peak_w(district) == pytest.approx(0, abs=5_000)
 
 

@@ -355,14 +355,35 @@ class AgentCore:
             return None
         if schedule.solve != self._schedule_solve:  # The set-points are about to change.
             return None
+        if (entry := self._declare_late_row()) is not None:
+            return entry
         return (
             None if planner.forecast is self._tariff_forecast else self._sign_tariff(None, schedule.solve + 1)
         )
 
-    def _sign_tariff(self, plan: LocalPlan | None, first_solve: int) -> Entry | None:
-        self._tariff_forecast = self.planner.forecast
+    def _declare_late_row(self) -> Entry | None:
+        """Revise the current interval's terms if the site's other devices have joined its row within it.
+
+        It still has the terms of a first bid, and no solve plans it any more.
+        """
+        controller = self.controller
+        late_offset, controller.late_offset = controller.late_offset, None
+        commitment = controller.record.find_commitment(controller.interval)
+        if late_offset is None or late_offset[0] != controller.interval or commitment is None:
+            return None
+        # The mean of a corrected interval also has the set-points before the correction.
+        if commitment.rest_power_w is not None and commitment.binding_interval == controller.interval:
+            return None
+        entry = self._sign_tariff(None, commitment.solve, late_offset[1])
+        self._tariff_forecast = None  # The next call of `declare_limits` covers the plan's last interval too.
+        return entry
+
+    def _sign_tariff(
+        self, plan: LocalPlan | None, first_solve: int, late_offset_kw: float | None = None
+    ) -> Entry | None:
+        self._tariff_forecast, interval = self.planner.forecast, self.controller.interval
         tariff = create_tariff(
-            self.planner, self.site, plan, self.controller.interval, self.key, self._correction_plan
+            self.planner, self.site, plan, interval, self.key, self._correction_plan, late_offset_kw
         )
         if tariff is None or tariff == self._tariff:
             return None

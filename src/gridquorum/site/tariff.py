@@ -27,7 +27,7 @@ from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
 _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
-_MAX_CONTROL_CHANGE_KW: Final = 1.0
+MAX_CONTROL_CHANGE_KW: Final = 1.0
 
 
 def create_tariff(
@@ -37,16 +37,20 @@ def create_tariff(
     current_interval: int,
     key: SigningKey,
     correction: LocalPlan | None = None,
+    late_offset_kw: float | None = None,
 ) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices.
 
     Without `plan`, it is for the set-points in force, from the next interval on. `correction` is the plan of
-    the latest published correction.
+    the latest published correction. With `late_offset_kw`, it begins with `current_interval`, in which the
+    mean draw of the site's other devices exceeds that of their set-points by that much.
     """
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
         return None
-    first_interval = current_interval + 1 if plan is None else plan.problem.first_interval
+    first_interval = (
+        current_interval + (late_offset_kw is None) if plan is None else plan.problem.first_interval
+    )
     intervals = range(first_interval, first_interval + HORIZON)
     planned_kw = planner.list_controls(intervals) if plan is None else plan.get_controls()
     forecast = planner.forecast if plan is None else plan.problem.forecast
@@ -54,6 +58,7 @@ def create_tariff(
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
     own_use_kw = _compute_own_use_kw(planner, forecast, first_interval, planned_kw)
     own_use_kw[:, :1] += _compute_mean_offset_kw(planner, plan, first_interval)
+    own_use_kw[:, 0] += np.array([1, -1]) * (late_offset_kw or 0.0)
     limits_kw -= own_use_kw
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
@@ -89,6 +94,12 @@ def has_own_devices(planner: SitePlanner) -> bool:
     return planner.has_grid and not all(isinstance(item, Grid) for item in planner.specification.devices)
 
 
+def compute_own_draw_kw(planner: SitePlanner, interval: int) -> float:
+    """Return the electricity that the set-points of the devices beside the grids draw in `interval`."""
+    controls_kw = planner.list_controls(range(interval, interval + 1))
+    return float(_compute_own_use_kw(planner, planner.forecast, interval, controls_kw)[0, 0])
+
+
 def select_own_controls(planner: SitePlanner, plan: LocalPlan) -> dict[int, FloatArray]:
     """Return by index the controls of the devices beside the grids that can change the site's electricity."""
     controls_kw = plan.get_controls()
@@ -102,7 +113,7 @@ def select_own_controls(planner: SitePlanner, plan: LocalPlan) -> dict[int, Floa
 
 def has_changed_controls(plan: LocalPlan, old_controls_kw: dict[int, FloatArray]) -> bool:
     return any(
-        np.abs(plan.get_controls()[index] - old_kw).max() > _MAX_CONTROL_CHANGE_KW
+        np.abs(plan.get_controls()[index] - old_kw).max() > MAX_CONTROL_CHANGE_KW
         for index, old_kw in old_controls_kw.items()
     )
 

@@ -34,6 +34,7 @@ from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
+from gridquorum.site.tariff import MAX_CONTROL_CHANGE_KW, compute_own_draw_kw, has_own_devices
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
@@ -59,6 +60,9 @@ class Controller:
         """It starts `elapsed_ms` into `interval`, and plans none before `min_interval`, whatever the time."""
         self.planner, self.record = planner, record
         self.on_change: Callable[[], object] = lambda: None
+        # Of a grid connection whose other devices have joined a row within its interval: that interval, and
+        # their mean draw in it less that of their set-points. The agent clears it when it declares it.
+        self.late_offset: tuple[int, float] | None = None
         self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
         planner.apply_exceptions, planner.repeat_row = self._exceptions.apply_exceptions, record.repeat_row
         # The forecast on which the site's latest bids were based, as far as this run knows.
@@ -158,7 +162,7 @@ class Controller:
                 self._exceptions.record_exceptions(index, self.interval, start_ms)
             self._plan_commitment(commitment, plan)
         else:
-            with self._keep_present_states(binding_interval):
+            with self._keep_present_states(binding_interval), self._record_late_offset(plan is None):
                 self._plan_commitment(commitment, plan)
         is_consecutive = record.commitments and commitment.solve == record.commitments[-1].solve + 1
         if is_consecutive and record.height == record.complete_height:
@@ -181,7 +185,7 @@ class Controller:
         for height in sorted(by_height):
             record.commitments = _append_commitment(record.commitments, by_height[height])
         if inserted := [item for item in record.commitments if item not in previous]:
-            with self._keep_present_states(inserted[0].binding_interval):
+            with self._keep_present_states(inserted[0].binding_interval), self._record_late_offset(True):
                 self._plan_commitments(inserted[0].binding_interval)
         self.on_change()
 
@@ -350,6 +354,17 @@ class Controller:
         for index, state in states.items():
             if state is not None:
                 self._measurements.record_state(index, state, self._time_ms)
+
+    @contextmanager
+    def _record_late_offset(self, is_plan_lost: bool) -> Iterator[None]:
+        planner, interval = self.planner, self.interval
+        if not (is_plan_lost and has_own_devices(planner)):
+            yield
+            return
+        old_kw = compute_own_draw_kw(planner, interval)
+        yield
+        if abs(change_kw := compute_own_draw_kw(planner, interval) - old_kw) > MAX_CONTROL_CHANGE_KW:
+            self.late_offset = interval, -self._get_elapsed_fraction() * change_kw
 
     def _get_elapsed_fraction(self) -> float:
         return compute_elapsed_fraction(self.interval, self._time_ms)
