@@ -12,7 +12,7 @@
 
 **Second fix.** The tester of the market's fixes, a model, confirmed that an agent which restarts between its bid and that tariff still had 300 kW billed. If a grid site with other devices adopts its own bid without the plan, it now asks for a solve, whose tariff replaces the terms. That costs one solve after each restart of such a site.
 
-**Third fix.** An agent that had missed the publication, and returned only within the solve's first interval, started the generator under the first bid's terms. It now declares a tariff that begins with that interval and has the devices' mean, and the ledger revises the interval's trades. A tariff revises no interval outside its own day.
+**Third fix.** An agent that had missed the publication, and returned only within the solve's first interval, started the generator under the first bid's terms. It now declares a tariff that begins with that interval and has the devices' mean, and the ledger revises the interval's trades. The same interval of the next day keeps its terms.
 
 **Open.** An agent can stop in the milliseconds between storing the row and sending its tariff. The generator then follows the stored set-points, and the restarted agent does not know that the ledger lacks their terms. Declaring them after every restart was not chosen: it would replace right terms with a later forecast's, and could not reach an interval that is billed before the agent returns. Nor is an interval revised that a correction has changed.
 

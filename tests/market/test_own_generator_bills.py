@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
@@ -83,6 +84,9 @@ def test_generator_that_a_missed_row_starts_within_its_interval_counts_with_its_
     district.run_until(21)
     controller = district.agents[0].controller
     controller.insert_commitments([commitment], controller.record.height)
+    district.run_until(22)
+    next_day = district.state.accounts.positions[controller.interval + HORIZON]
+    assert next_day.rents[0].terms.base_peak_w == pytest.approx(700_000, abs=5_000)
     district.run_until(31)
     # The generator's 300 kW were missing for 6 of 15 minutes.
     assert get_peak_w(district) == pytest.approx(120_000, abs=5_000)

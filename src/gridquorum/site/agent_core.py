@@ -372,7 +372,7 @@ class AgentCore:
         if late_offset is None or late_offset[0] != controller.interval or commitment is None:
             return None
         # The mean of a corrected interval also has the set-points before the correction.
-        if commitment.rest_power_w is not None and commitment.binding_interval == controller.interval:
+        if commitment.rest_power_w is not None or commitment.binding_interval != controller.interval:
             return None
         entry = self._sign_tariff(None, commitment.solve, late_offset[1])
         self._tariff_forecast = None  # The next call of `declare_limits` covers the plan's last interval too.

@@ -264,8 +264,8 @@ def revise_rents(positions: Mapping[int, Position], tariff: Tariff) -> dict[int,
     """Apply `tariff` to the plans that were solved under it, and traded before it arrived."""
     revised = dict(positions)
     for interval, position in positions.items():
-        # Outside its day, `tariff` has only another day's terms.
-        if not 0 <= interval - tariff.first_interval < HORIZON:
+        # A tariff that begins with the current interval lacks the terms of a plan's last one.
+        if interval == tariff.first_interval + HORIZON:
             continue
         terms = get_terms(tariff, interval)
         rent = position.rents.get(tariff.site) or Rent(0, terms, position.tariffless_trades)
