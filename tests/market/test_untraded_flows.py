@@ -124,6 +124,19 @@ def test_checker_accepts_a_correction_s_shift_only_for_a_threatened_contract():
     assert "changes the shift in force" in district.judge_schedules(reverse_shift).violations["corrected"][0]
 
 
+def test_shift_is_returned_only_once_when_a_step_threatens_the_export_limit():
+    step = LoadStep(("factory",), "electricity", -300, at_minute=16)
+    district = start_district("grid", 0, 1500, has_departure=False, supply_limit_kw=0, events=[step])
+    shifts_w = []
+    for time_s in range(15 * 60, 17 * 60):
+        district.run_until(time_s / 60)
+        position = district.state.accounts.positions[district.time_ms // INTERVAL_MS]
+        shifts_w.append(position.shift_w[ELECTRICITY])
+    assert min(shifts_w) < -30_000
+    # The losses are an import, whatever the step.
+    assert max(shifts_w) < 5000
+
+
 def test_shift_for_a_departed_site_ends_with_its_draw():
     """The plant can cover the members' steps, but not the departed site's projected draw too."""
     events = [

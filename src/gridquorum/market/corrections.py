@@ -187,11 +187,12 @@ def plan_correction(
         np.minimum(projection.flows_w, limits_w - slack_w) - sums_w,
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
-    is_beyond_limit = task.is_threatened & (margins_w > limits_w)
     # A negative margin returns the shift that earlier corrections have added for a flow which has ended.
     earlier_w = -split_directions(np.array(corrected_rows.added_shift_w, np.int64))
-    returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0)
-    added_shift_w = (returned_w - (margins_w * is_beyond_limit)[GRID_LIMIT]) @ DIRECTION_SIGNS
+    returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0) @ DIRECTION_SIGNS
+    grid_margins_w = margins_w[GRID_LIMIT] + split_directions(returned_w)
+    is_beyond_limit = task.is_threatened[GRID_LIMIT] & (grid_margins_w > limits_w[GRID_LIMIT])
+    added_shift_w = returned_w - (grid_margins_w * is_beyond_limit) @ DIRECTION_SIGNS
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
     margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
