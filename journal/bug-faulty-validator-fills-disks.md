@@ -6,7 +6,7 @@
 
 **Cause.** Only a relay applies the quotas of keys. The others do not know who sent an entry to it.
 
-**What was tried.** Two prototypes gave each relay a budget of 1 MiB for rejected entries, and ignored its batches beyond that. The first left out bids, and did not stop a faulty leader. The second needs no signed batches:
+**What was tried.** The first two prototypes gave each relay a budget of 1 MiB for rejected entries, and ignored its batches beyond that. The first left out bids, and did not stop a faulty leader. The second needs no signed batches:
 
 - Each validator charges a finalized batch's rejections to the relay that sent it, or to the leader if it was fetched.
 - Beyond a leader's budget, a fetched batch needs `f + 1` vouchers. An honest leader's batches [have them](bug-padded-and-reported-batches.md).
@@ -23,12 +23,25 @@ Four validators ran for 120 s in the simulator, and the faulty one sent up to 80
 
 It meets the test's limit, and was not kept. Accepted entries still fill the disks. And eight keys that sent rejected disputes to an honest relay delayed another key's entry there by over 300 s, instead of 2 s. They can do that at every relay.
 
+A third prototype had no budget per relay, which hostile members could exhaust. Each validator charged the first finalized copy of an entry to its signer, and all unknown keys to one quota.
+It did not acknowledge a batch with a signer in debt, a repeated entry, or an entry with four finalized copies. Honest relays dropped such a signer's entries. In the same setting, MB stored:
+
+| The faulty validator sends | Today | Third prototype |
+| --- | --- | --- |
+| Copies of one rejected dispute, as the test does | 5.0 | 0.04 |
+| Distinct disputes, under its own key or new keys | 5.0 | 1.2 |
+| Its own `Rejoin` entries | 1.8 | 1.1 |
+| A colluding site's distinct bids | 2.5 | 2.2 |
+
+It was not kept either. Bids still fill the disks. A key in debt delayed another's entry at the same relay to 5.5 s instead of 1.5 s, and to over 300 s if the relay did not drop its entries, as one that lags would not.
+By design, a faulty relay could also use up an entry's copies, after which a resend would get no verdict. And the counts need every digest of the history, which no snapshot holds.
+
 These were worked through on paper:
 
 | Option | Why not |
 | --- | --- |
 | A budget that hostile members cannot exhaust | It is the sum of all keys' quotas, since a faulty relay looks like an honest one whose clients are all hostile. At 400 sites that is about as much as today's bound. |
-| Each validator applies the quotas by signer | A hostile member could use up another's quota by replaying its entries. |
+| Each validator charges every copy to its signer | A hostile member could use up another's quota by replaying its entries. |
 | A limit on a block's rejected bytes | A leader learns of rejections only by executing, and must include confirmed batches. |
 
 A fix needs that budget, a quota by signer for accepted entries, and a relay that rations its budget among keys instead of pausing. Until then, a quorum can replace the validator.

@@ -30,7 +30,7 @@ Real processes ran through the same device in real time: 31 validators, 62 sites
 
 **Cost.** On lossy links a validator used 8 to 15% more CPU time. On that overloaded machine the healthy solve was slower by as much.
 
-**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. The check of every bid's signature adds a calculated 4.4 s to it, so it would probably time out; no test shows that.
+**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. The check of every bid's signature adds a calculated 4.4 s to it, so it would probably time out; see the last table.
 
 Forwarding was then built: while `f` peers are down, a validator sent each certificate to its next three peers. In the simulator, whose losses cost up to 200 ms, a round went from 330 to 298 ms with 13 validators (six seeds), and from 447 to 387 ms with 31 (two seeds). Forwarding to all peers gained no more, since batches and bids are lost too. That still misses 300 ms, so it was not kept.
 
@@ -47,4 +47,15 @@ All runs include 22 ms per round for [the check of every bid's signature](bug-fo
 
 With 31 validators only both together meet 300 ms, and that before the cost of sending and receiving every message twice. The second connection was not built for real processes.
 
-**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. `tests/simulator/test_lossy_links.py` is expected to fail; its model of loss has no fillers.
+**At 20 Mbit/s.** The simulator has an uplink per validator, on which one of 31 sends 127 kB per round, against 120 kB measured. Seconds for 200 rounds with a 20 ms round trip:
+
+| | Separate machines, 31 validators | Simulator, 7 validators, one seed |
+| --- | --- | --- |
+| Healthy | 35.2 and 37.4 | 29.7 |
+| `f` validators down | 43.5 | 34.3 |
+| Mixed faults | 57.6 | 35.9 |
+| ... with 22 ms per round for the signatures | Not measured | 39.7 |
+
+So the model is too fast, above all under faults, and only its difference is used: the measured run would take about 61 s.
+
+**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. Both tests in `tests/simulator/test_lossy_links.py` are expected to fail; its model of loss has no fillers.

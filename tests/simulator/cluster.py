@@ -34,6 +34,10 @@ class Settings:
     loss_share: float = 0.0
     # In the timing model, the district's size as a multiple of 400 sites that share the machines.
     site_factor: float = 1.0
+    # In the timing model, what checking the signatures of 400 bids takes on the shared machine.
+    bid_signatures_ms: float = 36.0
+    # In the timing model, each validator's uplink. With 0 it is unlimited.
+    uplink_mbit_per_s: float = 0.0
     # How often a real client checks and redials its virtual connections.
     redial_interval_ms: float = 50.0
     # From an input until the node steps.

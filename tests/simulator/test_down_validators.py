@@ -21,7 +21,7 @@ from tests.simulator.timing.timed_site import TimedSite, connect_sites
 
 
 @pytest.fixture
-def timed_cluster(create_cluster):
+def timed_cluster(create_cluster, request):
     """Ten validators and their sites' real clients, in the third round of a solve of at least 20."""
     cluster = create_cluster(
         validator_count=10,
@@ -30,6 +30,7 @@ def timed_cluster(create_cluster):
         min_round_count=20,
         host_class=TimedHost,
         site_class=TimedSite,
+        **getattr(request, "param", {}),
     )
     with connect_sites(cluster):
         run_to_height(cluster, 4)
@@ -232,7 +233,13 @@ def test_solve_ends_although_a_bare_quorum_is_wrongly_trusted(create_cluster, ad
     assert cluster.hosts[2].node.pacemaker.is_quorum_bare
 
 
-def test_resumed_validators_catch_up_although_their_sources_are_paused_next(timed_cluster):
+@pytest.mark.parametrize(
+    ("timed_cluster", "timeout_ms"),
+    [({"bid_signatures_ms": 0}, 1000), ({}, 1500)],
+    indirect=["timed_cluster"],
+)
+def test_resumed_validators_catch_up_although_their_sources_are_paused_next(timed_cluster, timeout_ms):
+    """Checking the bids' signatures adds 36 ms to each of about 14 blocks that they execute."""
     cluster, resumed_hosts = timed_cluster, timed_cluster.hosts[7:]
     sources = set()
     for host in cluster.hosts:
@@ -257,4 +264,4 @@ def test_resumed_validators_catch_up_although_their_sources_are_paused_next(time
     wait_until(cluster, "three sources are paused", 1000, lambda: len(sources) == len(resumed_hosts))
     assert all(host.node.peers.get_quorum_round_trip_ms() < 50 for host in resumed_hosts)
     height = cluster.ledger.height
-    wait_until(cluster, "two more blocks", 1000, lambda: cluster.ledger.height >= height + 2)
+    wait_until(cluster, "two more blocks", timeout_ms, lambda: cluster.ledger.height >= height + 2)

@@ -7,6 +7,7 @@ from multiprocessing import Pool
 
 from tests.simulator.__main__ import parse_seeds
 from tests.simulator.checkers import CheckError
+from tests.simulator.cluster import Settings
 from tests.simulator.timing.run import MODES, time_solves
 from tests.simulator.timing.timed_host import FITTED_SITE_COUNT
 
@@ -25,6 +26,8 @@ def describe_run(task):
             arguments.latency_ms,
             arguments.max_cost_factor,
             loss_share=arguments.loss_percent / 100,
+            uplink_mbit_per_s=arguments.uplink_mbit,
+            bid_signatures_ms=arguments.bid_signatures_ms,
             site_factor=arguments.sites / FITTED_SITE_COUNT,
             **({"active_set_min_site_count": 0} if arguments.active_sets else {}),
         )
@@ -47,6 +50,10 @@ def main():
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
     parser.add_argument("--loss-percent", type=float, default=0.0, help="of all messages")
+    parser.add_argument("--uplink-mbit", type=float, default=0.0, help="per second and validator")
+    parser.add_argument(
+        "--bid-signatures-ms", type=float, default=Settings.bid_signatures_ms, help="per 400 bids"
+    )
     parser.add_argument("--sites", type=int, default=FITTED_SITE_COUNT, help="scales the costs per site")
     parser.add_argument(
         "--max-cost-factor", type=float, default=1.0, help="the slowest machine against the fastest"

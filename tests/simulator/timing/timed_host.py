@@ -4,6 +4,7 @@ from collections import deque
 from types import SimpleNamespace
 
 from gridquorum.protocol.encoding import decode_union, encode
+from gridquorum.protocol.entry_scanner import BID, KIND
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
@@ -14,6 +15,7 @@ from tests.simulator.timing.faults import FAULTS
 
 # The costs are fitted on one saturated machine. A message to or from a site stands for those of several.
 FITTED_SITE_COUNT = 400
+# Without the checks of bids' signatures; see `Settings.bid_signatures_ms`.
 EXECUTION_MS = 16.0
 SYNC_MS = 4.0
 SEND_MS = 0.05
@@ -26,6 +28,11 @@ NOISE_SIGMA = 0.4
 # The chance that a host is preempted before it reads its input, and the mean duration.
 PREEMPTION_PROBABILITY = 0.05
 PREEMPTION_MS = 5.0
+# On the wire, compressed and with its MAC.
+BID_BYTES = 160
+# Wire bytes per byte of a frame for a site, which stands for several sites' compressed frames.
+# Fitted to the 120 kB per round that one of 31 validators sends.
+CLIENT_BYTES_FACTOR = 1.1
 
 
 class TimedHost(Host):
@@ -36,6 +43,9 @@ class TimedHost(Host):
         # If set, the host pauses when its next proposal has reached half of its peers.
         self.pauses_when_leading = False
         self._site_factor = cluster.settings.site_factor
+        # The number of real sites that one simulated site stands for.
+        self._site_weight = self._site_factor * FITTED_SITE_COUNT / cluster.settings.site_count
+        self._uplink_busy_until_ms = 0.0
         self._fault = None
         self._inbox = deque()
         self._busy_until_ms = 0.0
@@ -54,6 +64,17 @@ class TimedHost(Host):
         self._fault = MessageFault(SimpleNamespace(validator=self))
         self._add_cost(self.node.chain, "execute", self._site_factor * EXECUTION_MS)
         self._add_cost(self.node.store, "sync", SYNC_MS)
+        cache = self.node.chain._signatures
+        check_signatures = cache.check_signatures
+        bid_ms = self.cluster.settings.bid_signatures_ms * self._site_weight / FITTED_SITE_COUNT
+
+        def check_with_cost(table, indexes, *arguments):
+            bid_indexes = indexes[table.rows[indexes, KIND] == BID]
+            if duration_ms := bid_ms * cache.count_unchecked(table, bid_indexes):
+                self._spend(duration_ms)
+            return check_signatures(table, indexes, *arguments)
+
+        cache.check_signatures = check_with_cost
 
     def run_job(self, job):
         if job.kind == JobKind.SYNC:
@@ -70,7 +91,8 @@ class TimedHost(Host):
     def send_to_client(self, session, message):
         self._spend(self._site_factor * CLIENT_MESSAGE_MS)
         for passed in self._fault.filter_to_client(session, message):
-            session.send_to_client(encode(passed))
+            size = self._site_factor * CLIENT_BYTES_FACTOR * len(frame := encode(passed))
+            self._upload(lambda size=size: size, session.send_to_client, frame)
 
     def receive_from_peer(self, peer, link, frame):
         self._enqueue(self._receive_from_peer, peer, link, frame)
@@ -91,7 +113,22 @@ class TimedHost(Host):
             super().receive_from_client(session, passed)
 
     def _send_frame(self, peer, frame):
-        super().transmit(peer, None, frame)
+        self._upload(lambda: self._estimate_wire_bytes(frame), super().transmit, peer, None, frame)
+
+    def _estimate_wire_bytes(self, frame):
+        message = decode_union(frame, PeerMessage)
+        if isinstance(message, BatchMessage):
+            return self._site_weight * BID_BYTES * len(message.batch.table)
+        return len(frame)
+
+    def _upload(self, count_bytes, send, *arguments):
+        """All connections share the uplink, in the order of their frames."""
+        if not (mbit_per_s := self.cluster.settings.uplink_mbit_per_s):
+            send(*arguments)
+            return
+        start_ms = max(self._uplink_busy_until_ms, self._scheduler.now_ms)
+        self._uplink_busy_until_ms = start_ms + 8 * count_bytes() / (1000 * mbit_per_s)
+        self._scheduler.call_at(self._uplink_busy_until_ms, send, *arguments)
 
     def _step(self, due_ms):
         if due_ms == self._step_due_ms:
