@@ -3,7 +3,7 @@ UV ?= uv
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 # A small district has about ten processes, which often wait. With 0 jobs, pytest runs the tests one after the other.
-DISTRICT_JOB_COUNT = $(shell echo $$(($$(nproc) / 8)))
+DISTRICT_JOB_COUNT = $(shell echo $$(($$(nproc) / 5)))
 
 .PHONY: install demo test lint lock replay-matrix
 
@@ -13,7 +13,7 @@ demo: $(INSTALLED)
 	$(BIN)/gridquorum demo
 
 test: $(INSTALLED)
-	$(BIN)/pytest -m "not district" --numprocesses auto --maxprocesses 16 --dist worksteal
+	$(BIN)/pytest -m "not district" --numprocesses auto --maxprocesses 24 --dist worksteal
 	$(BIN)/pytest -m "district and not many_cores" --numprocesses $(DISTRICT_JOB_COUNT) --dist loadfile
 	$(BIN)/pytest -m many_cores
 
