@@ -2,9 +2,8 @@
 
 from bisect import bisect_left
 from collections.abc import Mapping
-from contextlib import closing, suppress
+from contextlib import closing
 from itertools import pairwise
-from typing import Final
 
 import numpy as np
 
@@ -22,12 +21,8 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
-from gridquorum.storage.archive import get_segment_heights
-from gridquorum.storage.errors import StorageError
 from gridquorum.validator.execution import execute_batches
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
-
-MAX_SKIPPED_BLOCK_COUNT: Final = 1024
 
 
 def list_rules_heights(copy: LedgerCopy) -> dict[int, range]:
@@ -35,14 +30,7 @@ def list_rules_heights(copy: LedgerCopy) -> dict[int, range]:
 
     def read_version(height: int) -> int:
         """Take that of the next readable block. The audit of a height reports its damage."""
-        archive = copy.reader.history.archive
-        with suppress(StorageError):
-            while archive.is_moved(height):
-                height = get_segment_heights(height, archive.block_count).stop
-        for later_height in range(height, min(height + MAX_SKIPPED_BLOCK_COUNT, copy.height + 1)):
-            with suppress(FaultError, DecodeError):
-                return copy.read_block(later_height).block.header.rules_version
-        return RULES_VERSION
+        return copy.read_next_field(height, lambda header: header.rules_version, RULES_VERSION)
 
     heights = range(1, copy.height + 1)
     starts = [1 + bisect_left(heights, version, key=read_version) for version in range(1, RULES_VERSION + 2)]

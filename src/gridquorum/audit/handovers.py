@@ -9,22 +9,16 @@ from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
-from gridquorum.storage.archive import get_segment_heights
 from gridquorum.storage.errors import StorageError
 
 
 def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
     """Stop at the first handover that is damaged or invalid, which the audit of its height then reports."""
-    epochs, archive = Epochs.from_genesis(genesis), copy.reader.history.archive
+    epochs = Epochs.from_genesis(genesis)
 
     def read_epoch(height: int) -> int:
-        # A moved segment has no handover, so its epoch is that of the next block.
-        while archive.is_moved(height):
-            height = get_segment_heights(height, archive.block_count).stop
-        # A damaged block must not hide the handovers before it.
-        with suppress(FaultError):
-            return copy.read_block(height).block.header.context.epoch
-        return epochs.committee.epoch + 1
+        """A moved segment has no handover, and a damaged end must not hide the handovers before it."""
+        return copy.read_next_field(height, lambda header: header.context.epoch, epochs.committee.epoch + 1)
 
     with suppress(FaultError, DecodeError, StorageError, VerificationError):
         while height := bisect_right(range(1, copy.height + 1), epochs.committee.epoch, key=read_epoch):

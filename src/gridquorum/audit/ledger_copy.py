@@ -1,5 +1,6 @@
 """One validator's data directory, opened read-only."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -7,7 +8,7 @@ from typing import Final, NamedTuple
 from zstandard import ZstdError
 
 from gridquorum.audit.findings import Fault, FaultError, FaultKind
-from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.outcome import DocumentKind
@@ -29,6 +30,8 @@ _MALFORMED_DATA_ERRORS: Final = (
     MemoryError,
     ValueError,
 )
+# Covers two adjacent segments that were sealed with gaps. A copy can claim any height.
+MAX_SKIPPED_BLOCK_COUNT: Final = 2048
 
 
 class Snapshot(NamedTuple):
@@ -76,6 +79,25 @@ class LedgerCopy:
         if isinstance(stored, MissingBlock):
             raise FaultError(FaultKind.DAMAGED, height, self, f"the block is missing: {stored.cause}")
         return stored
+
+    def read_next_field(self, height: int, read_field: Callable[[Header], int], default: int) -> int:
+        """Read from the first header at or above `height` that is neither moved, lacking nor damaged."""
+        for _ in range(MAX_SKIPPED_BLOCK_COUNT):
+            if height > self.height:
+                break
+            with suppress(FaultError, DecodeError):
+                return read_field(self.read_block(height).block.header)
+            height = self._skip_absent_segments(height + 1)
+        return default
+
+    def _skip_absent_segments(self, height: int) -> int:
+        history = self.reader.history
+        with suppress(StorageError, OSError):
+            if height not in history.logged and not history.archive.has_segment(height):
+                starts = (heights.start for heights in list_archive_segments(self._disk))
+                stored = (*history.logged, *filter(history.archive.has_segment, starts))
+                return min((item for item in stored if item > height), default=self.height + 1)
+        return height
 
     def list_snapshots(self) -> list[Snapshot]:
         """In ascending order, without those ahead of the log."""
