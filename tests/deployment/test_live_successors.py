@@ -121,6 +121,25 @@ def test_any_validator_recovers_from_its_backup_after_replacements(tmp_path):
         wait_for_health(successor)
 
 
+@pytest.mark.district
+def test_last_founder_is_not_replaced(tmp_path):
+    with start_district(root := tmp_path, successor_count=4) as (validators, successors, _):
+        create_successor_card(successors[3])
+        card, proposal = next(successors[3].config.parent.glob("*.card")), root / "early.proposal"
+        options = ("--validator", "validator-3", "--card", card, "--output")
+        run_member(root, "propose replace-validator", *options, proposal)
+        for index, successor in enumerate(successors[:3]):
+            validators[index].kill()
+            replace_seat(root, index, successor)
+
+        output = run_member(root, "approve", proposal, "--yes", key_name="successor-0/owner.key", exit_code=2)
+        assert "last founder" in output
+        output = run_member(root, "propose replace-validator", *options, root / "late.proposal", exit_code=2)
+        assert "last founder" in output
+        options = ("--validator", "successor-0", "--card", card, "--output", root / "other.proposal")
+        run_member(root, "propose replace-validator", *options)
+
+
 def get_health(validator):
     return query_health(validator.config.parent / "data")
 

@@ -242,14 +242,30 @@ def convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bound
     return Bounds(*(round(1000 * limit_kw) for limit_kw in limits_kw))
 
 
+def find_proposal_error(members: "Members", change: "ProposedChange") -> str | None:
+    """Return None if the ledger would apply `change`, and new clients could still connect afterwards."""
+    from gridquorum.protocol.change_rules import find_change_error
+    from gridquorum.protocol.changes import SeatReplacement
+
+    if error := find_change_error(members, change, members.exchanged_keys):
+        return error
+    cards = enumerate(zip(members.genesis.validators, members.validators, strict=True))
+    founder_seats = [seat for seat, (founder, holder) in cards if founder.tls_key == holder.tls_key]
+    if isinstance(change, SeatReplacement) and founder_seats == [change.seat]:
+        return (
+            f"validator {members.validators[change.seat].name!r} is the last founder with a seat; without "
+            "one, no command and no restarted service could ever connect to the district again"
+        )
+    return None
+
+
 def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import write_proposal_file
-    from gridquorum.protocol.change_rules import find_change_error
     from gridquorum.protocol.changes import Proposal
     from gridquorum.protocol.units import DAY_MS
 
-    if error := find_change_error(members, change, members.exchanged_keys):
+    if error := find_proposal_error(members, change):
         raise InputError(error)
     proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
     write_proposal_file(path, members.genesis.fingerprint, proposal)
