@@ -10,6 +10,7 @@
 In the test, 2 s remain after the reading and the solve. They would need 1,350 kW of relief, and the sites have 900 kW.
 The boundary itself is a choice. With 1 s instead of 5 s for `MIN_REMAINING_MS`, steps 11, 10 and 9 s before the end left 998.3, 1,000.5 and 1,000.9 kW instead of over 1,003 kW, in one process.
 That was not adopted: it switches all flexibility for a second or two, and has no time for a retry. Real processes have not run it.
-The step adds at most 1.3% of its size to the mean.
+The step adds at most 1.3% of its size to the mean. A correction that lacks more than a solve's tolerance needs a retry, which takes about 3 s more:
+a step of 900 kW, 14 s before the end, left a feeder at 1,004 kW beside 390 kW of relief.
 
 **Test.** `test_step_in_the_last_15_seconds_is_corrected` is expected to fail for 9 s.

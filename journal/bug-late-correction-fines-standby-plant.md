@@ -23,5 +23,7 @@ cap, after a pause of 20 s. The projection knows only an interval's last four co
 
 **Still open:** A slow correction still sells that energy, since the bids are signed before the solve's duration is
 known. With solves of 200 rounds on saturated cores, a plant sold 39 kW and supplied 30 kW. Estimating the duration from
-earlier solves was not tried, and would not cover a pause. `test_delayed_correction_sells_only_deliverable_supply` is
+earlier solves was not tried, and would not cover a pause. In the test, the pause begins after the publishing block, so
+the rows are the same with and without it, and no rule for the solve can prevent the sale. Only a bill could undo it, by
+buying that energy back at its first price. That was not built. `test_delayed_correction_sells_only_deliverable_supply` is
 expected to fail.

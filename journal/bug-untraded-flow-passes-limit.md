@@ -18,7 +18,11 @@ contract of 200 kW was at first only reported, at a flow of 431 kW. Now a margin
 the corrected interval. The balancing account buys the flow that it later bills to the departed site, or as losses, and
 the grid connection's row is its real import. A later correction returns that shift if the flow has ended.
 
-**Cost:** That shift is not capped, but both the grid's meter and the sites' meters must show its flow. The drift account
+Random districts showed two errors in the first version. The shift was returned twice if the opposite limit was
+threatened, and the shifted rows raised that limit, so an export of 16 kW under a limit of 0 went uncorrected.
+
+**Cost:** A contract of a few kW leaves no guard, so rounding errors can use up its allowance of corrections.
+The shift is not capped, but both the grid's meter and the sites' meters must show its flow. The drift account
 lists it as repaid and as a negative write-off. Otherwise later plans would have scheduled the same energy as extra draw.
 
 **Test:** `tests/market/test_untraded_flows.py`.

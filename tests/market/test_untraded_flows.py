@@ -137,6 +137,14 @@ def test_shift_is_returned_only_once_when_a_step_threatens_the_export_limit():
     assert max(shifts_w) < 5000
 
 
+@pytest.mark.parametrize("delta_kw", [-40, -300])
+def test_shift_for_an_import_does_not_raise_the_export_limit(delta_kw):
+    step = LoadStep(("factory",), "electricity", delta_kw, at_minute=22)
+    district = start_district("grid", 5, 1500, has_departure=False, supply_limit_kw=0, events=[step])
+    run_until(district, 33, spacing_s=5)
+    assert 4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] < 1000
+
+
 def test_shift_for_a_departed_site_ends_with_its_draw():
     """The plant can cover the members' steps, but not the departed site's projected draw too."""
     events = [

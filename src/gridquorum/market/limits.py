@@ -36,10 +36,12 @@ def list_current_limits(state: State, interval: int) -> Int64Array:
         elif tariff and tariff.first_interval == interval + 1 and tariff.current_limits_w:
             terms = GridTerms(0, 0, *tariff.current_limits_w)
         traded_w, contract_w = _stack_contract(topology, [rent.terms, terms]).T
-        scheduled_w = split_directions(sum_by_limit(topology, position.power_w.astype(np.int64)))
-        limits_w[GRID_LIMIT, ELECTRICITY] = contract_w + (
-            scheduled_w[GRID_LIMIT, ELECTRICITY] - traded_w
-        ).clip(0)
+        scheduled_w = sum_by_limit(topology, position.power_w.astype(np.int64))[GRID_LIMIT]
+        if (drift := state.accounts.metering.drift).interval == interval:
+            # A flow outside the rows cancels this part of them.
+            scheduled_w -= drift.corrected_rows.added_shift_w
+        excess_w = (split_directions(scheduled_w)[ELECTRICITY] - traded_w).clip(0)
+        limits_w[GRID_LIMIT, ELECTRICITY] = contract_w + excess_w
     for limit, feeder_w in _list_feeder_limits(state, interval).items():
         limits_w[limit] = feeder_w[..., 0]
     return limits_w
