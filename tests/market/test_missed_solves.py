@@ -8,7 +8,7 @@ from gridquorum.market.exchange import accuracy
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
-from gridquorum.simulation.events import DeviceOutage, SiteSilent, SiteSlow
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
 from gridquorum.site.specification import CurtailableLoad, Generator, Storage
 from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
@@ -166,3 +166,37 @@ def test_silent_generator_on_a_congested_feeder_fails_no_roll():
     )
     district.run_until(16)
     assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize("round_number", [3, 4, 5])
+def test_grid_connection_that_falls_silent_again_in_the_retry_leaves_no_stale_bid(round_number):
+    district = start_engine_district(
+        OUTAGE,
+        SiteSilent(("grid",), at_solve=3, at_round=2, duration_seconds=3),
+        SiteSilent(("grid",), at_solve=4, at_round=round_number, duration_seconds=30),
+    )
+    district.run_until(2.01)
+    assert district.state.schedule.plan.solve == 4
+    check_grid_covers_outage(district)
+
+
+@pytest.mark.parametrize("round_number", [2, 3, 4])
+def test_grid_connection_that_falls_silent_in_a_correction_leaves_no_stale_bid(round_number):
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", create_load(300), PROCESS, electricity=(2500, 0)),
+        create_site("standby", Generator("electricity", 600, 0.4), electricity=(0, 600)),
+    )
+    events = (
+        LoadStep(("works",), "electricity", 400, at_minute=2),
+        SiteSilent(("grid",), at_solve=3, at_round=round_number, duration_seconds=30),
+    )
+    plans = {}
+
+    def record_plan(_, transition):
+        if schedule := transition.state.schedule:
+            plans[schedule.plan.solve] = schedule.plan
+
+    run_in_seconds(start_district(sites, events, on_block=record_plan), 2, 3)
+    assert plans[3].correction is not None
+    assert plans[3].prices[ELECTRICITY, 1:] / PRICE_SCALE == pytest.approx(0.2, rel=0.05)

@@ -70,6 +70,7 @@ from gridquorum.market.solve.shifts import (
     reduce_shift,
 )
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
+from gridquorum.market.solve.stale_grid import discard_stale_grid_bid
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.withdrawals import plan_restart
 from gridquorum.market.state import State
@@ -127,6 +128,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     if solve is None:
         return state
     if block.closes_round and not solve.has_ended:
+        solve = discard_stale_grid_bid(solve)
         solve = close_round(solve, current, state.roster, block.check_signatures, findings)
         solve = record_first_values(solve)
     if solve.failure_cause == FailureCause.WITHDRAWN:
