@@ -58,4 +58,7 @@ With 31 validators only both together meet 300 ms, and that before the cost of s
 
 So the model is too fast, above all under faults, and only its difference is used: the measured run would take about 61 s.
 
+A prototype checked each site's first bid on arrival, while the round waited for the other batches. The last row fell to 36.5 s, which would give 58 s, and the simulator's tests of timing passed.
+It was not kept. It moves work into every round's window, which a leader's allowance does not count, and it could not be run on 31 real validators. Loss would still time out.
+
 **Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. Both tests in `tests/simulator/test_lossy_links.py` are expected to fail; its model of loss has no fillers.
