@@ -22,6 +22,8 @@ from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 DEFERRAL_INTERVAL_COUNT: Final = MAX_GLITCH_MS // INTERVAL_MS + 1
 # A lost reading can delay the second gap, and an estimate can advance the first.
 CREDIT_INTERVAL_COUNT: Final = DEFERRAL_INTERVAL_COUNT + 2
+# A glitch that begins while readings are missing can have any size.
+UNKNOWN_SPIKE_WH: Final = -1
 
 
 class Side(NamedTuple):
@@ -112,6 +114,7 @@ def _explain_gap(
     """A spike of over twice the gap is a change of load, unless the excess is the rest of an earlier gap."""
     is_current, max_gap_wh = not result.has_late_evidence[side[1:]], _bound_gap_wh(result, side, gap_wh)
     spikes_wh = list_spikes_wh(side, _find_start_ms(result, side, interval), is_current)
+    spikes_wh = np.where(spikes_wh == UNKNOWN_SPIKE_WH, gap_wh, spikes_wh)
     # A theft also begins with a lower step, so only a gap that one interval has made counts as a low value.
     if abs(result.step_wh[side[1:]]) < gap_wh and result.has_grown[side]:
         spikes_wh = spikes_wh[0]

@@ -12,10 +12,11 @@ import numpy as np
 from gridquorum.market.arrays import Mask
 from gridquorum.market.metering import estimates as estimate_rules
 from gridquorum.market.metering.estimates import Corrections, Feeders
-from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, find_long_spans
+from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, MIN_OUTAGE_MS, find_long_spans
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
+    IS_OUTAGE,
     METER,
     START_MS,
     Usage,
@@ -52,6 +53,8 @@ class Deliveries(NamedTuple):
     uncertain_wh: Int64Array
     # Whether readings show its energy in this interval, apart from minutes at the ends.
     is_measured: Mask
+    # Whether these bills are the first with a span in which readings are missing.
+    has_outage: Mask
 
     @property
     def correction_wh(self) -> Int64Array:
@@ -136,6 +139,8 @@ def settle_usage(
     is_estimated |= is_awaited
     # A check meter's estimate is of the whole interval.
     is_derived = ~is_site & (uncovered_ms > 0)
+    is_outage = find_long_spans(spans) | (spans[:, IS_OUTAGE] > 0)
+    is_outage |= (spans[:, START_MS] < start_ms - MIN_OUTAGE_MS) & (spans[:, END_MS] > start_ms)
     deliveries = Deliveries(
         interval=interval,
         net_wh=net_wh,
@@ -152,6 +157,7 @@ def settle_usage(
         * is_present,
         uncertain_wh=net_wh - exact_wh * ~is_derived[:, None],
         is_measured=(uncovered_ms == 0) & ~is_interpolated,
+        has_outage=has_span(is_outage & (lag_ms <= 0)),
     )
 
     meters = np.flatnonzero(uncovered_ms)

@@ -6,7 +6,7 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.deferred_gaps import Side
+from gridquorum.market.metering.deferred_gaps import UNKNOWN_SPIKE_WH, Side
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Result
 from gridquorum.market.metering.meter_table import (
@@ -50,14 +50,19 @@ class GapSpikes(NamedTuple):
         )
 
     def _list_spikes_wh(self, meters: list[int], market: int, is_supply: int, start_ms: int) -> Int64Array:
-        """Return by register and meter the largest spike since `start_ms`, even if it was taken back."""
+        """Return by register and meter the largest spike since `start_ms`, even if it was taken back.
+
+        Each of `meters` whose outage has just ended adds a column of UNKNOWN_SPIKE_WH. A member's does not,
+        or a thief could delay its case by withholding readings.
+        """
         table, rows_wh = self.meter_table[meters], []
+        outage_count = (self.deliveries.has_outage & ~self.topology.is_member_meter)[meters].sum()
         for register in (2 * market + is_supply, 2 * market + 1 - is_supply):
             slots = register * SPIKE_SLOT_COUNT + np.arange(SPIKE_SLOT_COUNT)
             sizes_wh = table[:, [*(SPIKES_WH + slots), UNDONE_WH + register]]
             is_recent = table[:, [*(SPIKE_TIMES_MS + slots), UNDONE_TIMES_MS + register]] >= start_ms
             rows_wh.append(np.maximum((sizes_wh * is_recent).max(1), table[:, RISES_WH + register]))
-        return np.stack(rows_wh)
+        return np.hstack((np.stack(rows_wh), np.full((2, outage_count), UNKNOWN_SPIKE_WH)))
 
 
 def _find_confirmed_steps(result: Result, witness: Result, sign: int) -> Mask:

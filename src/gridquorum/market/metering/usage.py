@@ -83,6 +83,7 @@ def merge_spans(batches: tuple[Int64Array, ...]) -> Int64Array:
     merged: Int64Array = spans[is_first]
     merged[:, END_MS] = spans[np.roll(is_first, -1), END_MS]
     merged[:, STEPS_WH] = np.add.reduceat(spans[:, STEPS_WH], np.flatnonzero(is_first))
+    merged[:, IS_OUTAGE] = np.maximum.reduceat(spans[:, IS_OUTAGE], np.flatnonzero(is_first))
     return merged
 
 
