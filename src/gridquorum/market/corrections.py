@@ -9,8 +9,8 @@
    site without readings is expected to draw what the other meters cannot explain. A row in force can put an
    expected mean beyond its site's bid range, so only the first value may reach it.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means. If it exceeds a
-   feeder's limit, the rows must sum to a flow in the other direction. If it exceeds the grid contract, it
-   becomes a shift instead, since the grid connection's row cannot be an export that it does not make.
+   feeder's limit, the rows must sum to a flow in the other direction. Then, or if it exceeds the contract,
+   the grid's becomes a shift, since the grid connection's row cannot be an export that it does not make.
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
@@ -192,7 +192,11 @@ def plan_correction(
     returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0) @ DIRECTION_SIGNS
     grid_margins_w = margins_w[GRID_LIMIT] + split_directions(returned_w)
     is_beyond_limit = task.is_threatened[GRID_LIMIT] & (grid_margins_w > limits_w[GRID_LIMIT])
-    added_shift_w = returned_w - (grid_margins_w * is_beyond_limit) @ DIRECTION_SIGNS
+    shifted_w = grid_margins_w * is_beyond_limit
+    if topology.grid_sites:
+        reversed_w = (margins_w * (task.is_threatened & (margins_w > limits_w)))[1:, ELECTRICITY].sum(0)
+        shifted_w[ELECTRICITY] = grid_margins_w[ELECTRICITY].clip(max=reversed_w).clip(shifted_w[ELECTRICITY])
+    added_shift_w = returned_w - shifted_w @ DIRECTION_SIGNS
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
     margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)

@@ -26,7 +26,7 @@ def check_corrections(district, ledger, signed, timeline, verdict):
         if solve.is_correction:
             verdict.count("corrected")
             _check_terms(ledger, solve, shifts_w, verdict)
-            _check_added_shift(district, solve, signed, shifts_w, planned_shifts_w, verdict)
+            _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict)
             if solve.first_height == solve.deadline_height:
                 _check_threat(district, solve, signed, verdict)
             if solve.is_published:
@@ -62,8 +62,11 @@ def _check_terms(ledger, solve, shifts_w, verdict):
         verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
 
 
-def _check_added_shift(district, solve, signed, shifts_w, planned_shifts_w, verdict):
-    """The first electricity shift may change by over the grid contract, or back towards the planned one."""
+def _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict):
+    """The first electricity shift may change by over the grid contract, or back towards the planned one.
+
+    It may also change if a threatened feeder's rows are reversed.
+    """
     old_w, planned_w = (int(item.get(solve.first_interval, [0])[0]) for item in (shifts_w, planned_shifts_w))
     if min(old_w, planned_w) <= (new_w := wire.decode_vector(solve.shift)[0, 0]) <= max(old_w, planned_w):
         return
@@ -75,6 +78,14 @@ def _check_added_shift(district, solve, signed, shifts_w, planned_shifts_w, verd
             is_threatened = mean_w is None or sign * mean_w[0] > limit_w - TOLERANCE_W
             if is_threatened and abs(new_w - old_w) > limit_w:
                 return
+    for feeder in (feeder for feeder, market in district.feeder_limits_w if market == 0):
+        mean_w = signed.project_mean_w(district.check_meter_keys[feeder], solve)
+        limit_w = signed.compute_feeder_limits_w(feeder, 0, solve)[direction, 0]
+        is_threatened = mean_w is None or -sign * mean_w[0] > limit_w - TOLERANCE_W
+        # A failed solve has no rows.
+        flow_w = sum(row.power_w[0, 0] for row in rows if district.sites[row.site].feeder == feeder)
+        if is_threatened and -sign * flow_w <= TOLERANCE_W:
+            return
     verdict.fail("corrected", f"solve {solve.number} changes the shift in force from {old_w} to {new_w} W")
 
 
