@@ -14,6 +14,8 @@
 
 **Cost.** Small thefts are found later: within two hours, 82% of those by a site with 5-10% of its feeder instead of 86%, and 97.6% of the false check meters instead of 99.5%. A thief that fakes a spike every 30 minutes delays its case by at most 14 intervals instead of 8, in 60 runs. A single gap with a spike opens no case if it is within the bounds of 8 intervals. A meter's row has six more columns.
 
-**Still open.** In three of those four runs the glitch began during the meter's own outage, so that a long span hid its spike's size. In the fourth, a low value began at a boundary beside a varying load. Deferring every gap would cover them, but would delay every theft's case by 7 intervals.
+**Third fix.** A glitch that begins in its meter's own outage has no spike of its size, and 60 of 120 such runs opened a case. The gap at the end of a check meter's or the grid meter's outage is now deferred as a spike's would be, and 19 open one. Of 40 thefts beside an outage, 2 lasting ones were found one interval later, and 3 of two intervals were found 7 intervals later.
+
+**Still open.** In 13 of those 19 runs a site's meter was low. Deferring its gap too left only 7 cases, but that meter has the readings of a thief that withholds them: `test_theft_behind_late_readings_is_found_when_they_arrive` failed, and a theft of two intervals waited for 7 more in 9 of 20 runs. A low value that begins at a boundary beside a varying load also opens a case. Deferring every gap would cover all, but would delay every theft's case by 7 intervals.
 
 **Tests.** `tests/market/test_high_readings.py`, from `test_high_value_beside_an_estimate_opens_no_case` on. One of its cases is expected to fail.

@@ -11,8 +11,9 @@ flow, so the failure was the district's imbalance. `relax_correction` then only 
 gave no further relief was published again and again.
 
 **Fix:** `market/feeder_reversals.py` counts that imbalance as the feeder's excess. The retry corrects the share that is in
-reach, and the next failure names the feeder. The same interval now has 5 corrections.
+reach, and the next failure names the feeder. The same interval now has 5 corrections. Since the
+[untraded flow became a shift](bug-reversed-feeder-sets-export-price.md), a grid connection needs to take no export for it.
 
 **Cost:** None.
 
-**Test:** `tests/market/test_untraded_flows.py`, `test_feeder_reverses_as_far_as_the_grid_takes_exports`.
+**Test:** `tests/market/test_untraded_flows.py`, `test_feeder_whose_reversal_nobody_can_balance_is_named`.

@@ -10,7 +10,6 @@ from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
 from tests.market.test_corrections import list_corrections, run_until, sum_lines
@@ -26,11 +25,11 @@ def start_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000
         create_site("plant", Generator("electricity", plant_kw, 0.3), electricity=(10, 1500)),
     ]
     limits = FlowLimits(limit_kw, supply_limit_kw)
-    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw)))
+    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw or 0)))
     district = RecordedDistrict(
         replace(
             create_scenario([1], feeder_loss_fraction=0.02, events=tuple(events)),
-            sites=(*(replace(site, feeder="feeder") for site in sites), grid),
+            sites=(*(replace(site, feeder="feeder") for site in sites), *[grid] * (export_kw is not None)),
             feeders=(FeederSpecification("feeder", limits),) * (kind == "feeder"),
         )
     )
@@ -92,12 +91,26 @@ def test_limit_out_of_reach_is_reported(kind, limit_kw, plant_kw, has_departure)
 
 
 @pytest.mark.parametrize("export_kw", [0, 100])
-def test_feeder_reverses_as_far_as_the_grid_takes_exports(export_kw):
+def test_reversed_feeder_keeps_its_limit_whatever_the_grid_s_export_limit(export_kw):
     import_kw, failures = run_district("feeder", 200, 1500, has_departure=True, export_kw=export_kw)
-    # The departed site draws 400 kW, and the losses are about 33 kW.
-    assert import_kw == pytest.approx(433 - export_kw, abs=5)
-    assert {failure.feeder_name for failure in failures} == {"feeder"}
-    assert failures[0].imbalance_w == pytest.approx(1000 * (import_kw - 200), abs=5000)
+    assert import_kw == pytest.approx(199, abs=1.5)
+    assert failures == []
+
+
+def test_feeder_whose_reversal_nobody_can_balance_is_named():
+    """The district has no grid connection, so nothing is shifted."""
+    district = run_until(start_district("feeder", 200, 1500, True, export_kw=None), 15, spacing_s=30)
+    old_count = len(list_corrections(district))
+    ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
+    failures = [end.failure for end in ends if end.failure and not end.is_retried]
+    assert len(ends) < 15 and {failure.feeder_name for failure in failures} == {"feeder"}
+
+
+def test_checker_accepts_the_shift_beside_a_reversed_feeder():
+    district = run_until(start_district("feeder", 5, 1500, has_departure=False), 33, spacing_s=10)
+    verdict = district.judge_schedules()
+    assert verdict.counts["shifted corrections"] > 0
+    assert verdict.violations == district.judge_accounts().violations == {}
 
 
 def test_grid_contract_below_a_departed_site_s_draw_is_kept():
@@ -156,9 +169,7 @@ def test_shift_for_a_departed_site_ends_with_its_draw():
     assert -4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] == pytest.approx(199_000, abs=1500)
 
 
-@pytest.mark.parametrize(
-    "export_kw", [0, pytest.param(100, marks=mark_known_bug("reversed rows set the export price"))]
-)
+@pytest.mark.parametrize("export_kw", [0, 100, 3000])
 def test_grid_connection_earns_its_import_price_beside_a_reversed_feeder(export_kw):
     bill, _ = run_two_intervals("feeder", 200, 1500, True, 2000, export_kw)
     # The import price is 0.2 per kWh, which is 200 micros per Wh.
