@@ -16,4 +16,4 @@ reach, and the next failure names the feeder. The same interval now has 5 correc
 
 **Cost:** None.
 
-**Test:** `tests/market/test_untraded_flows.py`, `test_feeder_whose_reversal_nobody_can_balance_is_named`.
+**Test:** `tests/market/test_untraded_flows.py`, `test_feeder_reverses_as_far_as_an_island_takes_its_supply`.

@@ -18,18 +18,23 @@ from tests.promises.recorded_district import RecordedDistrict
 OFFICE, GRID = 1, 3
 
 
-def start_district(kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000, events=()):
+def start_district(
+    kind, limit_kw, plant_kw, has_departure, supply_limit_kw=2000, export_kw=3000, events=(), island_load_kw=0
+):
     sites = [
         create_site("factory", create_load(600), electricity=(1000, 0)),
         create_site("office", create_load(400), electricity=(1000, 0)),
         create_site("plant", Generator("electricity", plant_kw, 0.3), electricity=(10, 1500)),
     ]
     limits = FlowLimits(limit_kw, supply_limit_kw)
-    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw or 0)))
+    grid = create_grid_site(*((limit_kw, supply_limit_kw) if kind == "grid" else (3000, export_kw)))
+    if island_load_kw:
+        devices = create_load(island_load_kw), Generator("electricity", 1500, 0.2)
+        grid = create_site("supplier", *devices, electricity=(200, 1500))
     district = RecordedDistrict(
         replace(
             create_scenario([1], feeder_loss_fraction=0.02, events=tuple(events)),
-            sites=(*(replace(site, feeder="feeder") for site in sites), *[grid] * (export_kw is not None)),
+            sites=(*(replace(site, feeder="feeder") for site in sites), grid),
             feeders=(FeederSpecification("feeder", limits),) * (kind == "feeder"),
         )
     )
@@ -97,13 +102,16 @@ def test_reversed_feeder_keeps_its_limit_whatever_the_grid_s_export_limit(export
     assert failures == []
 
 
-def test_feeder_whose_reversal_nobody_can_balance_is_named():
+@pytest.mark.parametrize("load_kw", [1, 100])
+def test_feeder_reverses_as_far_as_an_island_takes_its_supply(load_kw):
     """The district has no grid connection, so nothing is shifted."""
-    district = run_until(start_district("feeder", 200, 1500, True, export_kw=None), 15, spacing_s=30)
+    district = run_until(start_district("feeder", 200, 1500, True, island_load_kw=load_kw), 15, spacing_s=30)
     old_count = len(list_corrections(district))
     ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
     failures = [end.failure for end in ends if end.failure and not end.is_retried]
     assert len(ends) < 15 and {failure.feeder_name for failure in failures} == {"feeder"}
+    # The departed site draws 400 kW, and the losses are about 33 kW.
+    assert failures[0].imbalance_w == pytest.approx(1000 * (233 - load_kw), abs=5000)
 
 
 def test_checker_accepts_the_shift_beside_a_reversed_feeder():
