@@ -4,6 +4,7 @@
 
 **How it showed.** In 3 of 100 random districts, a standby plant that had not shown mainly supply got a large load of its own. Its losses on earlier trades had used up all or most of its credit, so its row was cut, in one to 15 kW of a connection of 1,507.
 Six of 1,200 solves missed the bounds. In the worst, the price was 0.16 instead of 3.00, and the cost was 22% off. The rows were marked as cut, so the site would pay no fee.
+The seeds 61108, 61232 and 61348, with at most 40 sites, show the same. In the last, the cut plan is cheaper than the optimum.
 
 **Cause.** Draw beyond the metered range needs credit. A retry widens only a range that raises the price or fails the solve.
 

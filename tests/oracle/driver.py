@@ -106,9 +106,10 @@ class Driver:
         parent = structs.replace(self.state, solve=None, is_repeat_due=is_repeat)
         trigger = Trigger.REQUEST if is_repeat else Trigger.DRIFT
         self.state = start_solve(parent, block, trigger, self.shift_w)
-        result = self._run_attempt(step)
-        while self._is_retry_justified():
-            self.shift_w = self.state.solve.task.shift_w
+        task, result = self.state.solve.task, self._run_attempt(step)
+        while self._is_range_retry(task) or self._is_retry_justified():
+            task = self.state.solve.task
+            self.shift_w = task.shift_w
             result = self._run_attempt(step)
         if not result.is_published:
             # A retry would solve another problem than the oracle.
@@ -118,6 +119,11 @@ class Driver:
     def _run_attempt(self, step):
         self.problems = list(map(self.create_problem, range(len(self.keys))))
         return Result(KINDS[step], *self._run_rounds())
+
+    def _is_range_retry(self, task):
+        """Whether `task` is retried with wider bid ranges. The oracle has none, so it still compares."""
+        retry = self.state.solve
+        return retry is not None and len(retry.task.range_extensions_w) > len(task.range_extensions_w)
 
     def _is_retry_justified(self):
         """Whether a balanced solve is retried with its shift, or without one that the oracle finds scarce."""

@@ -101,6 +101,24 @@ def test_every_price_of_a_drift_solve_is_accurate():
     assert [verdict for verdict in run_district(7017, 8, 40) if verdict.list_violations()] == []
 
 
+@pytest.mark.parametrize(
+    ("seed", "solve_count"),
+    [(53037, 1), (61053, 5), (61071, 2)],
+    ids=["peak that is still falling", "small site beside a grid at its peak", "turning point of a price"],
+)
+def test_search_does_not_end_while_a_marginal_cost_differs_from_the_price(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
+
+
+@mark_known_bug("closing may leave an imbalance within the tolerance that a costly device could remove")
+def test_small_shortage_that_is_costly_to_remove_is_not_left_as_free_energy():
+    assert [verdict for verdict in run_district(61264, 10, 40) if verdict.list_violations()] == []
+
+
+def test_solve_that_a_bid_range_makes_infeasible_is_published_by_its_retry():
+    assert [verdict for verdict in run_district(53038, 5, 40) if verdict.list_violations()] == []
+
+
 @mark_known_bug("a real draw beyond the metered range needs credit, as a phantom one does")
 def test_losses_do_not_cut_a_real_draw():
     assert [verdict for verdict in run_district(7020, 6, 40) if verdict.list_violations()] == []

@@ -208,6 +208,21 @@ def is_nearly_balanced(observation: Observation, accuracy: Accuracy, tolerance_w
     return bool((np.abs(observation.accepted_imbalance_w) // factor <= max_imbalance_w).all())
 
 
+def are_costs_at_prices(observation: Observation, accuracy: Accuracy, is_counted: Mask) -> bool:
+    """Whether each counted site's marginal costs are within the allowed uncertainty of the prices to publish.
+
+    The residual weighs a site by its step, so it hides one that is still moving beside larger steps. Those
+    can overstate their sites' freedom: under a peak charge, an import moves in all intervals together only.
+    """
+    answers, zones = observation.answers, accuracy.congestion.zones
+    step_bits = answers.step_bits[is_counted].astype(np.int64)
+    differences = np.abs(answers.gradient[is_counted] + zones.spread(accuracy.estimate, is_counted))
+    rounding = (MOVING_ROUNDING_W * 2 * PRICE_SCALE) >> step_bits
+    max_differences = zones.spread(_compute_max_uncertainties(accuracy.estimate, accuracy.sums), is_counted)
+    is_exempt = (step_bits == 0) | zones.spread(observation.is_exhausted, is_counted)
+    return bool((is_exempt | (differences <= max_differences + rounding)).all())
+
+
 def is_imbalance_cheap(observation: Observation, accuracy: Accuracy) -> bool:
     """Whether the imbalance is too little free energy to change the cost, at the prices to publish."""
     imbalance_w = accuracy.congestion.count_pool_once(observation.accepted_imbalance_w)
