@@ -1,0 +1,16 @@
+# Samples that are up to a second old start corrections below a limit (open)
+
+**Found by:** the clients tester, a model.
+
+**Symptom:** A site drew a constant 1,590 kW under a limit of 1,600 kW. Its meter and the grid's were exact, but each value was
+up to 1 s older than its time, as when a gateway polls a meter that refreshes once a second. In 31 minutes there were 13
+corrections and 65 drift solves, and the load was cut to as little as 818 kW. The ages were independent, which is the worst case.
+
+**Cause:** A flow is projected from the last two readings, which are 4 s apart after a boundary or a step, so 1 s is 25%
+of the power. The gateway also takes each error for a step. A correction follows every high projection, and no low one undoes it.
+
+**Attempt:** A longer `POWER_SPAN_MS`, for 995 kW under a limit of 1,000 kW. In an hour there were 11 corrections with 4 s,
+7 with 16 s and 5 with 32 s, so it does not help enough, and it delays real ones. With 4 s, ages of up to 50 to 250 ms caused one correction, and
+ages of up to 10 ms none. The meter guide now asks for the time at which the meter took the value.
+
+**Test:** `tests/market/test_stale_samples.py` is expected to fail.
