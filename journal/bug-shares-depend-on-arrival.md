@@ -20,6 +20,8 @@ If the sites miss their schedules by 5%, it differs by up to 3%, and the rent an
 
 The first rule fails because a rate is too high or too low by the other sites' estimates. The second needs every site's weight for each interval with an estimate. It still fails because a late fee or rent is paid out from its correction on, by other intervals' energies. The third applies a correction at another interval's rate, and with one late site was no better than today's.
 
+A later attempt changed the bills to share by each site's row, which no reading changes. The errors were then 6.5% and 50%, since a late fee or rent is still paid out later. After 110 more intervals, when all was paid out, they were 0.06% and 1.5% in three districts, against 0.9% and 3.6% today. It was not kept: it is not exact either, and a site would earn rent by a row that it does not use.
+
 **Why it is open.** Only the last rule is exact. It needs every site's weight in every interval since the oldest estimate: 23 MB per day at 30,000 sites, for a queue of up to 70 days. Its lines depend on the other sites' energies, so `statement` could no longer recompute a share, and they cannot reach a member that has left. It was not built.
 
 **Test.** `test_shares_do_not_depend_on_when_readings_arrive` in `tests/market/test_late_readings.py` is expected to fail.
