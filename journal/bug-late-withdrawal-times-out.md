@@ -10,8 +10,10 @@ engine was still scheduled. In one process, with default parameters and a grid a
 **Fix.** After the first quarter of the timeout, a withdrawal counts only if the remaining time covers the minimum number of rounds at the solve's pace, and eight answers of a large site that misses whole
 rounds. Otherwise it opens the next solve. A restart that fails, unless as infeasible, is followed by another solve.
 
-**Cost.** In such slow solves, a plant that fails after 15 to 30 s can be published once more. A withdrawal in the first 15 s can still time out a solve that needs over 45 s. A liar did so eight times in a row without a charge, until its allowance of requests ended.
-That is open, with no attempt: `test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds` is expected to fail.
+**Cost.** In such slow solves, a plant that fails after 15 to 30 s can be published once more.
 
-**Test.** `tests/market/test_unfollowed_schedules.py`, `test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds` and `test_restart_that_times_out_is_followed_by_another_solve`.
+**Second step.** A withdrawal in the first 15 s still timed out a solve whose `min_round_count` took over 45 s, and a liar did so eight times in a row without a charge. Only forced rounds did that: any other search becomes overdue and is published.
+So the withdrawn attempt's rounds now count towards that minimum. Refusing an early withdrawal instead would have published a failed plant.
+
+**Test.** `tests/market/test_unfollowed_schedules.py`, `test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds`, `test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds` and `test_restart_that_times_out_is_followed_by_another_solve`.
 `tests/market/test_slow_sites.py`, `test_late_outage_fails_no_solve_that_awaits_a_slow_site`.

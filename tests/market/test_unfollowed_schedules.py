@@ -73,7 +73,7 @@ def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
     assert district.state.schedule.plan.solve != solve
 
 
-def run_long_solve(round_ms, withdrawal_ms):
+def run_long_solve(round_ms, withdrawal_ms, restart_round_ms=None):
     """Return the district and the end of a roll of 200 rounds, from which site 1 withdraws its bids."""
     district = District(site_count=2, min_round_count=200)
     district.run_solve()
@@ -82,7 +82,8 @@ def run_long_solve(round_ms, withdrawal_ms):
     while True:
         round_number += 1
         requests = [district.sign(SolveRequest(1, 1, solve), 1)] * (round_number == withdrawal_round)
-        end = district.commit([*district.create_bids(), *requests], elapsed_ms=round_ms).solve_end
+        elapsed_ms = restart_round_ms if restart_round_ms and round_number > withdrawal_round else round_ms
+        end = district.commit([*district.create_bids(), *requests], elapsed_ms=elapsed_ms).solve_end
         if end is not None and not end.is_retried:
             return district, end
 
@@ -97,9 +98,11 @@ def test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withd
     assert (end.solve, district.state.is_solve_requested) == (2 + is_restarted, not is_restarted)
 
 
-@mark_known_bug("an early withdrawal counts even if the restart cannot finish")
-def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds():
-    assert run_long_solve(round_ms=250, withdrawal_ms=14_500)[1].failure is None
+@pytest.mark.parametrize(("round_ms", "withdrawal_ms"), [(250, 14_500), (280, 5000)])
+def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withdrawal_ms):
+    _, end = run_long_solve(round_ms, withdrawal_ms)
+    assert (end.solve, end.failure) == (3, None)
+    assert withdrawal_ms // round_ms + end.round_count >= 200
 
 
 def test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long():
@@ -110,7 +113,7 @@ def test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long():
 
 
 def test_restart_that_times_out_is_followed_by_another_solve():
-    district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000)
+    district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000, restart_round_ms=400)
     assert end.failure.cause == FailureCause.TIMEOUT
     assert district.open_solve().trigger == Trigger.REQUEST
 

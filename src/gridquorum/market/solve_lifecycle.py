@@ -521,7 +521,7 @@ def _restart_after_withdrawal(state: State, solve: Solve, block: BlockInput, fin
     task, failure = solve.task, SolveFailure(0, solve.task.first_interval, 0, FailureCause.WITHDRAWN)
     # The retry serves the requests so far, unless it may plan only one interval.
     state = structs.replace(state, is_solve_requested=task.correction is not None)
-    return _restart_solve(state, solve, plan_restart(task, block.time_ms), failure, block, findings)
+    return _restart_solve(state, solve, plan_restart(solve, block.time_ms), failure, block, findings)
 
 
 def _restart_solve(

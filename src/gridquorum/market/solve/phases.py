@@ -283,7 +283,7 @@ def _find_newly_slow_sites(parent: Solve, solve: Solve) -> Mask:
 
 def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
     is_overdue = solve.progress.phase == Phase.OVERDUE or solve.is_past_closing_deadline
-    return not is_overdue and solve.round >= parameters.min_round_count
+    return not is_overdue and solve.round >= solve.task.get_min_round_count(parameters)
 
 
 def _await_large_sites(
@@ -458,8 +458,8 @@ def _advance_progress(
         progress = replace(progress, strict_step_count=progress.step_count)
     # The minimum counts full rounds, so a late bid that skipped one is made up for.
     site_count = 0 if _uses_active_sets(solve, parameters) else int(solve.find_responsive_sites().sum())
-    min_submission_count = parameters.min_round_count * site_count
-    if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
+    min_round_count = solve.task.get_min_round_count(parameters)
+    if solve.round < min_round_count or solve.submission_count < min_round_count * site_count:
         return replace(progress, step_count=0)
     if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
         return replace(progress, phase=Phase.OVERDUE)
@@ -539,7 +539,8 @@ def _admit_bids(
 
 def _find_joinable_sites(solve: Solve, parameters: MarketParameters) -> Mask:
     """Apply rule 11."""
-    is_early = solve.time_ms < solve.task.strict_deadline_ms or solve.round <= parameters.min_round_count
+    task = solve.task
+    is_early = solve.time_ms < task.strict_deadline_ms or solve.round <= task.get_min_round_count(parameters)
     # A retry has a grace period even after the closing deadline.
     return solve.is_slow | (is_early or solve.is_cold or solve.grace.is_active(solve.time_ms, solve.round))
 

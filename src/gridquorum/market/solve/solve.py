@@ -26,6 +26,7 @@ from gridquorum.market.solve.requests import RequestTerms, build_request_documen
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Trigger
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
@@ -105,6 +106,8 @@ class Task(Struct, frozen=True):
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
     fallback_cut_count: int = 0
     withdrawal_count: int = 0
+    # The closed rounds of the withdrawn attempts. They count towards `min_round_count`.
+    withdrawn_round_count: int = 0
     drift_deadlines: DriftDeadlines = DriftDeadlines()
     # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
@@ -130,6 +133,9 @@ class Task(Struct, frozen=True):
     def pacing_deadline_ms(self) -> int:
         """It is after the closing deadline, since the others could not balance without a large site."""
         return (self.closing_deadline_ms + self.deadline_ms) // 2
+
+    def get_min_round_count(self, parameters: MarketParameters) -> int:
+        return max(parameters.min_round_count - self.withdrawn_round_count, 0)
 
 
 class Progress(Struct, frozen=True):

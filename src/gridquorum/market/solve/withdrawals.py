@@ -36,14 +36,19 @@ def withdraw_bids(solve: Solve, time_ms: int, parameters: MarketParameters) -> S
     return replace(solve, progress=progress, failure_cause=FailureCause.WITHDRAWN)
 
 
-def plan_restart(task: Task, time_ms: int) -> Task:
+def plan_restart(solve: Solve, time_ms: int) -> Task:
     """The phases divide the remaining time anew, or a withdrawal could make the search inaccurate."""
-    closing_deadline_ms = (time_ms + task.deadline_ms) // 2
-    return replace(task, closing_deadline_ms=closing_deadline_ms, withdrawal_count=task.withdrawal_count + 1)
+    task = solve.task
+    return replace(
+        task,
+        closing_deadline_ms=(time_ms + task.deadline_ms) // 2,
+        withdrawal_count=task.withdrawal_count + 1,
+        withdrawn_round_count=task.withdrawn_round_count + solve.round - 1,
+    )
 
 
 def _estimate_restart_ms(solve: Solve, min_round_count: int) -> int:
-    """Return the duration of the rounds that even an overdue restart cannot omit."""
+    """Return an upper estimate of the duration of the rounds that even an overdue restart cannot omit."""
     times_ms = solve.pacing.start_times_ms
     round_count = min_round_count + min_round_count // EXTRA_ROUND_DIVISOR
     rounds_ms = (times_ms[-1] - times_ms[0]) * round_count // max(len(times_ms) - 1, 1)
