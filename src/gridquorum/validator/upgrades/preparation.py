@@ -14,7 +14,7 @@ from gridquorum.kernels import load_kernels
 from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.rules import RULES_VERSION
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import LedgerReader, MissingBlock
 from gridquorum.storage.snapshots import list_snapshot_heights, read_state
@@ -84,8 +84,14 @@ def _rehearse_migration(data_directory: Path, genesis: Genesis, installation: In
                 raise ServiceError(f"{data_directory}: cannot read height {height}: {stored.cause}")
             return stored.block
 
-        if reader.height and read_block(reader.height).header.rules_version >= RULES_VERSION:
-            return None
+        if reader.height:
+            if (version := read_block(reader.height).header.rules_version) >= RULES_VERSION:
+                return None
+            if version != installation.rules_version:
+                raise InputError(
+                    f"{data_directory}: the ledger has {describe_rules(version)}, but --from is release "
+                    f"{installation.name}; pass the release that the validator runs"
+                )
         start = max(
             (height for height, data in states.items() if data and height <= reader.height), default=0
         )
