@@ -7,6 +7,9 @@ from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
+from gridquorum.cli.district import load_credentials
+from gridquorum.client import DistrictMonitor, Verifier
+from gridquorum.network import SystemClock
 from gridquorum.protocol.errors import ServiceError
 from gridquorum.validator.hosting.service import query_health
 from tests.deployment import founders
@@ -138,6 +141,23 @@ def test_last_founder_is_not_replaced(tmp_path):
         assert "last founder" in output
         options = ("--validator", "successor-0", "--card", card, "--output", root / "other.proposal")
         run_member(root, "propose replace-validator", *options)
+
+
+@pytest.mark.district
+def test_monitor_follows_replacements_before_it_reports_no_quorum(tmp_path):
+    with start_district(root := tmp_path, successor_count=2) as (validators, successors, _):
+        for index, successor in enumerate(successors):
+            validators[index].kill()
+            replace_seat(root, index, successor)
+        genesis, key = load_credentials(root / "genesis.json", None, root / "feeder/owner.key")
+        monitor = DistrictMonitor(Verifier(genesis), key, SystemClock(), root / "clock.json")
+
+        def has_quorum():
+            asyncio.run(monitor.poll_validators())
+            problems = [problem.code for problem in monitor.list_problems()]
+            return monitor.verifier.committee.epoch == len(successors) and "no_quorum" not in problems
+
+        wait_until(has_quorum)
 
 
 def get_health(validator):

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import statistics
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -98,9 +98,20 @@ class DistrictMonitor:
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
             is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
             if sample is None or not self._is_expected(sample) or may_be_corrected or is_refresh_due:
-                samples = await asyncio.gather(*(self._read_sample(reader, index) for index in range(size)))
-                self._apply_samples([item for item in samples if item])
+                self._apply_samples(await self._read_samples(reader))
         self._polled_offset_ms = local_offset_ms
+
+    async def _read_samples(self, reader: Reader) -> list[_Sample]:
+        """The validators that do not answer may have been replaced since the latest verified header."""
+        committee = self.verifier.committee
+        samples = await asyncio.gather(*(self._read_sample(reader, index) for index in range(committee.size)))
+        answering = [index for index, sample in enumerate(samples) if sample]
+        if 0 < len(answering) < committee.quorum:
+            with suppress(ReadError):
+                await reader.read_header(None, random.choice(answering))
+            if self.verifier.committee.epoch > committee.epoch:
+                return await self._read_samples(reader)
+        return [sample for sample in samples if sample]
 
     def _get_local_offset_ms(self) -> float:
         return self._local.get_time_ms() - self.get_monotonic_ms()
