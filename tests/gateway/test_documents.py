@@ -1,13 +1,17 @@
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec import structs
 
 from gridquorum.client import ReadError
-from gridquorum.gateway.documents import DocumentLoader
+from gridquorum.gateway.documents import DocumentLoader, Documents
+from gridquorum.gateway.site_views import describe_site
 from gridquorum.market.schedule import compute_totals
+from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.client_messages import Query
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import VECTOR_SHAPE
 from tests.audit.ledgers import get_ledger
 from tests.gateway.incidents import create_busy_ledger
@@ -40,6 +44,16 @@ async def test_totals_of_a_schedule_without_any_are_summed_from_its_rows(ledger_
         for reader_type in (OldReader, PrunedReader)
     ]
     assert old.schedule.totals == new.schedule.summary.totals is not None
+
+
+@run_in_loop
+async def test_own_site_is_not_shown_as_held_once_it_has_left(ledger_directory):
+    genesis, header = get_ledger().genesis, get_ledger().blocks[-1].block.header
+    documents = await DocumentLoader(genesis, PrunedReader(ledger_directory), None).load(header, None)
+    schedule = documents.schedule._replace(row=SimpleNamespace(is_held=True, is_cut=False))
+    documents = Documents(header, {header.context.height: schedule})
+    assert describe_site(Members(genesis), documents, 1).is_held
+    assert not describe_site(Members(genesis, [AppliedChange(1, 0, SiteExit(1))]), documents, 1).is_held
 
 
 def test_site_that_has_left_does_not_count_as_held():

@@ -10,7 +10,10 @@ from gridquorum.protocol.payloads import Reading
 
 CAUSE_BY_REASON: Final = {
     "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
-    "METER_SUSPENDED": "the meter is suspended; rebase it with `gridquorum member exchange-meter`",
+    "METER_SUSPENDED": (
+        "the meter is suspended; rebase it with `gridquorum member exchange-meter`, "
+        "or stop it if its site has left and has had its final bill"
+    ),
     "FUTURE_READING": "the reading's time is ahead of the ledger's; check this machine's clock",
     "STALE_READING": "the meter's first readings are dated too early; check the meter's clock",
     "REPLAY": (

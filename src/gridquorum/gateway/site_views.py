@@ -37,10 +37,11 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
     for _, _, bill in billed:
         for line in bill.lines:
             totals_micros[line.kind.name.lower()] += line.amount_micros
+    latest = documents.schedule
     return models.SiteAnswer(
         documents.header.context.height,
         members.sites[site].site_id,
-        bool((latest := documents.schedule) and latest.row and latest.row.is_held),
+        bool(latest and latest.row and latest.row.is_held) and site not in members.final_intervals,
         bool(latest and latest.row and latest.row.is_cut),
         intervals,
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
