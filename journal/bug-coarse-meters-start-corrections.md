@@ -1,24 +1,23 @@
-# Meters that count whole kWh start corrections below a limit (open)
+# Meters that count whole kWh start corrections below a limit (partly open)
 
 **Found by:** the clients tester, a model.
 
-**Symptom:** A site drew a constant 1,500 kW under a limit of 1,600 kW. Its meter and the grid's counted whole kWh, as their
-`resolution_wh` said. In each of three intervals a correction cut the load, by 135 kWh in all, and the site paid 309
-instead of 225. With an exact meter at the site
-there was none, since the sites' meters must confirm a flow.
+**Symptom:** A site drew a constant 1,500 kW under a limit of 1,600 kW. Its meter and the grid's counted whole kWh. In
+each of three intervals a correction cut the load, by 135 kWh in all, and the site paid 309 instead of 225. In one
+process, a constant load had 44 solves in 31 minutes, against 4 with exact meters.
 
-**Cause:** A limit's flow is projected from its meter's last two readings, and `project_limit_meters` allows for only 2 Wh of
-rounding. Over the 4 s after a boundary, 1 kWh is 900 kW. The sites' drift is projected in the same way.
+**Cause:** A limit's flow and a site's drift were projected from the meter's last two readings. Over the 4 s after a
+boundary, 1 kWh is 900 kW.
 
-**Attempt:** The allowance was the inferred resolution, `compute_rounding_wh`. For 985 kW under a limit of 1,000 kW, and 31 minutes:
+**Fix:** A meter with a rounding of 100 Wh or more is taken to have an expected power while its rounding explains the
+difference (`coarse_power.py`). For a site that is its mean deviation in the interval, less one unit, and for a limit
+the sum of the sites' powers. The constant load then has 4 solves and no correction. Two attempts failed. Adding the
+rounding to the limit let steps of 30, 200 and 500 kW end at 1,012, 1,008 and 1,044 kW of 1,000. A threshold of 10 Wh
+changed nothing for such meters, and took fine ones for coarse after their first span.
 
-| Load | Corrections, before and after | Second interval's import in kW, before and after |
-| --- | --- | --- |
-| Constant | 3, 0 | 968, 984 |
-| A step of 60 kW | 7, 1 | 976, 992 |
-| A step of 500 kW | 13, 2 | 996, 1,008 |
+**Cost:** A step that a short span cannot prove is seen with the next reading, up to a minute later. A step of 500 kW at
+985 kW, against a battery of 500 kW, ends at 1,024 kW of 1,000. Before, the needless relief had left it at 996 kW. That
+stays open.
 
-So it ends the needless relief, but a real step can pass the limit by about twice the resolution. It is not adopted yet. The constant load still had 27 solves,
-against 6 with a resolution of 100 Wh.
-
-**Test:** `tests/market/test_coarse_meters.py`, `test_constant_load_below_a_limit_is_not_corrected`, is expected to fail.
+**Test:** `tests/market/test_coarse_meters.py`. The case of 500 kW in `test_load_step_keeps_the_limit` is expected to
+fail.

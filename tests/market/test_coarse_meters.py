@@ -1,16 +1,16 @@
 """Exact meters whose registers count in large units."""
 
+import random
+
 import pytest
 
+from gridquorum.market.metering.register_checks import infer_resolution_wh
 from gridquorum.meter.policy import Sample, SigningPolicy
 from gridquorum.protocol.units import HOUR_MS
 from tests.known_bugs import mark_known_bug
-from tests.market.limited_district import BATTERY, LIMIT_KINDS, start_district
-from tests.market.test_corrections import list_corrections, run_until
+from tests.market.limited_district import BATTERY, LIMIT_KINDS, LIMIT_KW, list_imports_kw, start_district
+from tests.market.test_corrections import create_step, list_corrections, run_until
 from tests.market.test_honest_meters import SingleMeter, check_honest
-
-COARSE_LIMIT_METER = mark_known_bug("a correction allows for only 2 Wh of rounding")
-CONVERTED_UNIT = mark_known_bug("the greatest common divisor of rounded steps is 1 Wh")
 
 
 def set_resolution(monkeypatch, resolution_wh):
@@ -26,18 +26,59 @@ def set_resolution(monkeypatch, resolution_wh):
 
 
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
-@pytest.mark.parametrize("resolution_wh", [1, pytest.param(1000, marks=COARSE_LIMIT_METER)])
+@pytest.mark.parametrize("resolution_wh", [1, 1000])
 def test_constant_load_below_a_limit_is_not_corrected(monkeypatch, kind, resolution_wh):
     set_resolution(monkeypatch, resolution_wh)
     district = run_until(start_district(kind, (BATTERY,), plant_kw=985), 31)
     assert list_corrections(district) == []
 
 
-@pytest.mark.parametrize("multiple_wh", [2778, pytest.param(1, marks=CONVERTED_UNIT)])
-def test_register_that_counts_in_gigajoules_is_believed(multiple_wh):
-    """Its unit is 0.01 GJ, and the sender rounds the value down to `multiple_wh`."""
-    unit_wh, samples = 1e7 / 3600, []
-    for time_ms in range(0, HOUR_MS // 2, 4000):
-        value_wh = int((5e6 + 20_000 * time_ms / HOUR_MS) // unit_wh * unit_wh)
-        samples.append((time_ms, value_wh - value_wh % multiple_wh, 0))
-    assert check_honest(SingleMeter(20), samples, samples[-1][1] - samples[0][1]) == []
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize(
+    ("resolution_wh", "plant_kw", "step_kw"),
+    [
+        *[(unit_wh, *load) for unit_wh in (100, 1000) for load in ((985, 30), (985, 60), (700, 600))],
+        pytest.param(1000, 985, 500, marks=mark_known_bug("the step is measured up to a minute late")),
+    ],
+)
+def test_load_step_keeps_the_limit(monkeypatch, kind, resolution_wh, plant_kw, step_kw):
+    set_resolution(monkeypatch, resolution_wh)
+    district = start_district(kind, (BATTERY,), plant_kw=plant_kw, events=(create_step(step_kw),))
+    # An interval's mean is known to one unit.
+    assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW + 4 * resolution_wh / 1000
+
+
+def test_constant_load_starts_no_drift_solve(monkeypatch):
+    counts = []
+    for resolution_wh in (1, 1000):
+        with monkeypatch.context() as patch:
+            set_resolution(patch, resolution_wh)
+            counts.append(len(run_until(start_district("grid", (BATTERY,), plant_kw=985), 31).solve_ends))
+    assert counts[1] <= counts[0]
+
+
+@pytest.mark.parametrize("convert", [int, round])
+@pytest.mark.parametrize("unit_mj", [1, 10, 100])
+@pytest.mark.parametrize("seed", range(4))
+def test_register_that_counts_in_megajoules_is_believed(seed, unit_mj, convert):
+    """The gateway selects the readings, and interpolates those on the boundaries."""
+    generator, district, policy, samples = random.Random(seed), SingleMeter(20), SigningPolicy(), []
+    energy_mj, period_ms = generator.choice([0, generator.uniform(0, 1e6)]), generator.randrange(1000, 9000)
+    power_w = generator.uniform(0.3, 0.9) * district.rating_w
+    for time_ms in range(generator.randrange(1000), HOUR_MS * 3 // 2, period_ms):
+        energy_mj += power_w * period_ms / 1e9
+        value_wh = convert(energy_mj // unit_mj * unit_mj / 0.0036)
+        signed = policy.add_sample(Sample(time_ms, (value_wh, 0, 0, 0)))
+        samples += [(item.time_ms, *item.registers_wh[:2]) for item in signed]
+    assert check_honest(district, samples, samples[-1][1] - samples[0][1]) == []
+
+
+@pytest.mark.parametrize("unit_wh", [1, 10, 1000, 2500, 5000])
+@pytest.mark.parametrize("seed", range(20))
+def test_decimal_resolution_is_not_taken_for_megajoules(seed, unit_wh):
+    generator, resolution_wh = random.Random(seed), 0
+    value_wh = 5000 * generator.randrange(1000)
+    for step_wh in [5000] * 3 + [unit_wh * generator.randrange(20) for _ in range(40)]:
+        resolution_wh = infer_resolution_wh(resolution_wh, value_wh, step_wh)
+        value_wh += step_wh
+    assert resolution_wh == unit_wh

@@ -16,7 +16,12 @@ from operator import sub
 from typing import Final, NamedTuple
 
 from gridquorum.common.token_bucket import TokenBucket
-from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, compute_steps_wh
+from gridquorum.protocol.registers import (
+    NARROW_REGISTER_MODULUS,
+    compute_steps_wh,
+    convert_megajoules_wh,
+    count_megajoules,
+)
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT
 
 READING_PERIOD_MS: Final = 60_000
@@ -152,13 +157,19 @@ def _compute_net_wh(earlier: Sample, later: Sample) -> tuple[int, int]:
 
 
 def _interpolate_sample(earlier: Sample, later: Sample, time_ms: int, divisors_wh: list[int]) -> Sample:
-    """Return values that the registers can show: multiples of `divisors_wh`."""
+    """Return values that the registers can show: multiples of `divisors_wh`, or whole MJ."""
     elapsed_ms, span_ms = time_ms - earlier.time_ms, later.time_ms - earlier.time_ms
     registers_wh = []
     steps_wh = _compute_steps_wh(earlier, later)
     for old_wh, step_wh, divisor_wh in zip(earlier.registers_wh, steps_wh, divisors_wh, strict=True):
         part_wh = step_wh * elapsed_ms // span_ms
         value_wh = old_wh + part_wh - part_wh % max(divisor_wh, 1)
+        old_count, new_count = count_megajoules(old_wh), count_megajoules(old_wh + step_wh)
+        # Rounded to Wh, equal steps in MJ differ by 1.
+        if divisor_wh <= 1 and 0 <= old_count < new_count:
+            part_count = (new_count - old_count) * elapsed_ms // span_ms
+            part_count -= part_count % gcd(old_count, new_count)
+            value_wh = convert_megajoules_wh(old_count + part_count) if part_count else old_wh
         registers_wh.append(
             value_wh % NARROW_REGISTER_MODULUS if old_wh < NARROW_REGISTER_MODULUS else value_wh
         )

@@ -11,6 +11,10 @@ NARROW_REGISTER_MODULUS: Final = 1 << 32
 # Above any connection of release 0.1.0, whose gateways signed every register modulo 2^32.
 MAX_NARROW_RATING_W: Final = 1 << 32
 MAX_RESOLUTION_WH: Final = 1_000_000
+# 9 MJ are exactly this.
+_NINE_MEGAJOULES_WH: Final = 2_500
+# Rounded up.
+MEGAJOULE_WH: Final = 278
 _HALF: Final = NARROW_REGISTER_MODULUS // 2
 
 
@@ -44,6 +48,20 @@ def is_within_rating(energy_wh: int, rating_w: int, elapsed_ms: int) -> bool:
     if energy_wh <= 0:
         return True
     return energy_wh < 1 << 41 and rating_w > 0 and elapsed_ms > (energy_wh * HOUR_MS - 1) // rating_w
+
+
+def count_megajoules(energy_wh: int) -> int:
+    """Return the whole MJ that `energy_wh` is to within 1 Wh, or -1. Heat meters often count in those."""
+    ninths_wh = energy_wh % _NINE_MEGAJOULES_WH * 9
+    count = (ninths_wh + _NINE_MEGAJOULES_WH // 2) // _NINE_MEGAJOULES_WH
+    # A conversion in floating point that rounds down can lose a whole Wh.
+    if not -9 <= ninths_wh - count * _NINE_MEGAJOULES_WH < 9:
+        return -1
+    return energy_wh // _NINE_MEGAJOULES_WH * 9 + count
+
+
+def convert_megajoules_wh(count: int) -> int:
+    return count * _NINE_MEGAJOULES_WH // 9
 
 
 def limit_resolution_wh(resolution_wh: int, rating_w: int) -> int:

@@ -18,6 +18,11 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift_trigger, estimates
+from gridquorum.market.metering.coarse_power import (
+    compute_coarse_rounding_wh,
+    compute_mean_power_w,
+    select_power_w,
+)
 from gridquorum.market.metering.confirmed_drift import confirm_drift
 from gridquorum.market.metering.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.metering.deliveries import Deliveries
@@ -135,6 +140,7 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
 def count_drift(
     topology: Topology,
     drift: Drift,
+    meter_table: Int64Array,
     spans: Int64Array,
     shifts_wh: SpanShifts,
     positions: Positions,
@@ -156,7 +162,10 @@ def count_drift(
     is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
     # Without the remainders, a first span of 4 s would add 112 W to every site's power on average.
     deviations_wms = deviations_qwh[last_indexes] * INTERVAL_MS - remainders_wms[last_indexes]
-    power_w = deviations_wms // lengths_ms[:, None]
+    elapsed_ms = (last_spans[:, END_MS] - start_ms).clip(MIN_POWER_SPAN_MS)
+    rounding_wh = compute_coarse_rounding_wh(meter_table[sites])
+    mean_w = compute_mean_power_w(rounding_wh, drift.counted_qwh[sites], elapsed_ms)
+    power_w = select_power_w(rounding_wh, deviations_wms // lengths_ms[:, None], lengths_ms, mean_w)
     power_w = is_current * drift.corrected_rows.estimate_deviations_w(
         drift.interval, last_spans, power_w, drift.trigger.power_w[sites]
     )

@@ -120,7 +120,7 @@ def apply_readings(
     if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
         shifts_wh = divide_long_spans(topology, metering, member_spans, positions, unsettled_interval)
         drift = drift_rules.count_drift(
-            topology, drift, member_spans, shifts_wh, positions, flagged_sites, time_ms
+            topology, drift, table, member_spans, shifts_wh, positions, flagged_sites, time_ms
         )
     # A meter's first accepted reading gives it a base.
     rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))

@@ -10,6 +10,7 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.coarse_power import compute_coarse_rounding_wh, select_power_w
 from gridquorum.market.metering.drift import Positions, sum_deviations_qwh
 from gridquorum.market.metering.limit_flows import (
     get_own_flows,
@@ -68,6 +69,11 @@ def project_limit_meters(
     rest_ms = INTERVAL_MS - sum_rows(overlaps_ms, spans[:, METER], meter_count)[meters]
     lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
     power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
+    if (rounding_wh := compute_coarse_rounding_wh(metering.table[meters]) * is_known[:, None]).any():
+        drift, row_w = metering.drift, positions[interval].power_w.astype(np.int64)
+        site_w = drift.corrected_rows.get_rest_power_w(interval, row_w) + drift.trigger.power_w
+        expected_w = get_own_flows(topology, sum_by_limit(topology, site_w))
+        power_w = select_power_w(rounding_wh, power_w, lengths_ms, expected_w)
     means_w = QWH_PER_WH * energy_wh[meters] + power_w * rest_ms[:, None] // INTERVAL_MS
     resolution_w = ROUNDING_ALLOWANCE_WH * QWH_PER_WH * (1 + rest_ms // lengths_ms)
     flows_w = unchanged_w = split_directions(get_own_flows(topology, means_w))

@@ -50,8 +50,10 @@ from gridquorum.market.metering.meter_table import (
 from gridquorum.market.metering.usage import END_MS, FIRST_STEP_WH, START_MS
 from gridquorum.protocol.registers import (
     MAX_RESOLUTION_WH,
+    MEGAJOULE_WH,
     NARROW_REGISTER_MODULUS,
     compute_step_wh,
+    count_megajoules,
     is_unset_base,
     is_within_rating,
     limit_resolution_wh,
@@ -305,8 +307,9 @@ def _record_steps(meter: Int64Array, sample: Int64Array) -> None:
     base = meter[BASE:]
     for register in range(REGISTER_COUNT):
         step_wh, rating_w = _compute_step_wh(meter, base, sample, register), get_rating_w(meter, register)
-        divisor_wh = meter[RESOLUTIONS_WH + register] or base[REGISTERS_WH + register]
-        meter[RESOLUTIONS_WH + register] = compute_divisor(divisor_wh, step_wh)
+        meter[RESOLUTIONS_WH + register] = infer_resolution_wh(
+            meter[RESOLUTIONS_WH + register], base[REGISTERS_WH + register], step_wh
+        )
         excess_wh = meter[EXCESSES_WH + register] + step_wh - ROUNDING_ALLOWANCE_WH
         elapsed_ms = sample[TIME_MS] - base[TIME_MS]
         meter[EXCESSES_WH + register] = (
@@ -437,7 +440,7 @@ def _is_plausible(
         step_wh + meter[EXCESSES_WH + register] - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms
     ):
         return True
-    divisor_wh = compute_divisor(meter[RESOLUTIONS_WH + register] or old_wh, step_wh)
+    divisor_wh = infer_resolution_wh(meter[RESOLUTIONS_WH + register], old_wh, step_wh)
     allowance_wh = limit_resolution_wh(divisor_wh, rating_w) - meter[EXCESSES_WH + register]
     return is_within_rating(step_wh - max(allowance_wh, 0) - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms)
 
@@ -457,6 +460,25 @@ def _can_wrap(meter: Int64Array, sample: Int64Array, register: int, step_wh: int
 def get_rating_w(meter: Int64Array, register: int) -> int:
     rating_w: int = min(meter[RATINGS_W + register // 2], MAX_RATING_W)
     return rating_w
+
+
+def infer_resolution_wh(resolution_wh: int, old_wh: int, step_wh: int) -> int:
+    """Return a register's resolution after `step_wh` from `old_wh`. `resolution_wh` is 0 if unknown.
+
+    Values that were converted from MJ have no divisor in Wh, so theirs is a multiple of MEGAJOULE_WH.
+    """
+    resolution_wh = resolution_wh or old_wh
+    divisor_wh = compute_divisor(resolution_wh, step_wh)
+    if step_wh <= 0 or divisor_wh == resolution_wh:
+        return divisor_wh
+    old_count, new_count = count_megajoules(old_wh), count_megajoules(old_wh + step_wh)
+    is_converted = resolution_wh != old_wh and resolution_wh % MEGAJOULE_WH == 0
+    count = resolution_wh // MEGAJOULE_WH if is_converted else count_megajoules(resolution_wh)
+    if min(count, old_count, new_count) < 0:
+        return divisor_wh
+    converted_wh = MEGAJOULE_WH * compute_divisor(count, new_count - old_count)
+    # 5 kWh are also whole MJ.
+    return converted_wh if converted_wh > divisor_wh + divisor_wh // 100 else divisor_wh
 
 
 def compute_divisor(first: int, second: int) -> int:
