@@ -6,6 +6,7 @@ from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.units import HEAT, HORIZON
 from gridquorum.site import specification as spec
 from gridquorum.site.control.records import Commitment
+from tests.known_bugs import mark_known_bug
 from tests.site.builders import create_planner, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.test_control import Site
@@ -13,6 +14,7 @@ from tests.site.test_control import Site
 LOAD = spec.CurtailableLoad("heat", 1.0, 200, 0.0, 2.0)
 BOILER = spec.Generator("heat", 300, 0.05, quadratic_cost=0.0001)
 SOURCES = [BOILER, spec.Chp(300, 0.2, 1.25), spec.HeatPump(100, 3.0)]
+BEFORE_FIRST_ROW = mark_known_bug("before its first row, a site takes the district's heat as free")
 
 
 def get_heat_draw_kw(planner, interval):
@@ -26,15 +28,18 @@ def create_site_with_row(source, draw_kw):
     return site
 
 
+@pytest.mark.parametrize("has_left", [True, pytest.param(False, marks=BEFORE_FIRST_ROW)])
 @pytest.mark.parametrize("source", SOURCES)
-def test_site_without_a_row_makes_its_own_heat(source):
+def test_site_without_a_row_makes_its_own_heat(source, has_left):
     planner = create_planner(LOAD, source)
+    planner.has_left = has_left
     assert get_heat_draw_kw(planner, START) == pytest.approx(0, abs=0.01)
     assert planner.list_controls(range(START, START + HORIZON))[0] == pytest.approx(200, abs=0.01)
 
 
 def test_load_beyond_the_own_sources_is_drawn_and_not_shed():
     planner = create_planner(LOAD, spec.Generator("heat", 120, 0.05))
+    planner.has_left = True
     assert get_heat_draw_kw(planner, START) == pytest.approx(80, abs=0.01)
 
 

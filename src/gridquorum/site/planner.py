@@ -343,8 +343,9 @@ class SitePlanner:
         """Old prices would repeat a past shortage. Heat has no other source, so its trade goes on."""
         power_w = None if self.has_left else self.repeat_row(first_interval)
         heat_w = np.zeros(HORIZON, np.int64) if power_w is None else power_w[HEAT]
-        problem = self._build_problem(first_interval, free_heat_kw=heat_w.clip(0) / W_PER_KW)
-        return problem.find_self_schedule(heat_w)
+        # Before the first row, a running CHP would change the output from which that row ramps.
+        free_heat_kw = heat_w.clip(0) / W_PER_KW if self.has_left or power_w is not None else None
+        return self._build_problem(first_interval, free_heat_kw=free_heat_kw).find_self_schedule(heat_w)
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction
