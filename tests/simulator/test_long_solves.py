@@ -9,6 +9,8 @@ from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.timing.run import time_solves
 
 ROUND_COUNT = 120
+# A limit that is relative to the healthy solve is stricter if the signatures take no time.
+COST_SETTINGS = [{}, {"bid_signatures_ms": 0}]
 
 
 @cache
@@ -33,16 +35,19 @@ def test_slow_leaders_are_replaced_before_any_honest_pace_is_known(create_cluste
     assert durations_ms[1] < 1.3 * durations_ms[0]
 
 
+@pytest.mark.parametrize("settings", COST_SETTINGS)
 @pytest.mark.parametrize("mode", ["delay-relay", "delay-pulsing"])
-def test_slow_relay_costs_neither_the_full_window_nor_many_terms(mode):
-    assert time_long_solve(mode).duration_ms < 1.5 * time_long_solve("none").duration_ms
+def test_slow_relay_costs_neither_the_full_window_nor_many_terms(mode, settings):
+    solve_time = time_long_solve(mode, **settings)
+    assert solve_time.duration_ms < 1.5 * time_long_solve("none", **settings).duration_ms
 
 
+@pytest.mark.parametrize("settings", COST_SETTINGS)
 @pytest.mark.parametrize("mode", ["postpone", "postpone-some"])
-def test_leader_that_postpones_bids_is_replaced(mode):
-    solve_time = time_long_solve(mode)
+def test_leader_that_postpones_bids_is_replaced(mode, settings):
+    solve_time = time_long_solve(mode, **settings)
     assert solve_time.leader_change_count == 1
-    assert solve_time.duration_ms < 1.15 * time_long_solve("none").duration_ms
+    assert solve_time.duration_ms < 1.15 * time_long_solve("none", **settings).duration_ms
 
 
 @pytest.mark.parametrize("mode", ["none", "overload"])
