@@ -9,12 +9,16 @@
 **Fix.** It now stays until a quorum is known to have the upgrade's block, from their statuses or because they run the next release. Then `f + 1` honest validators have it, and each serves it until it switches. Once all of those have switched, the rest follow by the existing rule for validators that are left behind.
 
 Release 0.2.0 still switches by the old rule, and only it can serve the block to its peers. So before this release first opens the data directory, it replaces itself with 0.2.0 once more,
-whose watcher a script exchanges for the new one (`hosting/early_switch.py`). It skips that if 0.2.0 is gone or fails, or if the validator lacks the block. The marker `last-run` shows that this release has opened the directory.
+whose watcher a script exchanges for the new one (`hosting/early_switch.py`). It skips that if 0.2.0 is gone or fails, or if the validator lacks the block. The file `upgrade-opened` shows that this release has opened the directory since the switch, and `validator upgrade` removes it.
 
 **Option that was dropped.** A courier that speaks the old protocol cannot deliver to higher seats, since those dial and accept only probes.
 
 **Cost.** The switch waits for one more status, about 0.2 s, or for a probe of at most 3 s. From 0.2.0 it takes two more starts: on a loaded machine, 8 s instead of 2 s for each validator.
 
-**Limit.** A validator that returned to 0.2.0 after it had run this release, as after many lost disks, has the marker, and switches by the old rule. The manual's step 4 covers that: the others fetch the block once they are restarted with this release.
+**Two faults of that fix**, found by its tester, a model:
+
+- It took `last-run` for that sign. So a validator that had run this release too early, or after many lost disks, and then returned to 0.2.0, switched by the old rule. The ledger then stayed halted in the case `returned`.
+- A validator ignored SIGTERM and SIGINT while it inspected 0.2.0, or while 0.2.0 opened a directory without the block: `exec` discarded a signal that the event loop had not yet handled.
+  An early SIGINT also counted as a failure of 0.2.0. The loop now runs before each of those two `exec` calls, and that exit code ends the process.
 
 **Tests.** `tests/simulator/test_upgrade_switch.py`, `tests/upgrades/test_split.py`, and for step 4 `test_district_boots_and_publishes_the_next_schedule[0.2.0]`, in which three of four validators lack the finalization.

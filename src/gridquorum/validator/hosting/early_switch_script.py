@@ -4,8 +4,10 @@ It runs in the earlier installation, whose modules it and that watcher import. T
 release's interpreter, and those of `gridquorum`.
 """
 
+import asyncio
 import os
 import runpy
+import signal
 import sys
 import traceback
 from importlib.util import module_from_spec, spec_from_file_location
@@ -19,15 +21,21 @@ def _run_validator() -> None:
     spec: Any = spec_from_file_location("later_watcher", Path(__file__).with_name("upgrade_watcher.py"))
     spec.loader.exec_module(module := module_from_spec(spec))
 
-    def create_watcher(*arguments: Any) -> Any:
-        watcher = module.UpgradeWatcher(*arguments)
+    run_service = service.ValidatorService.run
+
+    async def serve_block(validator: Any) -> None:
         # A validator that switched because it was left behind has no block to serve.
-        if watcher._get_upgrade() is None:
+        if validator.process.upgrades._get_upgrade() is None:
+            # `execv` would discard a signal that arrived while the data directory was opened.
+            await asyncio.sleep(module.POLL_S)
             raise module.SwitchDue
-        return watcher
+        await run_service(validator)
 
     vars(service).update(
-        UpgradeWatcher=create_watcher, SwitchDue=module.SwitchDue, has_switched=lambda _: False
+        UpgradeWatcher=module.UpgradeWatcher,
+        SwitchDue=module.SwitchDue,
+        ValidatorService=type("ValidatorService", (service.ValidatorService,), {"run": serve_block}),
+        has_switched=lambda _: False,
     )
     runpy.run_module("gridquorum", run_name="__main__", alter_sys=True)
 
@@ -38,7 +46,7 @@ def main() -> NoReturn:
     try:
         _run_validator()
     except SystemExit as error:
-        if not error.code:
+        if not error.code or error.code == 128 + signal.SIGINT:
             raise
     except Exception:
         traceback.print_exc()

@@ -260,9 +260,9 @@ async def run_validator(setup: ValidatorSetup) -> None:
         raise SafetyError(_describe_safety_stop(stop_path))
     if has_switched(setup.data_directory):
         start_next_release(setup.data_directory)
-    resume_earlier_release(setup.data_directory)
     try:
         with explain_storage_errors(setup.data_directory):
+            await resume_earlier_release(setup.data_directory)
             await ValidatorService(setup).run()
     except SwitchDue:
         start_next_release(setup.data_directory)

@@ -21,6 +21,8 @@ from gridquorum.storage.snapshots import list_snapshot_heights, read_state
 from gridquorum.validator.execution import restore_checkpoint
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
+# Exists once this release has opened the data directory after the prepared switch.
+OPENED_NAME: Final = "upgrade-opened"
 _FILE_NAME: Final = "upgrade.json"
 _KIND: Final = "upgrade"
 
@@ -69,6 +71,7 @@ def prepare_upgrade(data_directory: Path, genesis: Genesis, earlier_directory: P
         write_prepared_upgrade(
             data_directory, PreparedUpgrade(earlier, inspect_installation(Path(sys.prefix)))
         )
+        (data_directory / OPENED_NAME).unlink(missing_ok=True)
     return height
 
 
