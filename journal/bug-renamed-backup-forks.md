@@ -16,7 +16,12 @@ Each rule reads one inode, so a power loss cannot trigger it. A valid witness st
 
 **Cost.** Five more `stat` calls per second. Without a witness, a mode change of the directories alone now counts as a copy too.
 
-**Limits.** A backup within the same tick of the file system's clock as the creation of `last-run.static` has its times. That tick is at most the first second of the first start, or of the one after a restore or a mode change.
-A backup by hard links is also missed if the validator crashed before its next update, within a second.
+**What stays open.**
 
-**Tests.** `test_fresh_backup_that_is_renamed_into_place_is_detected` and `test_backup_that_is_swapped_in_after_later_updates_is_detected` in `tests/deployment/test_copied_directory.py`.
+- A backup within the same tick of the file system's clock as the creation of `last-run.static` has its times, so no time can show it. That tick is at most the first second of the first start, or of the one after a restore or a mode change.
+- A backup by hard links is missed if the validator crashed before its next update, within a second. It shares the log's segments, so it lacks votes only if a new one began in that second.
+  A prototype let a birth time of `last-run.static` after its mtime override the witness. It detected `cp -al`, but not `cp -Rl`, and was not kept: it also makes a complete copy by hard links of a stopped validator lose its votes.
+- Without a witness, as on ext3 or after a power loss on btrfs, `chmod -R`, `chown -R` or `tar --atime-preserve` on a stopped validator counts as a copy. It changes the same times as a restore over the existing files.
+  With `tar`, real validators showed that in 3 of 3 such starts. If a quorum does it at once, the ledger halts with `loss_possible`.
+
+**Tests.** `test_fresh_backup_that_is_renamed_into_place_is_detected` and `test_backup_that_is_swapped_in_after_later_updates_is_detected` in `tests/deployment/test_copied_directory.py`. One test there for each open case is expected to fail.

@@ -5,6 +5,8 @@ import shutil
 import subprocess
 import time
 from itertools import count
+from pathlib import Path
+from stat import ST_CTIME, ST_MTIME
 
 import pytest
 
@@ -16,6 +18,7 @@ from gridquorum.validator.hosting.copy_detection import (
     update_marker,
 )
 from tests.deployment.test_loss_suspicion import open_service, poll_health
+from tests.known_bugs import mark_known_bug
 
 RESTORE_COMMANDS = [
     "rm -r data && cp -R backup data",
@@ -157,6 +160,68 @@ def test_backup_that_is_swapped_in_after_later_updates_is_detected(
     assert is_directory_copied(data)
     update_marker(data)
     assert not is_directory_copied(data)
+
+
+@mark_known_bug("a valid witness overrides the directories' times, and hard links share it")
+@pytest.mark.parametrize("copy_options", ["-al", "-Rl"])
+def test_backup_by_hard_links_without_a_later_update_is_detected(tmp_path, monkeypatch, copy_options):
+    """The validator crashed within a second of the backup."""
+    # A stall of this test must not invalidate the witness.
+    monkeypatch.setattr(copy_detection, "OFFSET_TOLERANCE_S", 50.0)
+    (data := tmp_path / "data").mkdir()
+    update_marker(data)
+    # More than a tick of the file system's clock.
+    time.sleep(0.05)
+    subprocess.run(["cp", copy_options, "data", "backup"], cwd=tmp_path, check=True)
+    shutil.rmtree(data)
+    assert is_directory_copied((tmp_path / "backup").rename(data))
+
+
+@mark_known_bug("a backup from the clock tick of the first update has the times of the original")
+def test_backup_from_the_first_second_is_detected_with_coarse_times(tmp_path, monkeypatch):
+    """The file system stores whole seconds, and has neither `fallocate` nor birth times."""
+
+    def read_coarse_status(path, read=Path.stat, **options):
+        status = read(path, **options)
+        times_ns = {"st_mtime_ns": status[ST_MTIME] * 10**9, "st_ctime_ns": status[ST_CTIME] * 10**9}
+        return os.stat_result(tuple(status), times_ns | {"st_blocks": 0})
+
+    monkeypatch.setattr(inode_witness._libc, "statx", lambda *_: -1)
+    monkeypatch.setattr(Path, "stat", read_coarse_status)
+    for index in count():
+        (data := tmp_path / f"data-{index}").mkdir()
+        start_s = data.stat().st_ctime
+        update_marker(data)
+        backup = shutil.copytree(data, tmp_path / f"backup-{index}")
+        if backup.stat().st_ctime == start_s:
+            break
+    shutil.rmtree(data)
+    assert is_directory_copied(backup.rename(data))
+
+
+@mark_known_bug("without a witness, nothing distinguishes a restore from another change of all ctimes")
+@pytest.mark.parametrize("command", ["chmod -R go-rwx data", "tar --atime-preserve -cf backup.tar data"])
+def test_change_of_all_ctimes_without_a_witness_is_no_copy(tmp_path, monkeypatch, command):
+    monkeypatch.setattr(inode_witness._libc, "fallocate64", lambda *_: -1)
+    (data := tmp_path / "data").mkdir()
+    update_marker(data)
+    time.sleep(1.1 * OFFSET_TOLERANCE_S)
+    subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    assert not is_directory_copied(data)
+
+
+def test_hard_link_after_a_power_loss_that_kept_only_the_marker_is_no_copy(tmp_path):
+    """btrfs replays the later update of a marker that had a hard link, but not that of the directory."""
+    update_marker(tmp_path)
+    # More than a tick of the file system's clock.
+    time.sleep(0.05)
+    copy_detection._set_mtime(tmp_path / MARKER_NAME, None)
+    (tmp_path / inode_witness.WITNESS_NAME).unlink()
+    time.sleep(1.1 * OFFSET_TOLERANCE_S)
+    os.link(tmp_path / MARKER_NAME, tmp_path / "link")
+    assert not is_directory_copied(tmp_path)
+    (tmp_path / MARKER_NAME).touch()
+    assert is_directory_copied(tmp_path)
 
 
 def test_failed_allocation_is_no_copy(tmp_path, monkeypatch):

@@ -60,9 +60,15 @@ def is_directory_copied(directory: Path) -> bool:
         directory_status = (directory / MARKER_DIRECTORY_NAME).stat()
         if _has_offset_changed(directory_status):
             return True
-        if directory_status.st_mtime_ns == status.st_mtime_ns:
+        if directory_status.st_mtime_ns == status.st_mtime_ns or _is_later_update(status, directory_status):
             return False
     return _has_offset_changed(status)
+
+
+def _is_later_update(status: os.stat_result, directory_status: os.stat_result) -> bool:
+    """A power loss may keep only the marker's update. A `touch` leads by the offset, and leaves it none."""
+    lead_s, offset_s = status.st_mtime - directory_status.st_mtime, status.st_ctime - status.st_mtime
+    return 0 < lead_s < MTIME_OFFSET_S - OFFSET_TOLERANCE_S < offset_s
 
 
 def _has_ctime_after_mtime(path: Path) -> bool:
