@@ -190,6 +190,8 @@ def plan_correction(
     # A negative margin returns the shift that earlier corrections have added for a flow which has ended.
     earlier_w = -split_directions(np.array(corrected_rows.added_shift_w, np.int64))
     returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0) @ DIRECTION_SIGNS
+    # A reading that straddles the last correction understates the flow, so it shows no such end.
+    returned_w *= is_threatened[GRID_LIMIT] | (time_ms >= get_reading_deadline_ms(state))
     grid_margins_w = margins_w[GRID_LIMIT] + split_directions(returned_w)
     is_beyond_limit = task.is_threatened[GRID_LIMIT] & (grid_margins_w > limits_w[GRID_LIMIT])
     shifted_w = grid_margins_w * is_beyond_limit
