@@ -7,15 +7,16 @@ from gridquorum.protocol.changes import Proposal, SiteExit
 from gridquorum.protocol.encoding import decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
-from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
 from tests.market.test_corrections import list_corrections, run_until, sum_lines
 from tests.promises.recorded_district import RecordedDistrict
 
-OFFICE, GRID = 1, 3
+OFFICE, PLANT, GRID = 1, 2, 3
 
 
 def start_district(
@@ -182,3 +183,65 @@ def test_grid_connection_earns_its_import_price_beside_a_reversed_feeder(export_
     bill, _ = run_two_intervals("feeder", 200, 1500, True, 2000, export_kw)
     # The import price is 0.2 per kWh, which is 200 micros per Wh.
     assert sum_lines(bill) == pytest.approx(200 * bill.metered_wh[ELECTRICITY], rel=0.02)
+
+
+def run_false_reading(kind, is_billed):
+    """Return the plant's supply in kW. The departed site's meter is dead, and the limit's reads high."""
+    site, mode = ("grid", "meter_scale") if kind == "grid" else ("factory", "check_meter_scale")
+    events = [
+        LoadStep(("office",), "electricity", -400, at_minute=10),
+        SiteAttack((site,), mode, 3, at_minute=15.5, duration_seconds=12),
+    ]
+    district = start_district(kind, 700, 1500, has_departure=True, events=events)
+    district.run_until(11)
+    district.lost_keys.add(district.district.keys.sites[OFFICE].meter.public_key)
+    if not is_billed:
+        # This skips the day until the final bill.
+        district.state.roster.members.unmetered_intervals[OFFICE] = district.time_ms // INTERVAL_MS + 1
+    run_until(run_until(district, 15, spacing_s=60), 17)
+    return -district.physics.compute_power_w()[PLANT, ELECTRICITY] / 1000
+
+
+@pytest.mark.parametrize("kind", ["feeder", "grid"])
+@pytest.mark.parametrize(
+    "is_billed", [False, pytest.param(True, marks=mark_known_bug("a departed site buys no attributed flow"))]
+)
+def test_departed_site_without_readings_confirms_no_false_flow(kind, is_billed):
+    assert run_false_reading(kind, is_billed) < 1
+
+
+@mark_known_bug("the relief for a departed site's brief step is billed to others")
+def test_grid_connection_does_not_pay_for_a_departed_site_s_brief_step():
+    events = [
+        LoadStep(("office",), "electricity", -400, at_minute=15),
+        LoadStep(("office",), "electricity", 900, at_minute=15.5, duration_seconds=12),
+    ]
+    district = start_district("grid", 200, 1500, has_departure=True, events=events)
+    run_until(run_until(run_until(district, 15, spacing_s=60), 17), 33, spacing_s=60)
+    assert sum_lines(district.bills[1][1][GRID]) < 0
+
+
+def test_mixed_reading_of_the_grid_s_meter_returns_no_shift():
+    """The feeder's meter shows a second step while the grid's latest span straddles the first relief."""
+    district = run_until(start_district("feeder", 200, 1500, has_departure=True), 15, spacing_s=60)
+    old_count, time_s = len(list_corrections(district)), 900
+    while len(list_corrections(district)) == old_count:
+        district.run_until((time_s := time_s + 1) / 60)
+    old_shift_w = district.state.schedule.plan.shift_w[ELECTRICITY, 0]
+    district.add_event(LoadStep(("factory",), "electricity", 100, at_minute=(time_s + 1) / 60))
+    for delay_s in range(1, 8):
+        if delay_s == 4:
+            district.delayed_keys.add(district.district.keys.sites[GRID].meter.public_key)
+        district.run_until((time_s + delay_s) / 60)
+    assert len(list_corrections(district)) > old_count + 1
+    assert district.state.schedule.plan.shift_w[ELECTRICITY, 0] <= old_shift_w < -400_000
+
+
+@pytest.mark.parametrize("kind", ["feeder", "grid"])
+def test_checker_rejects_a_shift_beyond_the_untraded_flow(kind):
+    def double_shift(ledger):
+        solve = next(solve for solve in ledger.solves.values() if solve.is_correction)
+        solve.shift = encode_power_vector(2 * decode_power_vector(solve.shift))
+
+    district = run_until(start_district(kind, 5, 1500, has_departure=False), 2)
+    assert "beyond the untraded flow" in district.judge_schedules(double_shift).violations["corrected"][0]

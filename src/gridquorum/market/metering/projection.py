@@ -98,12 +98,15 @@ def project_site_deviations(
 ) -> tuple[Int64Array, Int64Array, Mask]:
     """Return by site the deviations of its mean and of its latest power, and whether they are unknown.
 
-    Both are 0 for the grid connection, and where they are unknown.
+    Both are 0 for the grid connection, where they are unknown, and for a departed site without readings.
     """
     drift, until_ms = metering.drift, metering.reported_until_ms[: topology.site_count]
     is_unknown = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
     is_unknown[list(flagged_sites)] = True
     is_unknown[topology.grid_sites] = False
+    is_zero = is_unknown.copy()
+    # After its final bill a site can buy no flow, so it must not explain one that a limit's meter invents.
+    is_unknown[list(topology.get_departed_sites(time_ms // INTERVAL_MS))] = False
     spans = list_spans(metering.usage, topology.member_sites)
     shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
     position = positions[time_ms // INTERVAL_MS]
@@ -112,4 +115,4 @@ def project_site_deviations(
     read_ms = np.where(until_ms > time_ms // INTERVAL_MS * INTERVAL_MS, until_ms, time_ms)
     read_ms[topology.grid_sites] = time_ms
     deviations_qwh = deviations_qwh - drift.corrected_rows.sum_premature_changes_qwh(read_ms)
-    return deviations_qwh * ~is_unknown[:, None], drift.trigger.power_w * ~is_unknown[:, None], is_unknown
+    return deviations_qwh * ~is_zero[:, None], drift.trigger.power_w * ~is_zero[:, None], is_unknown
