@@ -19,5 +19,10 @@ changed nothing for such meters, and took fine ones for coarse after their first
 985 kW, against a battery of 500 kW, ends at 1,024 kW of 1,000. Before, the needless relief had left it at 996 kW. That
 stays open.
 
+The tester of the bills' fixes, a model, found a second cost. The sites' powers cap a limit's confirmed flow, and a mean
+deviation is below the power after a step. If the sites count in 10 kWh and the feeder's meter is exact, a step of 600 kW
+at 700 kW ends at 1,027 kW of 1,000. Before the fix it kept the limit. With 1 kWh it still does. Adding the sites' rounding
+to the cap was not built: a site could feign a coarse register, and so confirm a flow that a limit's meter invents.
+
 **Test:** `tests/market/test_coarse_meters.py`. The case of 500 kW in `test_load_step_keeps_the_limit` is expected to
-fail.
+fail, and so is that of 10 kWh in `test_step_of_a_coarse_site_keeps_a_limit_with_an_exact_meter`.

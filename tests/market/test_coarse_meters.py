@@ -8,16 +8,25 @@ from gridquorum.market.metering.register_checks import infer_resolution_wh
 from gridquorum.meter.policy import Sample, SigningPolicy
 from gridquorum.protocol.units import HOUR_MS
 from tests.known_bugs import mark_known_bug
-from tests.market.limited_district import BATTERY, LIMIT_KINDS, LIMIT_KW, list_imports_kw, start_district
+from tests.market.limited_district import (
+    BATTERY,
+    GRID,
+    LIMIT_KINDS,
+    LIMIT_KW,
+    list_imports_kw,
+    start_district,
+)
 from tests.market.test_corrections import create_step, list_corrections, run_until
 from tests.market.test_honest_meters import SingleMeter, check_honest
 
 
-def set_resolution(monkeypatch, resolution_wh):
-    """Every simulated meter counts in `resolution_wh`, and its gateway is configured with that."""
+def set_resolution(monkeypatch, resolution_wh, exact_policies=()):
+    """Each meter without one of `exact_policies` counts in `resolution_wh`, as its gateway is configured."""
     add_sample = SigningPolicy.add_sample
 
     def add_rounded_sample(policy, sample):
+        if policy in exact_policies:
+            return add_sample(policy, sample)
         policy._resolution_wh = resolution_wh
         registers_wh = tuple(value - value % resolution_wh for value in sample.registers_wh)
         return add_sample(policy, Sample(sample.time_ms, registers_wh))
@@ -46,6 +55,16 @@ def test_load_step_keeps_the_limit(monkeypatch, kind, resolution_wh, plant_kw, s
     district = start_district(kind, (BATTERY,), plant_kw=plant_kw, events=(create_step(step_kw),))
     # An interval's mean is known to one unit.
     assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW + 4 * resolution_wh / 1000
+
+
+@pytest.mark.parametrize(
+    "resolution_wh",
+    [1000, pytest.param(10_000, marks=mark_known_bug("the site's mean deviation caps the confirmed flow"))],
+)
+def test_step_of_a_coarse_site_keeps_a_limit_with_an_exact_meter(monkeypatch, resolution_wh):
+    district = start_district("feeder", (BATTERY,), plant_kw=700, events=(create_step(600, 17),), seed=30)
+    set_resolution(monkeypatch, resolution_wh, district.physics._fleet._policies[GRID:])
+    assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW
 
 
 def test_constant_load_starts_no_drift_solve(monkeypatch):

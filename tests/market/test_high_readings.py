@@ -114,6 +114,19 @@ def start_steady_district(seed=0):
     return district
 
 
+@pytest.mark.parametrize(
+    "error_wh", [0, pytest.param(-30_000, marks=mark_known_bug("the fall is matched with the true peak"))]
+)
+def test_low_value_after_a_true_peak_moves_no_energy(error_wh):
+    """The peak is in index 1. The low value begins and ends within index 2."""
+    district = start_steady_district()
+    for meter_index, register in ((0, 0), (GRID, 1), (CHECK_METER, 0)):
+        add_glitch(district, meter_index, register, 30_000, range(22, 999))
+    add_glitch(district, 0, 0, error_wh, range(33, 40))
+    run_with_outages(district, 3, 4)
+    assert [bills[0].metered_wh[0] for bills in district.bills] == [60_000, 90_000, 60_000, 60_000]
+
+
 def run_with_backlogs(seed, glitch_wh):
     """One site's register is `glitch_wh` high for 2 to 80 minutes. Odd seeds deliver its readings late."""
     district, generator = start_steady_district(seed), np.random.default_rng(seed)

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.cli.amounts import parse_amount_micros
+from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.clearing import apply_payment_batch, clear_period
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
@@ -14,6 +15,7 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -203,6 +205,20 @@ def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_over
     district.pay({}, is_complete=True)
     district.run(2)
     assert district.accounts.clearing.calls.overdue_micros[1] > 0
+
+
+@pytest.mark.parametrize(
+    "earlier_micros",
+    [0, pytest.param(10**10, marks=mark_known_bug("each reversal gets the next call's time"))],
+)
+def test_site_whose_every_payment_is_reversed_becomes_overdue(earlier_micros):
+    """`earlier_micros` is what it has truly paid before its debt of `debt_micros`."""
+    zeros, debt_micros = np.zeros(1, np.int64), np.array([10**8])
+    calls = Calls(zeros, zeros, zeros, zeros, zeros + earlier_micros)
+    for time_ms in range(0, 10 * DAY_MS, 2 * DAY_MS):
+        for payment_micros, uncovered_micros in ((0, debt_micros), (10**8, zeros), (-(10**8), debt_micros)):
+            calls = advance_calls(SIX_DAYS, calls, zeros + payment_micros, uncovered_micros, *[time_ms] * 3)
+    assert calls.overdue_micros[0] > 0
 
 
 def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
