@@ -128,7 +128,9 @@ def test_drift_that_the_meters_do_not_show(district):
 def test_cut_mark_where_no_limit_binds(district, site):
     def plant_defect(ledger, _):
         leaves = ledger.get_schedule_leaves(len(ledger.blocks))
-        marks = np.packbits(np.arange(2 * wire.HORIZON) == 50).tobytes()
+        # A row's largest draw may equal its history, where a limit could bind.
+        column = wire.decode_rows(leaves)[site].power_w[0].argmin()
+        marks = np.packbits(np.arange(2 * wire.HORIZON) == column).tobytes()
         leaves[1 + site] = encode([*decode(leaves[1 + site])[:5], marks])
 
     check_violation(district, plant_defect, "where no limit binds it")
