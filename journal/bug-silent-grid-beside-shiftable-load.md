@@ -23,7 +23,9 @@ cost, and the connection was still held. Its offer now has the last plan's price
 solve has made outdated is renewed once the agent has its row.
 
 **Still open:** Such an offer cannot know where the marginal cost changes, without showing more of the site: new demand got
-0.10 instead of 0.30. An agent that stops between withdrawing its offer and renewing it is held.
+0.10 instead of 0.30. An agent that stops between withdrawing its offer and renewing it is held. The tester of the running
+district, a model, saw this once under a positive shift: no roll failed, but the price was 0.00 to 0.01 for 8 intervals against
+tariffs of 0.15 to 0.25, and three intervals were billed at 0.011. No test shows those prices.
 
 **Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll` and the two
 tests after it, and `tests/market/test_grid_offer.py`. The case `held` and the test of new demand are expected to fail.

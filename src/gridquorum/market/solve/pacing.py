@@ -8,6 +8,9 @@
 4. A large supplier that has just fallen silent counts as slow for RETURN_TIMEOUT_MS: in the same solve if it
    has not bid there, and otherwise in a retry. So do the slow sites of a paced solve in its retry.
    Their first bids are awaited even after the deadline.
+5. An agent that stalls answers the newest round at once, so rule 2 misses it. A site *has stalled* once it is
+   heard after over MAX_STALE_ROUND_COUNT missed rounds, or by rule 4. It is then slow whenever it has missed
+   MAX_UNPACED_ROUND_COUNT rounds, until rule 2 ends that.
 """
 
 from bisect import bisect_left
@@ -39,13 +42,14 @@ class Pacing(Struct, frozen=True):
     # By site: how long the bid took that made it slow, or 0 if it is not slow; and when it was last heard.
     latencies_ms: Int64Array
     arrival_times_ms: Int64Array
+    has_stalled: Mask
     # Until when rounds are paced; None until that begins.
     end_ms: int | None = None
 
     @classmethod
     def create(cls, site_count: int, time_ms: int) -> "Pacing":
         zeros = np.zeros(site_count, np.int64)
-        return cls((time_ms,), zeros, zeros)
+        return cls((time_ms,), zeros, zeros, np.zeros(site_count, np.bool_))
 
     def await_sites(self, sites: Sequence[int], end_ms: int) -> "Pacing":
         """Apply rule 4, from the open round on."""
@@ -53,7 +57,7 @@ class Pacing(Struct, frozen=True):
         arrival_ms = self.start_times_ms[-1] + RETURN_TIMEOUT_MS - LATE_BID_TIMEOUT_MS
         latencies_ms = np.where(is_lost, LOST_SITE_LATENCY_MS, self.latencies_ms)
         arrival_times_ms = np.where(is_lost, arrival_ms, self.arrival_times_ms)
-        return Pacing(self.start_times_ms, latencies_ms, arrival_times_ms, end_ms)
+        return Pacing(self.start_times_ms, latencies_ms, arrival_times_ms, self.has_stalled | is_lost, end_ms)
 
     @property
     def is_slow(self) -> Mask:
@@ -79,8 +83,11 @@ class Pacing(Struct, frozen=True):
         """Apply rule 1."""
         return 1 + bisect_left(self.start_times_ms, time_ms - LATE_BID_TIMEOUT_MS)
 
-    def close_round(self, answered_rounds: Int64Array, time_ms: int) -> "Pacing":
-        """Apply rule 2. `answered_rounds` has the round of each site's bid in this block, or 0."""
+    def close_round(self, answered_rounds: Int64Array, missed_counts: Int64Array, time_ms: int) -> "Pacing":
+        """Apply rules 2 and 5. `answered_rounds` has the round of each site's bid in this block, or 0.
+
+        `missed_counts` has how many consecutive blocks before this one lacked a requested bid of each site.
+        """
         round_number, is_heard = len(self.start_times_ms), answered_rounds > 0
         arrival_times_ms = np.where(is_heard, time_ms, self.arrival_times_ms)
         elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[answered_rounds - 1]
@@ -88,9 +95,12 @@ class Pacing(Struct, frozen=True):
         is_silent = time_ms - arrival_times_ms > LATE_BID_TIMEOUT_MS
         is_late = is_heard & (round_number - answered_rounds > MAX_STALE_ROUND_COUNT)
         is_late &= elapsed_ms <= LATE_BID_TIMEOUT_MS
+        is_stalling = self.has_stalled & ~is_heard & (missed_counts + 1 >= MAX_UNPACED_ROUND_COUNT)
+        latencies_ms = np.where(is_stalling & ~self.is_slow, LOST_SITE_LATENCY_MS, self.latencies_ms)
         return replace(
             self,
             start_times_ms=(*self.start_times_ms, time_ms),
-            latencies_ms=np.where(is_late, elapsed_ms, self.latencies_ms * ~(is_quick | is_silent)),
+            latencies_ms=np.where(is_late, elapsed_ms, latencies_ms * ~(is_quick | is_silent)),
             arrival_times_ms=arrival_times_ms,
+            has_stalled=self.has_stalled | (is_heard & (missed_counts > MAX_STALE_ROUND_COUNT)),
         )

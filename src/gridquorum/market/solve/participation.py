@@ -90,6 +90,10 @@ class Participation(Record, frozen=True):
         skipped_rounds[asked_sites] = self.skipped_rounds[asked_sites]
         return replace(self, skipped_rounds=skipped_rounds)
 
+    def count_missed_rounds(self, round_number: int) -> Int64Array:
+        """Count the consecutive rounds before `round_number` that asked a site, and closed without a bid."""
+        return round_number - 1 - np.maximum(self.arrival_rounds, self.skipped_rounds)
+
     def find_responsive(self, round_number: int) -> Mask:
         return (self.arrival_rounds > 0) & (round_number - self.arrival_rounds <= MAX_LATE_ROUND_COUNT)
 

@@ -524,7 +524,8 @@ def _admit_bids(
     first_open_round = solve.pacing.find_first_open_round(solve.time_ms)
     heard_rounds = admission.admit(submissions, solve.exchange, solve.participation, first_open_round)
     new_rounds = heard_rounds * (heard_rounds > solve.participation.heard_rounds)
-    pacing, task = solve.pacing.close_round(new_rounds, solve.time_ms), solve.task
+    missed_counts = solve.participation.count_missed_rounds(solve.round)
+    pacing, task = solve.pacing.close_round(new_rounds, missed_counts, solve.time_ms), solve.task
     if pacing.end_ms == task.pacing_deadline_ms and pacing.has_overrun(new_rounds * solve.is_slow):
         pacing = replace(pacing, end_ms=solve.extended_pacing_deadline_ms)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
