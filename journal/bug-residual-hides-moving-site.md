@@ -19,6 +19,6 @@
 **Result:** The three seeds meet the bounds, as does seed 61186, which missed them by a price error of 5.8% and was not used for the rule.
 
 **Cost:** Fourteen solves of 400 sites took the same rounds as before. With 20% of the bids lost, the warm ones took 39 instead of 36 in the mean.
-A site of any size can now keep a search strict, by bids that stay off the price. That ends after a quarter of the solve's time.
+A site of any size can now keep a search strict, by bids that stay off the price. That ends after [an eighth of the solve's time](bug-noisy-site-prevents-range-retry.md).
 
 **Test:** `test_search_does_not_end_while_a_marginal_cost_differs_from_the_price` in `tests/oracle/test_differential.py`.

@@ -17,8 +17,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    leader nothing.
 3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
    imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`). A solve is
-   *strict* for a quarter of its time: it halves that target, the answers must also nearly balance, and each
-   site's marginal costs must be near the prices.
+   *strict* for a quarter of its time: it halves that target, and the answers must also nearly balance. In the
+   first half of that time, each site's marginal costs must also be near the prices.
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED.
    The search restarts after an error beyond REOPENING_ERROR_PERCENT, which shows that the imbalance costs far
@@ -471,7 +471,8 @@ def _advance_progress(
         if is_accurate and _is_strict(solve, progress):
             factor = 1 << max(progress.step_count - TYPICAL_STEP_COUNT, 0) // IMBALANCE_DOUBLING_STEP_COUNT
             is_accurate = is_nearly_balanced(observation, accuracy, parameters.balance_tolerance_w, factor)
-            is_accurate &= are_costs_at_prices(observation, accuracy, _find_counted_sites(solve))
+            if solve.time_ms < solve.task.confirmation_deadline_ms:
+                is_accurate &= are_costs_at_prices(observation, accuracy, _find_counted_sites(solve))
         return replace(
             progress, phase=Phase.CLOSING if is_accurate else phase, search_step_count=progress.step_count
         )

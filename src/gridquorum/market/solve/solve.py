@@ -130,6 +130,11 @@ class Task(Struct, frozen=True):
         return min(own_ms, self.drift_deadlines.strict_ms)
 
     @property
+    def confirmation_deadline_ms(self) -> int:
+        """Until it, any one site can keep the search open. Half of the strict time is left for retries."""
+        return (self.start_ms + self.strict_deadline_ms) // 2
+
+    @property
     def pacing_deadline_ms(self) -> int:
         """It is after the closing deadline, since the others could not balance without a large site."""
         return (self.closing_deadline_ms + self.deadline_ms) // 2
