@@ -27,7 +27,7 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             verdict.count("corrected")
             _check_terms(ledger, solve, shifts_w, verdict)
             _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict)
-            _check_shift_size(district, solve, signed, shifts_w, rows_w, verdict)
+            _check_shift_size(district, solve, rows, signed, shifts_w, rows_w, verdict)
             if solve.first_height == solve.deadline_height:
                 _check_threat(district, solve, signed, verdict)
             if solve.is_published:
@@ -90,17 +90,20 @@ def _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w
     verdict.fail("corrected", f"solve {solve.number} changes the shift in force from {old_w} to {new_w} W")
 
 
-def _check_shift_size(district, solve, signed, shifts_w, rows_w, verdict):
+def _check_shift_size(district, solve, rows, signed, shifts_w, rows_w, verdict):
     """A shift may grow to what the limits' meters show beyond the sites' rows and meters, and no further."""
     interval, new_w = solve.first_interval, wire.decode_vector(solve.shift)[0, 0]
-    if interval not in rows_w or (sign := -np.sign(new_w)) * (shifts_w[interval][0] - new_w) <= 0:
+    sign = -np.sign(new_w)
+    if not rows or interval not in rows_w or sign * (shifts_w[interval][0] - new_w) <= 0:
         return
     flow_w = sum_w = 0
     for index, (site, row_w) in enumerate(zip(district.sites, rows_w[interval], strict=False)):
         if (mean_w := signed.project_mean_w(site.meter_key, solve)) is None:
             return
         if signed.find_contract_w(index, solve) is None:
-            sum_w += min(sign * row_w[0], sign * mean_w[0])
+            # `_check_held_mean` judges a held row, which is 0 for a site that has just left.
+            expected_w = (row_w[0], mean_w[0]) if rows[index].round else (rows[index].power_w[0, 0],)
+            sum_w += min(sign * item for item in expected_w)
         else:
             # A retry may keep the rows in force, which sum to the shift in force.
             flow_w = max(-sign * mean_w[0], sign * (shifts_w[interval][0] - row_w[0]))
