@@ -21,9 +21,10 @@ the grid connection's row is its real import. A later correction returns that sh
 Random districts showed two errors in the first version. The shift was returned twice if the opposite limit was
 threatened, and the shifted rows raised that limit, so an export of 16 kW under a limit of 0 went uncorrected.
 
-A corrections tester, a model, found two more. A feeder's second correction returned up to 225 kW of a shift whose flow
+A corrections tester, a model, found more. A feeder's second correction returned up to 225 kW of a shift whose flow
 went on, since the grid's latest reading straddled the first relief. The price then fell from 0.20 to 0.05. Unless the grid's limit is
 threatened, a shift is now returned only after the reading timeout. The checker also accepted a shift of five times the flow, and now bounds it.
+Every correction of a feeder with a limit of 0 also failed if the grid took no export, which left 158 kW beside an idle plant. The shift now includes the solve's slack.
 
 **Cost:** A contract of a few kW leaves no guard, so rounding errors can use up its allowance of corrections.
 The shift is not capped, but both the grid's meter and the sites' meters must show its flow, [except beside a departed site](bug-departed-site-relief-unpaid.md). The drift account

@@ -245,3 +245,10 @@ def test_checker_rejects_a_shift_beyond_the_untraded_flow(kind):
 
     district = run_until(start_district(kind, 5, 1500, has_departure=False), 2)
     assert "beyond the untraded flow" in district.judge_schedules(double_shift).violations["corrected"][0]
+
+
+def test_feeder_limit_of_0_is_corrected_without_an_export():
+    step = LoadStep(("factory",), "electricity", 150, at_minute=18)
+    district = start_district("feeder", 0, 1500, has_departure=False, export_kw=0, events=[step])
+    run_until(run_until(district, 15, spacing_s=60), 32, spacing_s=10)
+    assert -4 * district.bills[1][1][GRID].metered_wh[ELECTRICITY] < 5000

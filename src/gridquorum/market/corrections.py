@@ -196,7 +196,9 @@ def plan_correction(
     is_beyond_limit = task.is_threatened[GRID_LIMIT] & (grid_margins_w > limits_w[GRID_LIMIT])
     shifted_w = grid_margins_w * is_beyond_limit
     if topology.grid_sites:
-        reversed_w = (margins_w * (task.is_threatened & (margins_w > limits_w)))[1:, ELECTRICITY].sum(0)
+        # The rows clear a solve's slack too, which beside a limit of 0 would otherwise be an export.
+        is_reversed = task.is_threatened & (margins_w > limits_w)
+        reversed_w = ((margins_w + slack_w) * is_reversed)[1:, ELECTRICITY].sum(0)
         shifted_w[ELECTRICITY] = grid_margins_w[ELECTRICITY].clip(max=reversed_w).clip(shifted_w[ELECTRICITY])
     added_shift_w = returned_w - shifted_w @ DIRECTION_SIGNS
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
