@@ -9,7 +9,7 @@ from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
-from gridquorum.site.specification import CurtailableLoad, Generator, Storage
+from gridquorum.site.specification import ConnectionLimits, CurtailableLoad, Generator, Storage
 from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     FLEXIBLE_SITE,
@@ -200,3 +200,44 @@ def test_grid_connection_that_falls_silent_in_a_correction_leaves_no_stale_bid(r
     run_in_seconds(start_district(sites, events, on_block=record_plan), 2, 3)
     assert plans[3].correction is not None
     assert plans[3].prices[ELECTRICITY, 1:] / PRICE_SCALE == pytest.approx(0.2, rel=0.05)
+
+
+def run_slow_outage(monkeypatch, grid, silent_site, round_ms, round_number):
+    """Return the plan after an outage in whose solve `silent_site` stops answering."""
+    line = CurtailableLoad("electricity", 1.0, 500, 0, cost_per_kwh=2)
+    engine = Generator("electricity", 400, 0.05)
+    sites = (
+        grid,
+        create_site("works", create_load(100), line, engine, electricity=(1500, 0)),
+        create_site("standby", Generator("electricity", 900, 0.4), electricity=(0, 900)),
+    )
+    silence = SiteSilent((silent_site,), at_solve=3, at_round=round_number, duration_seconds=90)
+    district = start_district(sites, (OUTAGE, silence))
+    district.physics.advance = lambda _: []
+    district.run_until(1)
+    monkeypatch.setattr(in_process, "ROUND_MS", round_ms)
+    district.run_until(2.01)
+    return district.state.schedule.plan
+
+
+@pytest.mark.parametrize(("round_ms", "round_number"), [(1000, 2), (1200, 2), (1500, 2), (700, 3)])
+def test_grid_connection_that_falls_silent_in_a_slow_solve_leaves_no_stale_bid(
+    monkeypatch, round_ms, round_number
+):
+    plan = run_slow_outage(monkeypatch, create_grid_site(1500, 0), "grid", round_ms, round_number)
+    assert plan.power_w[GRID, ELECTRICITY] == pytest.approx(-600_000, abs=3000)
+    assert plan.prices[ELECTRICITY] / PRICE_SCALE == pytest.approx(0.2, rel=0.05)
+
+
+def test_first_silence_of_a_grid_connection_keeps_the_supply_of_its_own_generator(monkeypatch):
+    grid = create_grid_site(550, 0, Generator("electricity", 300, 0.3))
+    grid = replace(grid, electricity=ConnectionLimits(0, 1000))
+    plan = run_slow_outage(monkeypatch, grid, "grid", 1000, 8)
+    assert (plan.power_w[GRID, ELECTRICITY] < -570_000).all()
+
+
+@mark_known_bug("nothing can answer for a supplier without an offer")
+def test_supplier_that_falls_silent_in_a_slow_solve_gets_the_cost_of_its_row(monkeypatch):
+    plan = run_slow_outage(monkeypatch, create_grid_site(100, 0), "standby", 1000, 4)
+    is_running = plan.power_w[2, ELECTRICITY] < -10_000
+    assert (plan.prices[ELECTRICITY, is_running] / PRICE_SCALE > 0.38).all()

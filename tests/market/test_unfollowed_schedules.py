@@ -105,6 +105,27 @@ def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, with
     assert withdrawal_ms // round_ms + end.round_count >= 200
 
 
+@pytest.mark.parametrize(
+    ("round_ms", "withdrawal_round"),
+    [
+        (4000, None),
+        (3000, 4),
+        pytest.param(4000, 3, marks=mark_known_bug("a restart has fewer overdue rounds than it needs")),
+        pytest.param(3000, 9, marks=mark_known_bug("a restart has fewer overdue rounds than it needs")),
+    ],
+)
+def test_withdrawal_does_not_time_out_a_solve_with_slow_rounds(round_ms, withdrawal_round):
+    district = District()
+    district.run_solve()
+    solve, round_number, end = district.open_solve().solve, 0, None
+    district.demand_w[0] += 300_000
+    while end is None or end.is_retried:
+        round_number += 1
+        requests = [district.sign(SolveRequest(1, 1, solve), 1)] * (round_number == withdrawal_round)
+        end = district.commit([*district.create_bids(), *requests], elapsed_ms=round_ms).solve_end
+    assert end.failure is None
+
+
 def test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long():
     district, end = run_long_solve(round_ms=200, withdrawal_ms=0)
     assert end.failure is None

@@ -108,6 +108,12 @@ def describe_missed_solve(solve: Solve) -> MissedSolve | None:
     return MissedSolve(solve.number, tuple(sites.tolist())) if len(sites) else None
 
 
+def may_await_suppliers(solve: Solve) -> bool:
+    """Whether `solve` is no correction, has awaited no lost supplier yet, and has the time to do so."""
+    is_early = solve.time_ms + RETURN_TIMEOUT_MS < solve.task.closing_deadline_ms
+    return is_early and not solve.task.lost_sites and solve.correction is None
+
+
 def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()) -> tuple[int, ...]:
     """Return the large suppliers that have just fallen silent, if `solve` is to await them.
 
@@ -115,10 +121,9 @@ def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()
     Prices that a grid connection's offer has kept do not count, since its own bids may differ.
     An infeasible solve also awaits those whose `standings` show a recent request for a solve.
     """
-    task, prices, participation = solve.task, solve.progress.prices, solve.participation
+    prices, participation = solve.progress.prices, solve.participation
     has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
-    is_early = solve.time_ms + RETURN_TIMEOUT_MS < task.closing_deadline_ms
-    if task.lost_sites or solve.correction or prices is None or has_expired or not is_early:
+    if prices is None or has_expired or not may_await_suppliers(solve):
         return ()
     limits = (np.abs(solve.first_prices) + PRICE_FLOOR) // CHANGED_PRICE_DIVISOR
     is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
