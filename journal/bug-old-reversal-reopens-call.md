@@ -18,10 +18,10 @@ would flag the site again.
 
 **Cost:** After most reversals, a site that does not pay is flagged one call later. The state has one more number per site.
 
-**Open:** The tester of the bills' fixes, a model, found that this delay repeats. A site that has paid more before, and
-whose every payment of a call is then reversed, has no overdue call: in one process it had no flag on day 18, while a site
-that paid nothing was flagged by day 10. Only the treasurers see the reversals. No fix was built. Excusing only the first
-reversal would again flag an honest site with two wrong older receipts.
+**Regression:** The tester of the bills' fixes, a model, found that this delay repeated. A site that had paid more before, and
+whose every payment of a call was then reversed, had no flag on day 18, while a site that paid nothing was flagged by day 10.
+A call with such a reversal now clears the sum of the earlier receipts. If a second old receipt of exactly the amount paid
+is reversed during the very next call, that call is overdue, as it is for a site that did not pay.
 
-**Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue` and the
-tests before and after it. One case of `test_site_whose_every_payment_is_reversed_becomes_overdue` is expected to fail.
+**Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue`, the
+tests before and after it, and `test_site_whose_every_payment_is_reversed_becomes_overdue`.

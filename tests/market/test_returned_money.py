@@ -15,7 +15,6 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -207,10 +206,7 @@ def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_over
     assert district.accounts.clearing.calls.overdue_micros[1] > 0
 
 
-@pytest.mark.parametrize(
-    "earlier_micros",
-    [0, pytest.param(10**10, marks=mark_known_bug("each reversal gets the next call's time"))],
-)
+@pytest.mark.parametrize("earlier_micros", [0, 10**10])
 def test_site_whose_every_payment_is_reversed_becomes_overdue(earlier_micros):
     """`earlier_micros` is what it has truly paid before its debt of `debt_micros`."""
     zeros, debt_micros = np.zeros(1, np.int64), np.array([10**8])

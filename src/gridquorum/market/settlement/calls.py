@@ -27,7 +27,7 @@ class Calls(Record, frozen=True):
     receipts_micros: Annotated[Int64Array, BY_SITE]
     # Their highest sum. A reversal may concern an older receipt, so what it adds gets the next call's time.
     max_receipts_micros: Annotated[Int64Array, BY_SITE]
-    # The sum of those before the call, up to MAX_EARLIER_MICROS.
+    # The sum of those before the call and after the last call with such a reversal, up to MAX_EARLIER_MICROS.
     earlier_receipts_micros: Annotated[Int64Array, BY_SITE]
     due_ms: int = 0
 
@@ -77,4 +77,6 @@ def advance_calls(
     zeros = np.zeros_like(receipts_micros)
     issued_micros = uncovered_micros.clip(0)
     earlier_micros = (earlier_micros + max_receipts_micros).clip(max=MAX_EARLIER_MICROS)
+    # Otherwise a site whose every payment is reversed would get the next call's time for ever.
+    earlier_micros *= max_receipts_micros == receipts_micros
     return Calls(issued_micros, calls.unpaid_micros, zeros, zeros, earlier_micros, due_ms)
