@@ -20,6 +20,7 @@ from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
 from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 RULE_SILENT_METER: Final = "meter_silent"
 SUSPENDED_NUMBER: Final = "is_suspended"
@@ -27,12 +28,20 @@ MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
 
 
 def record_findings(
-    topology: Topology, cases: Cases, metering: Metering, findings: Sequence[Finding], height: int
+    topology: Topology,
+    cases: Cases,
+    metering: Metering,
+    findings: Sequence[Finding],
+    uncovered_ms: Int64Array,
+    height: int,
 ) -> Cases:
-    return reduce(_record_gap, findings, _flag_silent_meters(topology, cases, metering, height))
+    """`uncovered_ms` is by meter: the time of the interval that its readings do not cover."""
+    return reduce(_record_gap, findings, _flag_silent_meters(topology, cases, metering, uncovered_ms, height))
 
 
-def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, height: int) -> Cases:
+def _flag_silent_meters(
+    topology: Topology, cases: Cases, metering: Metering, uncovered_ms: Int64Array, height: int
+) -> Cases:
     counts = metering.usage.silent_counts
     for flag in case_rules.list_flags(cases):
         if flag.rule != RULE_SILENT_METER:
@@ -43,7 +52,8 @@ def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, he
         elif (marked := _mark_suspension(flag, metering, index)) != flag:
             cases = case_rules.amend_case(cases, flag.case, flag=marked)
     # If most meters are missing, the ledger or its network failed and not a site.
-    if 2 * np.count_nonzero(counts) > len(counts):
+    # While the ledger catches up, a meter may have reported only later intervals.
+    if 2 * np.count_nonzero((counts > 0) | (uncovered_ms == INTERVAL_MS)) > len(counts):
         return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():

@@ -62,7 +62,8 @@ def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -
     corrections, flagged_sites = measured.deliveries.corrections, get_flagged_sites(accounts.cases)
     drift = count_late_drift(topology, drift, corrections, accounts.positions, flagged_sites)
     metering = replace(metering, drift=drift)
-    cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
+    uncovered_ms = measured.deliveries.uncovered_ms
+    cases = record_findings(topology, accounts.cases, metering, measured.findings, uncovered_ms, height)
     metering, deliveries = apply_transfers(topology, metering, measured.deliveries)
     # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
     secret = derive_salt(encode((accounts.secret, [meter.secret for meter in metering.meters])))
