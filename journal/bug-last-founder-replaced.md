@@ -4,14 +4,14 @@
 
 **How it showed.** Four validators were replaced in turn, and every command succeeded. After the last approval no command could connect, and neither could an agent after its restart. The validators stayed healthy, and no owner could submit anything to undo it.
 
-**Cause.** A new client knows only the genesis' addresses and keys, and a validator without a seat admits no client. The manual stated that, but nothing checked it.
+**Cause.** A starting client knew only the genesis' addresses and keys, and a validator without a seat admits no client. Nothing could tell it of a successor.
 
-**Fix.** `member propose` and `member approve` refuse to replace the last founder that has a seat (`cli/proposals.py`).
+**Fix.** `validator export-handovers` writes the proofs of the handovers from a data directory, so it needs no connection. Every command and service reads that file beside its genesis, verifies it from the genesis, and dials the committee that it names (`config/handover_file.py`). `member propose` and `approve` refuse a replacement after which their own files would name no validator with a seat. If two simultaneous replacements pass that check, an export restores the access.
 
-**Option that was dropped.** Clients could start from stored proofs of the handovers. That would lift the limit, but every party would need a new file.
+**Failed attempt.** The first fix was that refusal alone. The last founder then kept its keys for good, even stolen ones, and two simultaneous replacements still ended the district.
 
-**Cost.** The last founder keeps its address and keys for good, even if they are stolen.
+**Not chosen.** Services could store the proofs by themselves. Commands and new members would still need a file, and after an accepted loss a stored proof of the lost branch would stop the service at each start.
 
-**Limits.** The ledger does not check it, so two replacements that get their last approvals at the same moment can still take the last two founders' seats.
+**Cost.** Every party needs a new file before the last validator that it knows is replaced. A service reads it only at its start.
 
-**Test.** `test_last_founder_is_not_replaced` in `tests/deployment/test_live_successors.py`.
+**Tests.** `test_last_founder_is_replaced_only_with_a_handover_file` in `tests/deployment/test_live_successors.py`, and `tests/audit/test_handover_file.py`.

@@ -125,8 +125,8 @@ def test_any_validator_recovers_from_its_backup_after_replacements(tmp_path):
 
 
 @pytest.mark.district
-def test_last_founder_is_not_replaced(tmp_path):
-    with start_district(root := tmp_path, successor_count=4) as (validators, successors, _):
+def test_last_founder_is_replaced_only_with_a_handover_file(tmp_path):
+    with start_district(root := tmp_path, successor_count=4) as (validators, successors, grid):
         create_successor_card(successors[3])
         card, proposal = next(successors[3].config.parent.glob("*.card")), root / "early.proposal"
         options = ("--validator", "validator-3", "--card", card, "--output")
@@ -141,6 +141,21 @@ def test_last_founder_is_not_replaced(tmp_path):
         assert "last founder" in output
         options = ("--validator", "successor-0", "--card", card, "--output", root / "other.proposal")
         run_member(root, "propose replace-validator", *options)
+
+        run_command(
+            "validator", "export-handovers", successors[2].config, "--output", root / "genesis.handovers"
+        )
+        validators[3].kill()
+        for successor in successors[:3]:
+            owner_key_name = f"{successor.config.parent.name}/owner.key"
+            run_member(root, "approve", proposal, "--yes", key_name=owner_key_name)
+        wait_until(lambda: "seat 3 goes to" in run_member(root, "list"))
+        grid.kill()
+        initialize_successor(successors[3])
+        successors[3].start()
+        wait_for_health(successors[3])
+        grid.start()
+        run_command("site", "status", grid.config, "--wait", TIMEOUT_S)
 
 
 @pytest.mark.district

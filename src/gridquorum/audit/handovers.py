@@ -13,8 +13,12 @@ from gridquorum.storage.errors import StorageError
 
 
 def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
+    return find_handovers(genesis, copy)[0]
+
+
+def find_handovers(genesis: Genesis, copy: LedgerCopy) -> tuple[Epochs, list[Proof]]:
     """Stop at the first handover that is damaged or invalid, which the audit of its height then reports."""
-    epochs = Epochs.from_genesis(genesis)
+    epochs, proofs = Epochs.from_genesis(genesis), []
 
     def read_epoch(height: int) -> int:
         """A moved segment has no handover, and a damaged end must not hide the handovers before it."""
@@ -28,5 +32,6 @@ def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
                 break
             if header.outcome.handover is None:
                 break
-            epochs = epochs.follow_handovers([Proof((header,), stored.certificate)])
-    return epochs
+            epochs = epochs.follow_handovers([proof := Proof((header,), stored.certificate)])
+            proofs.append(proof)
+    return epochs, proofs

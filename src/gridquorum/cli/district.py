@@ -62,19 +62,20 @@ def load_credentials(
 
         if key_path is None and not (path / output.KEYS).is_dir():
             raise InputError(f"{path}: not a simulation's output; pass a config, or a genesis file and --key")
-        genesis = read_genesis_file(path / GENESIS_FILE_NAME, fingerprint)
+        genesis = read_genesis_file(genesis_path := path / GENESIS_FILE_NAME, fingerprint)
         if key_path is None and site_id is not None:
             key_path = output.get_site_key_path(path, find_site(genesis.sites, site_id), site_id)
         key_path = key_path or path / output.KEYS / output.AUDITOR_KEY_FILE_NAME
     elif path.suffix.lower() == ".toml":
         config = read_client_config(path)
-        genesis = read_genesis_file(resolve_path(path, config.genesis), fingerprint or config.fingerprint)
+        genesis_path = resolve_path(path, config.genesis)
+        genesis = read_genesis_file(genesis_path, fingerprint or config.fingerprint)
         key_path = key_path or resolve_path(path, config.key)
     else:
-        genesis = read_genesis_file(path, fingerprint)
+        genesis = read_genesis_file(genesis_path := path, fingerprint)
     if key_path is None:
         raise InputError("a genesis file needs --key")
-    return Credentials(genesis, read_key_file(key_path))
+    return Credentials(genesis, read_key_file(key_path), genesis_path)
 
 
 def is_finished_run(path: Path) -> bool:
@@ -88,7 +89,7 @@ def is_finished_run(path: Path) -> bool:
 def create_reader(path: Path, credentials: "Credentials") -> "Reader":
     from gridquorum.client import Reader, Verifier
 
-    verifier = Verifier(credentials.genesis)
+    verifier = Verifier(credentials.genesis, credentials.read_handovers())
     if not is_finished_run(path):
         return Reader(verifier, credentials.key)
     from gridquorum.audit.copy_reader import CopyReader

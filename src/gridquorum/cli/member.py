@@ -76,6 +76,7 @@ def run_approve(
     """Show a proposal, and sign a validator owner's approval. A quorum of approvals applies it."""
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import read_proposal_file
+    from gridquorum.protocol.change_rules import find_change_error
     from gridquorum.protocol.payloads import ProposalApproval
 
     credentials = load_credentials(district_path, fingerprint, key_path)
@@ -84,8 +85,9 @@ def run_approve(
     if any(applied.change == proposal.change for applied in members.changes):
         typer.echo("The change has been applied already")
         return
-    if error := proposals.find_proposal_error(members, proposal.change):
+    if error := find_change_error(members, proposal.change, members.exchanged_keys):
         raise InputError(f"{proposal_path}: {error}")
+    proposals.check_reachability(credentials, members, proposal.change)
     typer.echo(describe_proposal(members, proposal))
     if not is_confirmed:
         typer.confirm("Approve it? An approval cannot be withdrawn", abort=True)

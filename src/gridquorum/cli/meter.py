@@ -88,7 +88,7 @@ def run_sign(
             return chain.renumber_readings([cast(Reading, entry.payload)], next_sequence)[0].entry
 
     if is_submitted:
-        verifier = Verifier(credentials.genesis)
+        verifier = Verifier(credentials.genesis, credentials.read_handovers())
         submission = submit_entry(
             verifier, credentials.key, entry, renumber_entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE
         )

@@ -5,12 +5,22 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
-from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, find_feeder, find_site, load_members
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    KeyPath,
+    find_feeder,
+    find_site,
+    load_credentials,
+    load_members,
+    read_members,
+)
 from gridquorum.cli.times import get_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import MAX_POWER_W
 
 if TYPE_CHECKING:
+    from gridquorum.config.client_config import Credentials
     from gridquorum.protocol.changes import ProposedChange
     from gridquorum.protocol.genesis import Bounds
     from gridquorum.protocol.members import Members
@@ -75,12 +85,15 @@ def run_replace_validator(
     from gridquorum.protocol.genesis import ValidatorCard
 
     card = read_card_of_type(card_path, ValidatorCard)
-    members = load_members(district_path, fingerprint, key_path)
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    members = read_members(district_path, credentials)
     names = [validator.name for validator in members.validators]
     if name not in names:
         raise InputError(f"the district has no validator {name!r}{suggest_name(name, names)}")
     seat = names.index(name)
-    _write_proposal(members, SeatReplacement(seat, members.validators[seat].signing_key, card), output_path)
+    change = SeatReplacement(seat, members.validators[seat].signing_key, card)
+    check_reachability(credentials, members, change)
+    _write_proposal(members, change, output_path)
 
 
 @app.command("revoke")
@@ -242,30 +255,30 @@ def convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bound
     return Bounds(*(round(1000 * limit_kw) for limit_kw in limits_kw))
 
 
-def find_proposal_error(members: "Members", change: "ProposedChange") -> str | None:
-    """Return None if the ledger would apply `change`, and new clients could still connect afterwards."""
-    from gridquorum.protocol.change_rules import find_change_error
+def check_reachability(credentials: "Credentials", members: "Members", change: "ProposedChange") -> None:
+    """Refuse a `change` after which no validator that the files of `credentials` name would have a seat."""
     from gridquorum.protocol.changes import SeatReplacement
+    from gridquorum.protocol.epochs import Epochs
 
-    if error := find_change_error(members, change, members.exchanged_keys):
-        return error
-    cards = enumerate(zip(members.genesis.validators, members.validators, strict=True))
-    founder_seats = [seat for seat, (founder, holder) in cards if founder.tls_key == holder.tls_key]
-    if isinstance(change, SeatReplacement) and founder_seats == [change.seat]:
-        return (
-            f"validator {members.validators[change.seat].name!r} is the last founder with a seat; without "
-            "one, no command and no restarted service could ever connect to the district again"
+    known = Epochs.from_genesis(credentials.genesis).follow_handovers(credentials.read_handovers()).committee
+    cards = enumerate(zip(known.cards, members.validators, strict=True))
+    known_seats = [seat for seat, (card, holder) in cards if card.tls_key == holder.tls_key]
+    if isinstance(change, SeatReplacement) and known_seats == [change.seat]:
+        raise InputError(
+            f"validator {members.validators[change.seat].name!r} is the last founder, or the last validator "
+            "in the handover file, with a seat; first give every party a new file from `gridquorum "
+            "validator export-handovers`, or its commands and restarted services cannot connect"
         )
-    return None
 
 
 def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import write_proposal_file
+    from gridquorum.protocol.change_rules import find_change_error
     from gridquorum.protocol.changes import Proposal
     from gridquorum.protocol.units import DAY_MS
 
-    if error := find_proposal_error(members, change):
+    if error := find_change_error(members, change, members.exchanged_keys):
         raise InputError(error)
     proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
     write_proposal_file(path, members.genesis.fingerprint, proposal)

@@ -55,7 +55,7 @@ def submit_payload(
         except (DecodeError, OverflowError, UnicodeEncodeError) as error:
             raise InputError(f"the {type(payload).__name__.lower()} exceeds a limit: {error}") from error
 
-    entry, verifier = sign_payload(sequence), Verifier(genesis)
+    entry, verifier = sign_payload(sequence), Verifier(genesis, credentials.read_handovers())
     reader = Reader(verifier, key)
     if key.public_key not in reader.members.client_keys:
         read_members(district_path, credentials)

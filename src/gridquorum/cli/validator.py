@@ -70,7 +70,7 @@ def _read_seat(config_path: Path, owner_key_path: Path) -> "tuple[Members, tuple
     except (InputError, ServiceError) as error:
         members = error
     # After the read, so that they are at least as recent.
-    handovers = asyncio.run(fetch_handovers(credentials.genesis, tls_key))
+    handovers = asyncio.run(fetch_handovers(credentials.genesis, credentials.read_handovers(), tls_key))
     if isinstance(members, Members):
         return members, handovers
     if not handovers:

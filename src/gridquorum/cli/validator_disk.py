@@ -1,4 +1,4 @@
-"""`gridquorum validator disk`, `move-segments` and `restore-segments`."""
+"""`gridquorum validator disk`, `move-segments`, `restore-segments` and `export-handovers`."""
 
 import time
 from collections.abc import Iterator
@@ -87,6 +87,35 @@ def run_restore_segments(
             disk, other_disk, genesis.fingerprint, lambda: disk.measure_free_bytes() - MIN_HEALTHY_FREE_BYTES
         )
         _print_segments("Restored", restored)
+
+
+@app.command("export-handovers")
+def run_export_handovers(
+    config_path: ConfigPath,
+    output_path: Annotated[
+        Path, typer.Option("--output", help="Clients look for genesis.handovers beside genesis.json.")
+    ],
+) -> None:
+    """Write the proofs that lead clients to the founders' successors. The validator may keep running."""
+    from gridquorum.audit.findings import FaultError
+    from gridquorum.audit.handovers import find_handovers
+    from gridquorum.audit.ledger_copy import LedgerCopy
+    from gridquorum.config.handover_file import write_handover_file
+    from gridquorum.protocol.errors import DecodeError, VerificationError
+    from gridquorum.validator.hosting.config import load_validator_setup
+
+    setup = load_validator_setup(config_path)
+    try:
+        copy = LedgerCopy(setup.data_directory, setup.genesis.fingerprint)
+        epochs, handovers = find_handovers(setup.genesis, copy)
+        epochs.get_committee(copy.read_block(copy.height).block.header)
+    except (FaultError, DecodeError, VerificationError) as error:
+        raise InputError(
+            f"{setup.data_directory}: it lacks a block ({error}); use another validator's directory"
+        ) from error
+    write_handover_file(output_path, handovers)
+    names = ", ".join(card.name for card in epochs.committee.cards)
+    typer.echo(f"Wrote {output_path}, which names the validators at height {copy.height:,}: {names}")
 
 
 @contextmanager

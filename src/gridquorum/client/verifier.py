@@ -27,7 +27,8 @@ def are_conflicting(first: Header, second: Header) -> bool:
 class Verifier:
     """Clients in one process may share one, and then check each certificate once."""
 
-    def __init__(self, genesis: Genesis) -> None:
+    def __init__(self, genesis: Genesis, handovers: Handovers = ()) -> None:
+        """With `handovers`, its clients first dial the committee that those name, not the founders."""
         self.genesis = genesis
         # With those that have joined, as far as a verified header has shown.
         self.site_count = len(genesis.sites)
@@ -37,6 +38,7 @@ class Verifier:
         self._highest_header: Header | None = None
         # Indexed by the epoch that each has ended.
         self._handover_headers: list[Header] = []
+        self.follow_handovers(handovers)
 
     @property
     def committee(self) -> Committee:

@@ -51,7 +51,7 @@ class Follower:
         self.recording = find_recording()
         # Set once a recording's headers have been read.
         self.replay: Replay | None = None
-        self.verifier = Verifier(self.genesis)
+        self.verifier = Verifier(self.genesis, credentials.read_handovers())
         self.timeline = Timeline()
         # Until then, the timeline begins with the gateway's start.
         self._has_earlier_headers = False

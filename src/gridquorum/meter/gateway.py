@@ -62,7 +62,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
         directory.mkdir(0o700, parents=True, exist_ok=True)
         sync_directory(directory.parent)
         with lock_directory(directory):
-            verifier = Verifier(credentials.genesis)
+            verifier = Verifier(credentials.genesis, credentials.read_handovers())
             monitor = DistrictMonitor(verifier, credentials.key, clock, directory / CLOCK_FILE_NAME)
             await monitor.poll_validators()
             service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)

@@ -17,6 +17,7 @@ from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
 from gridquorum.local_io.config import HttpConfig, MqttConfig, Table
 from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
 from gridquorum.protocol.keys import SigningKey
@@ -71,6 +72,7 @@ class SiteSetup:
     # That of `meter_card`, which the ledger may not know yet.
     new_meter_key: PublicKey | None
     warnings: tuple[str, ...] = ()
+    handovers: Handovers = ()
 
     @property
     def genesis(self) -> Genesis:
@@ -92,7 +94,7 @@ def load_site_setup(
     With `may_await_increase`, a connection limit above the card's is lowered to that, with a warning.
     """
     config = read_toml(path, SiteConfig)
-    genesis, key = config.load_credentials(path, KeyRole.BIDDING)
+    genesis, key = credentials = config.load_credentials(path, KeyRole.BIDDING)
     members = members or read_roster_file(resolve_path(path, config.state_directory), genesis)
     index_by_key = {card.bidding_key: index for index, card in enumerate(members.sites)}
     if (index := index_by_key.get(key.public_key)) is None:
@@ -130,6 +132,7 @@ def load_site_setup(
         frozenset({card.meter.key, new_meter_key or card.meter.key}),
         new_meter_key,
         tuple(warnings),
+        credentials.read_handovers(),
     )
 
 

@@ -59,7 +59,8 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         closing(FileSolveStore(solve_path)) as store,
     ):
         load_kernels(directory, "gridquorum.site")
-        monitor = DistrictMonitor(Verifier(setup.genesis), setup.key, clock, directory / CLOCK_FILE_NAME)
+        verifier = Verifier(setup.genesis, setup.handovers)
+        monitor = DistrictMonitor(verifier, setup.key, clock, directory / CLOCK_FILE_NAME)
         await monitor.poll_validators()
         with closing(LiveSite(setup, store, monitor, monitor)) as site:
             tune_runtime()

@@ -53,7 +53,7 @@ class LiveSite:
     ) -> None:
         self.setup = setup
         self._monitor = monitor
-        self._verifier = monitor.verifier if monitor else Verifier(setup.genesis)
+        self._verifier = monitor.verifier if monitor else Verifier(setup.genesis, setup.handovers)
         self._disk = DiskThread()
         self._saver = StateSaver(
             setup.state_directory, self._disk, self._capture_state, self._publish_set_points

@@ -174,10 +174,9 @@ async def open_exchange(
             await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
 
 
-async def fetch_handovers(genesis: Genesis, tls_key: SigningKey) -> tuple[Proof, ...]:
-    """Return the verified proofs of the handovers that the founders send to the holder of `tls_key`."""
-    epochs = Epochs.from_genesis(genesis)
-    proofs: list[Proof] = []
+async def fetch_handovers(genesis: Genesis, known: Sequence[Proof], tls_key: SigningKey) -> tuple[Proof, ...]:
+    """Extend `known` by the verified proofs that its last committee sends to the holder of `tls_key`."""
+    epochs, proofs = Epochs.from_genesis(genesis).follow_handovers(known), list(known)
 
     def receive_frame(connection: Connection, frame: bytes) -> None:
         nonlocal epochs
@@ -189,8 +188,8 @@ async def fetch_handovers(genesis: Genesis, tls_key: SigningKey) -> tuple[Proof,
         if epochs.committee.epoch > len(proofs):
             proofs.append(proof)
 
-    handler, district = ExchangeHandler([], receive_frame), genesis.fingerprint
-    await asyncio.gather(*(open_exchange(card, tls_key, district, handler) for card in genesis.validators))
+    handler, district, cards = ExchangeHandler([], receive_frame), genesis.fingerprint, epochs.committee.cards
+    await asyncio.gather(*(open_exchange(card, tls_key, district, handler) for card in cards))
     # Every connection has closed after that.
     await asyncio.sleep(EXCHANGE_DURATION_S + 0.1)
     return tuple(proofs)
