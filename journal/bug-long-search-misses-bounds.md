@@ -1,11 +1,22 @@
-# A long search can still miss a bound
+# A long search missed a bound
 
-**Found by:** `tests.oracle.differential`, in 2 of 4,752 solves of the seeds 61109 and up, with at most 40 sites. **Open.**
+**Found by:** `tests.oracle.differential`, in 2 of 4,752 solves of the seeds 61109 and up, with at most 40 sites.
 
 **Symptom:** After an outage in seed 61375, a solve of 65 rounds had a price 9.9% off. In seed 61422, one of 258 rounds was 0.11% cheaper than the optimum, where 0.1% is allowed.
 
-**Cause:** Not traced.
+**Cause:**
 
-**Attempt:** Both are the same with and without [the check of each site's marginal costs](bug-residual-hides-moving-site.md). Nothing else was tried.
+- In seed 61375, a store was the only site that moved in that interval, and the heat price swung between 0.012 and 0.029. The errors of the last five rounds were 549, 376, 199, 130 and 45%.
+  So the search ended at a turning point, where [the marginal costs](bug-residual-hides-moving-site.md) also equal the price.
+- In seed 61422, the prices were right. Closing left 4 to 142 W of surplus in twelve intervals at a price of -58. Up to 48 W of each counted as rounding, and the rest was compared with the traded value, which at such prices is many times the cost.
 
-**Test:** `test_long_search_meets_the_bounds` in `tests/oracle/test_differential.py`, which is expected to fail.
+**Fix:** After 40 steps, and in the first half of the strict time, a search needs four steps in a row within the ordinary target. At scarcity prices, closing allows less rounding, and half of the value.
+
+**Failed attempt:** With two steps in a row, the price of seed 61375 was still 5.6% off.
+
+**Result:** That price is at most 4.5% off, after 197 rounds. The cost of seed 61422 is 0.067% off, after one more round. Both constants were chosen on these seeds, and too few fresh ones were run to show that such misses are gone.
+A search that outlasts half of the strict time can still end at a turning point.
+
+**Cost:** In 248 solves of the seeds 62000 and up, neither rule alone raised the mean of 36 rounds, and no solve missed a bound.
+
+**Test:** `test_long_search_meets_the_bounds` in `tests/oracle/test_differential.py`.

@@ -119,7 +119,6 @@ def test_solve_that_a_bid_range_makes_infeasible_is_published_by_its_retry():
     assert [verdict for verdict in run_district(53038, 5, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("a search can meet its targets, and still miss a bound of the comparison")
 @pytest.mark.parametrize(("seed", "solve_count"), [(61375, 8), (61422, 9)], ids=["price", "cost"])
 def test_long_search_meets_the_bounds(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []

@@ -51,6 +51,8 @@ LARGE_SITE_COUNT: Final = 120
 # The residuals, and the imbalance, may be worth the traded value divided by these.
 RESIDUAL_VALUE_DIVISORS: Final = (320, 110)
 IMBALANCE_VALUE_DIVISOR: Final = 16_000
+# At scarcity prices, the traded value can be many times what the sites spend.
+SCARCE_IMBALANCE_VALUE_DIVISOR: Final = 32_000
 CHEAP_IMBALANCE_VALUE_DIVISOR: Final = 8_000
 # So may one interval's imbalance at the maximum price, which removing it could cost.
 MAX_PRICE_VALUE_DIVISOR: Final = 300
@@ -188,8 +190,11 @@ def measure_accuracy(
 
 
 def _is_negligible(imbalance_w: Int64Array, prices: Int64Array, sums: AnswerSums, max_price: int) -> bool:
+    rounding_w, scarce_prices = _get_rounding_w(sums, False), prices * (np.abs(prices) > SCARCITY_PRICE)
+    scarce_value = _multiply_exactly(scarce_prices, imbalance_w - imbalance_w.clip(-rounding_w, rounding_w))
     imbalance_w = _subtract_rounding(imbalance_w, sums)
     return _compute_traded_value(prices, sums) >= max(
+        SCARCE_IMBALANCE_VALUE_DIVISOR * abs(scarce_value),
         IMBALANCE_VALUE_DIVISOR * abs(_multiply_exactly(prices, imbalance_w)),
         MAX_PRICE_VALUE_DIVISOR * min(max_price, MAX_REMOVAL_PRICE) * int(np.abs(imbalance_w).max()),
     )

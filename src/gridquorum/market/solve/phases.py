@@ -18,7 +18,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
    imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`). A solve is
    *strict* for a quarter of its time: it halves that target, and the answers must also nearly balance. In the
-   first half of that time, each site's marginal costs must also be near the prices.
+   first half of that time, each site's marginal costs must also be near the prices, and a long search's
+   error must stay small for several steps.
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED.
    The search restarts after an error beyond REOPENING_ERROR_PERCENT, which shows that the imbalance costs far
@@ -125,6 +126,9 @@ STRICT_ERROR_PERCENT: Final = TARGET_ERROR_PERCENT // 2
 TYPICAL_STEP_COUNT: Final = 40
 # From then on, the imbalance that a strict search may leave doubles in this many steps.
 IMBALANCE_DOUBLING_STEP_COUNT: Final = 16
+# Its prices also tend to swing, with a small error at each turning point. So this many steps in a row must
+# meet the ordinary target.
+MIN_ACCURATE_STEP_COUNT: Final = 4
 # After this many steps, a search adapts the weights slowly.
 DAMPED_STEP_COUNT: Final = 48
 # A search of this many steps asks all sites, and is not repeated for a price reset.
@@ -453,7 +457,10 @@ def _advance_progress(
         progress = replace(progress, prices=accuracy.estimate, error_percent=accuracy.error_percent)
     if is_step:
         step_count = progress.step_count + (not solve.is_waiting)
-        progress = replace(progress, step_count=step_count, step_round=solve.round)
+        accurate_count = (progress.accurate_step_count + 1) * (accuracy.error_percent <= TARGET_ERROR_PERCENT)
+        progress = replace(
+            progress, step_count=step_count, step_round=solve.round, accurate_step_count=accurate_count
+        )
     if _is_strict(solve, progress):
         progress = replace(progress, strict_step_count=progress.step_count)
     # The minimum counts full rounds, so a late bid that skipped one is made up for.
@@ -473,6 +480,8 @@ def _advance_progress(
             is_accurate = is_nearly_balanced(observation, accuracy, parameters.balance_tolerance_w, factor)
             if solve.time_ms < solve.task.confirmation_deadline_ms:
                 is_accurate &= are_costs_at_prices(observation, accuracy, _find_counted_sites(solve))
+                is_steady = progress.accurate_step_count >= MIN_ACCURATE_STEP_COUNT
+                is_accurate &= is_steady or progress.step_count <= TYPICAL_STEP_COUNT
         return replace(
             progress, phase=Phase.CLOSING if is_accurate else phase, search_step_count=progress.step_count
         )

@@ -161,6 +161,8 @@ class Progress(Struct, frozen=True):
     prices: Int64Array | None = None
     # The error of the round that gave them.
     error_percent: int = 0
+    # How many of the latest steps in a row had an error within the ordinary target.
+    accurate_step_count: int = 0
 
 
 class Solve(Struct, frozen=True, dict=True):
