@@ -210,6 +210,31 @@ def test_repaired_plant_buys_back_no_row_that_a_correction_has_sold():
     assert np.diff(rows_w).max() < 20_000 and rows_w[-1] < -380_000
 
 
+def test_corrections_do_not_widen_a_range_by_supply_that_no_reading_has_shown():
+    """The plant bids 700 kW, but delivers at most 150 kW."""
+    sites = (
+        create_grid_site(200, 0),
+        create_site("works", CurtailableLoad("electricity", 1.0, 800, 0.0, 0.9), electricity=(2000, 0)),
+        create_site("standby", Generator("electricity", 700, 0.07), electricity=(0, 700)),
+    )
+    supplies_w = []
+
+    def record_supply(_, transition):
+        if schedule := transition.state.schedule:
+            supplies_w.append(-schedule.plan.power_w[STANDBY, ELECTRICITY].min())
+
+    district = start_district(sites, on_block=record_supply)
+    buildings = district.physics.buildings
+    adopt_set_points = buildings.adopt_set_points
+    buildings.adopt_set_points = lambda site, interval, draw_w: adopt_set_points(
+        site, interval, draw_w.clip(-150_000) if site == STANDBY else draw_w
+    )
+    district.run_until(59)
+    supplies_w.clear()
+    district.run_until(65)
+    assert max(supplies_w) < 330_000
+
+
 def test_correction_keeps_the_row_that_a_repaired_plant_delivers():
     district = start_repaired_district(4, [LoadStep(("works",), "electricity", 60, at_minute=48)])
     plan = list_corrected_plans(district, 48, 50)[-1]

@@ -136,7 +136,11 @@ def project_delivered_ranges(state: State, time_ms: int) -> Int64Array:
         topology, accounts.metering, accounts.positions, accounts.unsettled_interval, flagged_sites, time_ms
     )
     row_w = (position.power_w * ~is_unknown[:, None])[..., None]
-    delivered_w = np.minimum(measure_range(row_w), measure_range(row_w + deviations_w[..., None]))
+    # The projection assumes that a site follows a correction, so each would widen the next one's range.
+    until_ms = accounts.metering.reported_until_ms[: topology.site_count]
+    unmetered_w = accounts.metering.drift.corrected_rows.sum_unmetered_changes_w(until_ms)
+    means_w = row_w, row_w + deviations_w[..., None], row_w + (deviations_w - unmetered_w)[..., None]
+    delivered_w = np.min([measure_range(mean_w) for mean_w in means_w], 0)
     return add_margin(topology, delivered_w)
 
 

@@ -76,6 +76,14 @@ class CorrectedRows(Record, frozen=True):
             total_qwh += change.power_w * (change.time_ms - until_ms).clip(0)[:, None] // INTERVAL_MS
         return total_qwh
 
+    def sum_unmetered_changes_w(self, until_ms: Int64Array) -> Int64Array:
+        """Return by site what the changes that no reading up to `until_ms` can show add to its mean."""
+        total_w = np.zeros((len(until_ms), MARKET_COUNT), np.int64)
+        for change in self.changes:
+            mean_w = change.power_w * (INTERVAL_MS - change.time_ms % INTERVAL_MS) // INTERVAL_MS
+            total_w += mean_w * (until_ms < change.time_ms + RESPONSE_MS)[:, None]
+        return total_w
+
     def estimate_deviations_w(
         self, interval: int, spans: Int64Array, measured_w: Int64Array, previous_w: Int64Array
     ) -> Int64Array:
