@@ -5,11 +5,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.encoding import encode_vector32, encode_vector64
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.site import specification as spec
 from gridquorum.site.control.records import write_site_record
 from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.live import savings_log
 from gridquorum.site.live.savings_log import list_savings, prepare_day_write
 from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
 from tests.client.fake_ledger import create_genesis
@@ -78,6 +80,26 @@ def test_day_is_stored_with_the_states_that_its_row_was_bid_from(is_held):
     assert (day and day.states) == (None if is_held else list(states))
 
 
+def store_day(site, interval, state_directory):
+    """Offer the plan in force from `interval` on to the log, and return the site's setup."""
+    planner = site.controller.planner
+    power_w = encode_vector32(planner.compute_draw_w(interval))
+    prices = encode_vector64(create_vector(round(0.2 * PRICE_SCALE)))
+    row = SimpleNamespace(first_interval=interval, power_w=power_w, add_premiums=bytes, is_held=False)
+    header = SimpleNamespace(outcome=SimpleNamespace(schedule=None, open_solve=None, prices=prices))
+    setup = SimpleNamespace(
+        genesis=create_genesis([1] * 4),
+        state_directory=state_directory,
+        specification=planner.specification,
+        config=SimpleNamespace(optimizer=None, forecast=ProfileFormat()),
+        timezone=UTC,
+    )
+    write_site_record(state_directory, site.controller.update_record())
+    if write_day := prepare_day_write(setup, planner, SimpleNamespace(row=row, header=header)):
+        write_day()
+    return setup
+
+
 @pytest.mark.parametrize("is_bid", [False, True])
 def test_day_is_stored_with_the_reported_sessions(is_bid, tmp_path):
     site, sessions = Site(spec.EvCharger(100, ())), (create_session(30, 180, 60),)
@@ -85,20 +107,23 @@ def test_day_is_stored_with_the_reported_sessions(is_bid, tmp_path):
     site.publish(START_INTERVAL + 1)
     planner = site.controller.planner
     planner.bid_problem = planner.bid_problem if is_bid else None
-    power_w = encode_vector32(planner.compute_draw_w(START_INTERVAL + 1))
-    prices = encode_vector64(create_vector(round(0.2 * PRICE_SCALE)))
-    row = SimpleNamespace(
-        first_interval=START_INTERVAL + 1, power_w=power_w, add_premiums=bytes, is_held=False
-    )
-    header = SimpleNamespace(outcome=SimpleNamespace(schedule=None, open_solve=None, prices=prices))
-    setup = SimpleNamespace(
-        genesis=create_genesis([1] * 4),
-        state_directory=tmp_path,
-        specification=planner.specification,
-        config=SimpleNamespace(optimizer=None, forecast=ProfileFormat()),
-        timezone=UTC,
-    )
-    write_site_record(tmp_path, site.controller.update_record())
-    prepare_day_write(setup, planner, SimpleNamespace(row=row, header=header))()
+    setup = store_day(site, START_INTERVAL + 1, tmp_path)
     [day] = list_savings(setup, Tariff(0.2, 0.0), None, 1)
     assert (day.cost, day.standalone_cost) == (12, 12)
+
+
+@pytest.mark.parametrize(("is_earlier_release", "expected_offsets"), [(False, [90, 186]), (True, [96, 192])])
+def test_listed_days_do_not_overlap(is_earlier_release, expected_offsets, tmp_path, monkeypatch):
+    site, genesis = Site(LOAD), create_genesis([1] * 4)
+    midnight = START_INTERVAL + (genesis.first_interval - START_INTERVAL) % HORIZON
+    with monkeypatch.context() as patch:
+        if is_earlier_release:
+            patch.setattr(savings_log, "_is_overlapping", lambda *_: False, raising=False)
+        for offset in (90, 96, 185, 186, 192):
+            site.set_minute(15 * (midnight + offset - START_INTERVAL))
+            site.publish(midnight + offset)
+            setup = store_day(site, midnight + offset, tmp_path)
+    starts = [day.start for day in list_savings(setup, TARIFF, None, 7)]
+    assert starts == [
+        format_offset_time((midnight + offset) * INTERVAL_MS, UTC) for offset in expected_offsets
+    ]

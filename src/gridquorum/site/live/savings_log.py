@@ -50,10 +50,13 @@ class DaySavings(msgspec.Struct, frozen=True):
 def prepare_day_write(
     setup: SiteSetup, planner: SitePlanner, verified: VerifiedRow
 ) -> Callable[[], None] | None:
-    """Return a function that stores the plan of `verified`, if that is a day's first."""
+    """Return a function that stores the plan of `verified`, if it is a day's first and overlaps no other."""
     paths = _list_paths(setup)
-    plan = create_day_plan(setup.genesis, planner, verified, int(paths[-1].stem) if paths else None)
-    if plan is None:
+    previous_interval = int(paths[-1].stem) if paths else None
+    plan = create_day_plan(setup.genesis, planner, verified, previous_interval)
+    if plan is None or (
+        previous_interval is not None and _is_overlapping(previous_interval, plan.first_interval)
+    ):
         return None
     forecast = (planner.bid_problem or planner).forecast
     path = _get_directory(setup) / f"{plan.first_interval:010}.json"
@@ -85,7 +88,7 @@ def list_savings(
             else "it is the grid connection"
         )
         raise InputError(f"{setup.config_path}: the site's costs cannot be compared, since {cause}")
-    paths = _list_paths(setup)[-day_count:]
+    paths = _drop_overlapping_days(_list_paths(setup))[-day_count:]
     if not (days := [read_versioned_file(path, _KIND).decode_content(_StoredDay) for path in paths]):
         raise InputError(
             f"{setup.state_directory}: the agent has had no schedule yet; run `gridquorum site run`"
@@ -135,6 +138,19 @@ def _read_tariff(setup: SiteSetup, tariff: Tariff, path: Path | None, intervals:
                 "end the name with its unit, as in `EUR/MWh` or `ct/kWh`"
             )
     return profiles.create_forecast(intervals.start, setup.timezone)
+
+
+def _is_overlapping(earlier_interval: int, later_interval: int) -> bool:
+    return earlier_interval < later_interval < earlier_interval + HORIZON
+
+
+def _drop_overlapping_days(paths: list[Path]) -> list[Path]:
+    """Earlier releases stored plans that overlap. The later one stays, so that no hour counts twice."""
+    kept_paths: list[Path] = []
+    for path in reversed(paths):
+        if not kept_paths or not _is_overlapping(int(path.stem), int(kept_paths[-1].stem)):
+            kept_paths.append(path)
+    return kept_paths[::-1]
 
 
 def _get_directory(setup: SiteSetup) -> Path:
