@@ -7,14 +7,16 @@ from gridquorum.protocol.units import HEAT, HORIZON
 from gridquorum.site import specification as spec
 from gridquorum.site.control.records import Commitment
 from tests.known_bugs import mark_known_bug
-from tests.site.builders import create_planner, create_vector
+from tests.site.builders import create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.test_control import Site
 
 LOAD = spec.CurtailableLoad("heat", 1.0, 200, 0.0, 2.0)
 BOILER = spec.Generator("heat", 300, 0.05, quadratic_cost=0.0001)
 SOURCES = [BOILER, spec.Chp(300, 0.2, 1.25), spec.HeatPump(100, 3.0)]
-BEFORE_FIRST_ROW = mark_known_bug("before its first row, a site takes the district's heat as free")
+RAMPED_CHP = spec.Chp(300, 0.2, 1.25, ramp_kw=50)
+# It needs 100 kW to stay at its `min_c`.
+ZONE = spec.ThermalZone("heat", 400, 1.0, 100, 5, 0, 20, 20, 22, 100)
 
 
 def get_heat_draw_kw(planner, interval):
@@ -28,7 +30,7 @@ def create_site_with_row(source, draw_kw):
     return site
 
 
-@pytest.mark.parametrize("has_left", [True, pytest.param(False, marks=BEFORE_FIRST_ROW)])
+@pytest.mark.parametrize("has_left", [True, False])
 @pytest.mark.parametrize("source", SOURCES)
 def test_site_without_a_row_makes_its_own_heat(source, has_left):
     planner = create_planner(LOAD, source)
@@ -37,9 +39,23 @@ def test_site_without_a_row_makes_its_own_heat(source, has_left):
     assert planner.list_controls(range(START, START + HORIZON))[0] == pytest.approx(200, abs=0.01)
 
 
-def test_load_beyond_the_own_sources_is_drawn_and_not_shed():
+@pytest.mark.parametrize(
+    "sources",
+    [
+        [RAMPED_CHP, BOILER],
+        pytest.param(
+            [RAMPED_CHP], marks=mark_known_bug("before the first row, a CHP with a ramp stays idle")
+        ),
+    ],
+)
+def test_site_with_a_ramped_chp_makes_its_own_heat_before_its_first_row(sources):
+    assert get_heat_draw_kw(create_planner(LOAD, *sources), START) == pytest.approx(0, abs=0.01)
+
+
+@pytest.mark.parametrize("has_left", [True, False])
+def test_load_beyond_the_own_sources_is_drawn_and_not_shed(has_left):
     planner = create_planner(LOAD, spec.Generator("heat", 120, 0.05))
-    planner.has_left = True
+    planner.has_left = has_left
     assert get_heat_draw_kw(planner, START) == pytest.approx(80, abs=0.01)
 
 
@@ -59,3 +75,26 @@ def test_site_that_has_left_makes_the_heat_that_it_had_bought():
     site = create_site_with_row(BOILER, 200)
     site.controller.set_exit_interval(START + 1)
     assert site.list_set_points("generator") == pytest.approx([0, 200], abs=0.01)
+
+
+@pytest.mark.parametrize("supply_kw", [50, 100, 300])
+@pytest.mark.parametrize(("load", "load_kw"), [(LOAD, 200), (ZONE, 100)])
+@pytest.mark.parametrize("source", [BOILER, spec.Chp(240, 0.2, 1.25), spec.HeatPump(100, 3.0)])
+def test_supplier_serves_its_own_load_first_and_supplies_the_rest(source, load, load_kw, supply_kw):
+    planner = create_planner(load, source)
+    planner.repeat_row = lambda _: create_vector(heat=-1000 * supply_kw)
+    assert planner.list_controls(range(START, START + 1))[0] == pytest.approx(load_kw, abs=0.1)
+    assert get_heat_draw_kw(planner, START) == pytest.approx(-min(supply_kw, 300 - load_kw), abs=0.1)
+
+
+def test_supplier_repeats_a_supply_that_needs_its_store():
+    planner = create_planner(LOAD, BOILER, spec.Storage("heat", 1000, 200, 500, 0.8, cost_per_kwh=0.05))
+    planner.repeat_row = lambda _: create_vector(heat=-1000 * create_steps((250, 4)))
+    assert get_heat_draw_kw(planner, START)[:5] == pytest.approx([-250] * 4 + [0], abs=0.1)
+    assert planner.list_controls(range(START, START + HORIZON))[0] == pytest.approx(200, abs=0.1)
+
+
+def test_supplier_without_a_source_pauses_its_zone_for_the_supply():
+    planner = create_planner(ZONE, spec.FixedLoad("heat", 1.0, -60))
+    planner.repeat_row = lambda _: create_vector(heat=1000 * create_steps((200, 8), (-60, 2), (200, 86)))
+    assert get_heat_draw_kw(planner, START)[8:10] == pytest.approx(-60, abs=0.1)

@@ -17,11 +17,11 @@ EXCESS_HEAT_SURCHARGE: Final = 0.01
 def add_excess_heat_cost(
     context: PlanContext, devices: Iterable[Device], exchange: int, free_draw_kw: FloatArray
 ) -> None:
-    """Price heat above `free_draw_kw` just over the dearest source in `devices`, if they include one."""
+    """Price heat above `free_draw_kw` just over the dearest source in `devices`, given a source or supply."""
     costs = [cost for device in devices if (cost := _compute_max_heat_cost(context, device)) is not None]
-    if not costs:
+    if not costs and free_draw_kw.min() >= 0:
         return
-    cost = max(*costs, 0.0) + EXCESS_HEAT_SURCHARGE * context.account_unit_value
+    cost = max([*costs, 0.0]) + EXCESS_HEAT_SURCHARGE * context.account_unit_value
     excess, unused = (context.builder.add_variable(0.0, np.inf, item) for item in (cost, 0.0))
     context.builder.add_row([Term(exchange, 1.0), Term(excess, -1.0), Term(unused, 1.0)], free_draw_kw)
 

@@ -14,12 +14,14 @@ from gridquorum.protocol.units import (
     HORIZON,
     MARKET_COUNT,
     PRICE_SCALE,
+    VECTOR_SHAPE,
     FloatArray,
     Int64Array,
 )
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
+from gridquorum.site.local_control import plan_local_control
 from gridquorum.site.problem import (
     FALLBACK_STEP_PER_WIDTH,
     W_PER_KW,
@@ -285,11 +287,12 @@ class SitePlanner:
         remainder: Remainder | None = None,
         is_ramp_relaxed: bool = False,
         free_heat_kw: FloatArray | None = None,
+        fixed_controls_kw: dict[int, FloatArray] | None = None,
     ) -> LocalProblem:
         context = PlanContext(
             self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
         )
-        context.free_heat_kw = free_heat_kw
+        context.free_heat_kw, context.fixed_controls_kw = free_heat_kw, fixed_controls_kw or {}
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
@@ -341,11 +344,14 @@ class SitePlanner:
 
     def _plan_local_control(self, first_interval: int) -> LocalPlan:
         """Old prices would repeat a past shortage. Heat has no other source, so its trade goes on."""
-        power_w = None if self.has_left else self.repeat_row(first_interval)
-        heat_w = np.zeros(HORIZON, np.int64) if power_w is None else power_w[HEAT]
-        # Before the first row, a running CHP would change the output from which that row ramps.
-        free_heat_kw = heat_w.clip(0) / W_PER_KW if self.has_left or power_w is not None else None
-        return self._build_problem(first_interval, free_heat_kw=free_heat_kw).find_self_schedule(heat_w)
+        power_w = np.zeros(VECTOR_SHAPE, np.int64) if self.has_left else self.repeat_row(first_interval)
+        return plan_local_control(
+            lambda free_kw, fixed_kw: self._build_problem(
+                first_interval, free_heat_kw=free_kw, fixed_controls_kw=fixed_kw
+            ),
+            self.specification.devices,
+            None if power_w is None else power_w[HEAT],
+        )
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

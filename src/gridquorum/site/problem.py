@@ -150,7 +150,11 @@ class LocalProblem:
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
         if context.free_heat_kw is not None and HEAT in exchanges:
-            available = (item.model.device for item in devices if item.outage_length < HORIZON)
+            available = (
+                item.model.device
+                for index, item in enumerate(devices)
+                if item.outage_length < HORIZON and index not in context.fixed_controls_kw
+            )
             add_excess_heat_cost(context, available, exchanges[HEAT], context.free_heat_kw)
         for warning in self.warnings:
             _logger.warning("site %s: %s", self._site_id, warning)
@@ -251,13 +255,14 @@ class LocalProblem:
         fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
-        for device in devices:
+        for device_index, device in enumerate(devices):
             model, state, outage_length, context.controls_kw = device
             if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
             context.outage_length = outage_length
-            controls = model.add_controls(context, state)
+            kept_kw = context.fixed_controls_kw.get(device_index)
+            controls = model.add_controls(context, state) if kept_kw is None else list(kept_kw)
             if outage_length:
                 controls = [context.builder.zero_first_values(item, outage_length) for item in controls]
             if (fraction := _get_fraction(device, context.first_fraction)) < 1:
