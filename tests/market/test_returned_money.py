@@ -15,6 +15,7 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -215,6 +216,24 @@ def test_site_whose_every_payment_is_reversed_becomes_overdue(earlier_micros):
         for payment_micros, uncovered_micros in ((0, debt_micros), (10**8, zeros), (-(10**8), debt_micros)):
             calls = advance_calls(SIX_DAYS, calls, zeros + payment_micros, uncovered_micros, *[time_ms] * 3)
     assert calls.overdue_micros[0] > 0
+
+
+@mark_known_bug("only a reversal of exactly the receipts since a call restores its due date")
+@pytest.mark.parametrize(
+    "percents_by_call",
+    [[(0, 101, -100)], [(0, 100, -50, -50)], [(0, 100), (0, -100)]],
+    ids=["partial", "two_batches", "after_next_call"],
+)
+def test_site_whose_payments_are_reversed_otherwise_becomes_overdue(percents_by_call):
+    """`percents_by_call` has the payments between two calls, in percent of the debt, and is repeated."""
+    zeros, debt_micros, is_overdue = np.zeros(1, np.int64), np.array([10**8]), False
+    calls = Calls(zeros, zeros, zeros, zeros, zeros)
+    for index, percents in enumerate(percents_by_call * 10):
+        for payment_micros in (zeros + percent * 10**6 for percent in percents):
+            debt_micros, time_ms = debt_micros - payment_micros, 2 * DAY_MS * index
+            calls = advance_calls(SIX_DAYS, calls, payment_micros, debt_micros, *[time_ms] * 3)
+            is_overdue |= bool(calls.overdue_micros[0])
+    assert is_overdue
 
 
 def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
