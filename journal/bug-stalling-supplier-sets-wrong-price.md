@@ -18,6 +18,10 @@ tester's script then gave 0 wrong prices of 3 with either pause, instead of 6 of
 **Cost:** Such a solve took up to 13 s in the script, instead of 2 to 7 s. A site that returns and then stops for good delays a
 solve by up to 5 s. A hostile one can prolong a solve by stalling, as it could by delaying its bids.
 
+**Regression:** The tester of this fix, a model, found that such a site stayed slow if it answered in over 200 ms, however long the others
+took. Rounds then awaited only it. In one process, a 5 kW site that answered in 210 ms made 30 others of 600 ms late, and a roll took 103 rounds
+and 38 s instead of 31 and 19 s. The duration of the 3 missed rounds now counts as its latency, so it must be slower than the others.
+
 **Still open:** If a site's first pause in a solve lasts beyond the grace period, the solve cannot tell it from a dead site. Only a
 large supplier then gets a retry, and not in a correction. In one process, the fix left wrong prices in 6 of 8 runs with pauses of 2
 or 4 s, and in none of 8 with 1 s; before it, all 16 had some. Remembering stalls across solves was not tried. It would delay

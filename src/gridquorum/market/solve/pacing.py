@@ -10,7 +10,7 @@
    Their first bids are awaited even after the deadline.
 5. An agent that stalls answers the newest round at once, so rule 2 misses it. A site *has stalled* once it is
    heard after over MAX_STALE_ROUND_COUNT missed rounds, or by rule 4. It is then slow whenever it has missed
-   MAX_UNPACED_ROUND_COUNT rounds, until rule 2 ends that.
+   MAX_UNPACED_ROUND_COUNT rounds, until rule 2 ends that. Their duration counts as its latency.
 """
 
 from bisect import bisect_left
@@ -96,7 +96,9 @@ class Pacing(Struct, frozen=True):
         is_late = is_heard & (round_number - answered_rounds > MAX_STALE_ROUND_COUNT)
         is_late &= elapsed_ms <= LATE_BID_TIMEOUT_MS
         is_stalling = self.has_stalled & ~is_heard & (missed_counts + 1 >= MAX_UNPACED_ROUND_COUNT)
-        latencies_ms = np.where(is_stalling & ~self.is_slow, LOST_SITE_LATENCY_MS, self.latencies_ms)
+        # With a fixed latency, a site quicker than all others could stay slow, and make them late.
+        missed_ms = max(time_ms - self.start_times_ms[-MAX_UNPACED_ROUND_COUNT:][0], LOST_SITE_LATENCY_MS)
+        latencies_ms = np.where(is_stalling & ~self.is_slow, missed_ms, self.latencies_ms)
         return replace(
             self,
             start_times_ms=(*self.start_times_ms, time_ms),
