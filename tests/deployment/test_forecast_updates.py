@@ -129,7 +129,7 @@ def read_tariff_column(setup, path, name, interval_count=2):
 
 @pytest.mark.parametrize(
     ("name", "unit", "expected_price"),
-    [("price_eur_mwh", " EUR/MWh", 0.02), ("Price (pence)", " p/kWh", 0.2)],
+    [("price_eur_mwh", " EUR/MWh", 0.02), ("Price (pence)", " p/kWh", 0.2), ("price_p_kwh", " p/kWh", 0.2)],
 )
 def test_tariff_whose_name_suggests_another_unit_must_state_it(grid, tmp_path, name, unit, expected_price):
     with pytest.raises(InputError, match="would be read per kWh"):

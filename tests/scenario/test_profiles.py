@@ -247,6 +247,31 @@ def test_unit_in_the_name_of_a_price(tmp_path, name, expected):
     assert scenario.forecast.columns[name][0] == pytest.approx(expected)
 
 
+def build_price_inputs(name):
+    document = build_document()
+    document["sites"][0]["devices"][0]["import_price"] = name
+    return document, replace_cell(1, 2, name)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["price_p_kwh", "p per kWh", "price_c_per_kwh", "Rp.kWh", "pris_øre", "Rate (p)", "rate_GBp", "eurocent"],
+)
+def test_price_whose_name_has_a_minor_unit_must_declare_it(tmp_path, name):
+    document, rows = build_price_inputs(name)
+    with pytest.raises(InputError, match=r"the column's name has .* declare its `units`"):
+        build_scenario(tmp_path, document, rows)
+    document["profiles"] = [{"path": "profiles.csv", "units": {name: "cent_per_kwh"}}]
+    assert build_scenario(tmp_path, document, rows).forecast.columns[name][0] == pytest.approx(0.002)
+
+
+@pytest.mark.parametrize(
+    "name", ["price_gbp_kwh", "GBP per kWh", "price_p50", "zone_c", "Tariff (C)", "chp_kwh", "offshore_kwh"]
+)
+def test_price_whose_name_has_no_minor_unit_is_read_as_written(tmp_path, name):
+    assert build_scenario(tmp_path, *build_price_inputs(name)).forecast.columns[name][0] == pytest.approx(0.2)
+
+
 def test_warnings_for_end_stamps_and_energy(tmp_path):
     rows = build_rows(START - datetime.timedelta(hours=23, minutes=45), row_count=192)
     document = build_document([build_load(4, profile="Load (kWh)")])

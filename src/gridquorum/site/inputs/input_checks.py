@@ -28,7 +28,11 @@ _POWER_NAME = re.compile(
     r"(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))", re.IGNORECASE
 )
 _PRICE_NAME = re.compile(
-    r"mwh|(?<![a-z])(c€|(ct|cents?|pence)(?![a-z]))|(?-i:(?<=[a-z])(Ct|Cents?|Pence)(?![a-z]))", re.IGNORECASE
+    r"mwh|(?<![a-z])(c€|((euro?|usd?)?(ct|cents?)|pence|gbx|rappen|øre|öre|(?-i:GBp|USc))(?![a-z]))"
+    r"|(?-i:(?<=[a-z])(Ct|Cents?|Pence)(?![a-z]))|¢"
+    # Elsewhere in a name, these letters may be a label, as in `zone_c` or the quantile `p50`.
+    r"|(?<![a-z])(p|c|rp|ore)[\s_.-]*(per[\s_-]*)?kwh|(?<=[(\[])(?-i:p|c)(?=[)\]])",
+    re.IGNORECASE,
 )
 _SERIES_KEYS = (
     "profile",
