@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -33,6 +34,7 @@ W_PER_KW = 1000.0
 # A device's energy requirement, or a whole day past a hard limit, gives way before the connection limit does.
 CONNECTION_PENALTY = 1e5
 TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
+MIN_TRACKING_STEPS_W = (TRACKING_STEP_W, 10.0, 1e3, 1e5)  # By attempt.
 SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
 # By default, repaying excess draw may raise the price by this share of the import price.
@@ -205,7 +207,7 @@ class LocalProblem:
 
     def find_nearest_plan(self, power_w: Int64Array) -> LocalPlan:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
-        return self._solve_proximal(power_w, np.full(power_w.shape, TRACKING_STEP_W), None)
+        return self._track_reference(power_w, np.full(power_w.shape, TRACKING_STEP_W))
 
     def find_self_schedule(self, heat_w: Int64Array | None = None) -> LocalPlan:
         """Return a smooth plan that serves the site's own loads and earns nothing from the markets.
@@ -217,11 +219,22 @@ class LocalProblem:
             reference_w[HEAT] = heat_w.clip(max=0)
         smooth_step_w = np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH
         step_w = np.where(reference_w < 0, TRACKING_STEP_W, smooth_step_w)
-        return self._solve_proximal(reference_w, step_w, None, may_earn=False)
+        return self._track_reference(reference_w, step_w, may_earn=False)
 
     def compute_cost(self, values: FloatArray) -> float:
         objective = float((self._program.cost + self._program.curvature * values / 2) @ values)
         return INTERVAL_HOURS * (objective * self._unit_value + self._constant_cost)
+
+    def _track_reference(
+        self, reference_w: Int64Array, step_w: FloatArray, may_earn: bool = True
+    ) -> LocalPlan:
+        """A small step to an unreachable reference is ill-conditioned, so a failure raises the step."""
+        for min_step_w in MIN_TRACKING_STEPS_W[:-1]:
+            with suppress(ArithmeticError):
+                plan = self._solve_proximal(reference_w, step_w.clip(min_step_w), None, may_earn)
+                if self._solver is None or not self._solver.has_failed:
+                    return plan
+        return self._solve_proximal(reference_w, step_w.clip(MIN_TRACKING_STEPS_W[-1]), None, may_earn)
 
     def _solve_proximal(
         self,

@@ -44,6 +44,8 @@ class SequenceSolver:
         self._outputs = outputs
         self._report_relaxation = report_relaxation
         self._last: Iterate | None = None
+        # Whether the last result violates a constraint, since no method converged.
+        self.has_failed = False
 
     def start_from(self, optimum: Iterate, interval_shift: int) -> None:
         """Warm-start from the optimum of a like program that began `interval_shift` intervals earlier."""
@@ -58,7 +60,7 @@ class SequenceSolver:
 
     def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
-        base = self._program
+        base, self.has_failed = self._program, False
         program = Program(
             base.lower,
             base.upper,
@@ -92,6 +94,7 @@ class SequenceSolver:
                 return optimum
         if not np.isfinite(values).all():
             raise ArithmeticError("PIQP returned values that are not finite")
+        self.has_failed = not is_feasible(program, values)
         return Iterate(values, multipliers, np.zeros_like(values))
 
 
