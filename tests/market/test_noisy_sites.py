@@ -5,9 +5,11 @@ import pytest
 
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, PRICE_SCALE
+from gridquorum.simulation import in_process
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.site_attacks.adaptive import Adaptive
 from gridquorum.site.specification import CurtailableLoad, HeatPump
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import create_boiler_site, create_grid_site, create_load, create_site
 from tests.market.test_imposed_limits import list_published_plans
 
@@ -18,8 +20,8 @@ PLANTS = {
 }
 
 
-@pytest.mark.parametrize("plant", PLANTS)
-def test_noise_does_not_use_up_the_time_for_a_retry_with_wider_ranges(plant, monkeypatch):
+def check_plans(monkeypatch, plant, load_kw, adder_micros_per_kwh, is_noisy=True):
+    """Assert that every published plan serves the heat load at ordinary prices."""
     random = np.random.default_rng(0)
 
     def list_noisy_vectors(_, current):
@@ -30,17 +32,31 @@ def test_noise_does_not_use_up_the_time_for_a_retry_with_wider_ranges(plant, mon
             yield power_w
 
     monkeypatch.setattr(Adaptive, "_list_candidates", list_noisy_vectors)
-    process = CurtailableLoad(market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=3)
+    process = CurtailableLoad(market="heat", profile=1.0, scale_kw=load_kw, min_fraction=0, cost_per_kwh=3)
     sites = (
         create_grid_site(1000, 0),
         create_site("works", create_load(600), process, electricity=(700, 0), heat=(1000, 0)),
         PLANTS[plant],
         create_site("kiosk", create_load(0.05), electricity=(0.1, 0)),
     )
-    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=120_000))
+    metering = MeteringParameters(deviation_adder_micros_per_kwh=adder_micros_per_kwh)
+    parameters = MarketParameters(metering=metering)
     attack = SiteAttack(("kiosk",), "adaptive", at_minute=-15, duration_minutes=15)
-    district, plans = list_published_plans(-1, sites, [attack], parameters=parameters)
+    district, plans = list_published_plans(-1, sites, [attack] * is_noisy, parameters=parameters)
     assert district.solve_ends[0].is_retried and not district.flags
     heat_w = min(plan.power_w[1, HEAT].min() for plan in plans)
-    assert heat_w == pytest.approx(800_000, abs=parameters.balance_tolerance_w)
+    assert heat_w == pytest.approx(1000 * load_kw, abs=parameters.balance_tolerance_w)
     assert max(plan.prices.max() for plan in plans) < PRICE_SCALE / 4
+
+
+@pytest.mark.parametrize("plant", PLANTS)
+def test_noise_does_not_use_up_the_time_for_a_retry_with_wider_ranges(plant, monkeypatch):
+    check_plans(monkeypatch, plant, 800, 120_000)
+
+
+@pytest.mark.parametrize(
+    "is_noisy", [False, pytest.param(True, marks=mark_known_bug("the noise takes half of the retries' time"))]
+)
+def test_noise_does_not_use_up_the_time_for_three_retries_with_slow_rounds(is_noisy, monkeypatch):
+    monkeypatch.setattr(in_process, "ROUND_MS", 300)
+    check_plans(monkeypatch, "boiler", 950, 1_000_000, is_noisy)

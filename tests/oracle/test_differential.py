@@ -124,6 +124,13 @@ def test_long_search_meets_the_bounds(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
+@mark_known_bug("the checks against a turning point end after half of the strict time")
+@pytest.mark.parametrize(("seed", "solve_count", "round_ms"), [(53037, 1, 300), (61375, 4, 100)])
+def test_search_with_slow_rounds_meets_the_bounds(seed, solve_count, round_ms, monkeypatch):
+    monkeypatch.setattr(driver_module, "ROUND_MS", round_ms)
+    assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
+
+
 @mark_known_bug("a real draw beyond the metered range needs credit, as a phantom one does")
 def test_losses_do_not_cut_a_real_draw():
     assert [verdict for verdict in run_district(7020, 6, 40) if verdict.list_violations()] == []

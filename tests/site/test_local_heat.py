@@ -7,7 +7,7 @@ from gridquorum.protocol.units import HEAT, HORIZON
 from gridquorum.site import specification as spec
 from gridquorum.site.control.records import Commitment
 from tests.known_bugs import mark_known_bug
-from tests.site.builders import create_planner, create_steps, create_vector
+from tests.site.builders import create_planner, create_steps, create_vector, set_outage
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.test_control import Site
 
@@ -98,3 +98,11 @@ def test_supplier_without_a_source_pauses_its_zone_for_the_supply():
     planner = create_planner(ZONE, spec.FixedLoad("heat", 1.0, -60))
     planner.repeat_row = lambda _: create_vector(heat=1000 * create_steps((200, 8), (-60, 2), (200, 86)))
     assert get_heat_draw_kw(planner, START)[8:10] == pytest.approx(-60, abs=0.1)
+
+
+@mark_known_bug("a plan must refill the store, so discharging it saves no heat")
+def test_store_replaces_a_tripped_boiler_before_any_unsupplied_draw():
+    planner = create_planner(LOAD, BOILER, spec.Storage("heat", 400, 100, 200, 0.95))
+    planner.repeat_row = lambda _: create_vector()
+    set_outage(planner, "generator", START, True)
+    assert get_heat_draw_kw(planner, START)[0] == pytest.approx(100, abs=0.1)
