@@ -15,3 +15,5 @@
 **Cost.** Every party needs a new file before the last validator that it knows is replaced. A service reads it only at its start.
 
 **Tests.** `test_last_founder_is_replaced_only_with_a_handover_file` in `tests/deployment/test_live_successors.py`, and `tests/audit/test_handover_file.py`.
+
+**Limit.** A quorum of old keys can forge the file. Three of four departed founders restarted from their backups, replaced the fourth on their fork and exported it, and `member list` showed that fork with exit code 0. A file alone cannot show which of two valid chains is the district's, so old keys must be destroyed.

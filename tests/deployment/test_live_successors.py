@@ -150,11 +150,12 @@ def test_last_founder_is_replaced_only_with_a_handover_file(tmp_path):
             owner_key_name = f"{successor.config.parent.name}/owner.key"
             run_member(root, "approve", proposal, "--yes", key_name=owner_key_name)
         wait_until(lambda: "seat 3 goes to" in run_member(root, "list"))
+        # After a roll without the agent, no validator is healthy until the agent has returned.
         grid.kill()
+        grid.start()
         initialize_successor(successors[3])
         successors[3].start()
         wait_for_health(successors[3])
-        grid.start()
         run_command("site", "status", grid.config, "--wait", TIMEOUT_S)
 
 
