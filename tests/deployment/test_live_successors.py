@@ -158,6 +158,13 @@ def test_last_founder_is_replaced_only_with_a_handover_file(tmp_path):
         wait_for_health(successors[3])
         run_command("site", "status", grid.config, "--wait", TIMEOUT_S)
 
+        # The file predates this seat, so `init` cannot tell whether its proposal has been applied.
+        for successor in successors:
+            successor.kill()
+        options = ("--owner-key", successors[3].config.parent / "owner.key")
+        output = run_command("validator", "init", successors[3].config, *options, exit_code=2)
+        assert "no validator is reachable" in output
+
 
 @pytest.mark.district
 def test_monitor_follows_replacements_before_it_reports_no_quorum(tmp_path):

@@ -73,14 +73,16 @@ def _read_seat(config_path: Path, owner_key_path: Path) -> "tuple[Members, tuple
     handovers = asyncio.run(fetch_handovers(credentials.genesis, credentials.read_handovers(), tls_key))
     if isinstance(members, Members):
         return members, handovers
-    if not handovers:
-        raise members
     changes = (
         AppliedChange(header.context.height, header.context.time_ms, header.outcome.handover)
         for header in (proof.header for proof in handovers)
         if header.outcome.handover
     )
-    return Members(credentials.genesis, changes), handovers
+    known = Members(credentials.genesis, changes)
+    # The proofs may all come from the handover file, and predate this seat.
+    if not handovers or all(card.tls_key != tls_key.public_key for card in known.validators):
+        raise members
+    return known, handovers
 
 
 @app.command("run")
