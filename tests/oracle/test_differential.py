@@ -115,6 +115,11 @@ def test_small_shortage_that_is_costly_to_remove_is_not_left_as_free_energy():
     assert [verdict for verdict in run_district(61264, 10, 40) if verdict.list_violations()] == []
 
 
+@mark_known_bug("sites could gain 0.22% by leaving this plan, and the bound is 0.2%")
+def test_cold_solve_leaves_no_gain_beyond_the_bound():
+    assert [verdict for verdict in run_district(81041, 1, 40) if verdict.list_violations()] == []
+
+
 def test_solve_that_a_bid_range_makes_infeasible_is_published_by_its_retry():
     assert [verdict for verdict in run_district(53038, 5, 40) if verdict.list_violations()] == []
 
