@@ -19,9 +19,11 @@ from unittest import mock
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market import margins, solve_lifecycle, solve_triggers
-from gridquorum.market.limits import list_limits
-from gridquorum.market.metering.limit_flows import get_own_flows, list_limit_meters, split_directions
+from gridquorum.market.balancing import margins
+from gridquorum.market.balancing.limits import list_limits
+from gridquorum.market.solve import lifecycle as solve_lifecycle
+from gridquorum.market.solve import triggers as solve_triggers
+from gridquorum.market.topology.limit_flows import get_own_flows, list_limit_meters, split_directions
 from gridquorum.protocol.units import HORIZON, HOUR_MS, QWH_PER_WH
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario

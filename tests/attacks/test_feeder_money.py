@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.health.ledger import diagnose_ledger
-from gridquorum.market.feeder_limits import compute_limits
-from gridquorum.market.restrictions import MAX_BURST_COUNT
+from gridquorum.market.topology.feeder_limits import compute_limits
+from gridquorum.market.topology.restrictions import MAX_BURST_COUNT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.entries import sign_entry

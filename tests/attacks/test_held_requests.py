@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridquorum.market import standing
+from gridquorum.market.membership import declarations as standing
 from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.simulation.simulated_core import SimulatedCore
 from tests.promises.recorded_district import RecordedDistrict

@@ -8,7 +8,7 @@ from msgspec import structs
 from gridquorum.client import ReadError
 from gridquorum.gateway.documents import DocumentLoader, Documents
 from gridquorum.gateway.site_views import describe_site
-from gridquorum.market.schedule import compute_totals
+from gridquorum.market.core.schedule import compute_totals
 from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.members import Members

@@ -22,12 +22,12 @@ def test_every_number_in_the_rules_is_pinned():
 
 def test_changed_rule_is_named_and_a_comment_is_not(tmp_path):
     package = shutil.copytree(rules.PACKAGE, tmp_path / "gridquorum")
-    path, pins = package / "market/members/proposals.py", rules.compute_pins()
+    path, pins = package / "market/membership/proposals.py", rules.compute_pins()
     path.write_text(text := path.read_text().replace('"""', '"""Reworded. ', 1) + "# A comment.\n")
     assert rules.compute_pins(package) == pins
     path.write_text(text.replace("if signer in", "if signer not in"))
     assert [line.split(":")[0] for line in rules.list_changes(pins, rules.compute_pins(package))] == [
-        "market/members/proposals.py"
+        "market/membership/proposals.py"
     ]
     path.write_text(text.replace("MAX_PROPOSAL_DAYS: Final = ", "MAX_PROPOSAL_DAYS: Final = 2 * "))
     assert "MAX_PROPOSAL_DAYS: 30 -> 2 * 30" in rules.list_changes(pins, rules.compute_pins(package))[0]

@@ -3,8 +3,8 @@
 import numpy as np
 
 from gridquorum import market
-from gridquorum.market.arrays import stack_bounds
-from gridquorum.market.solve_lifecycle import start_solve
+from gridquorum.market.core.arrays import stack_bounds
+from gridquorum.market.solve.lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.entry_table import EntryTable

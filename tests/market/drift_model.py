@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.solve_triggers import get_next_solve
+from gridquorum.market.solve.triggers import get_next_solve
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.protocol.units import HOUR_MS, IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter

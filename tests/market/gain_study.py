@@ -15,8 +15,8 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
+from gridquorum.market.reconciliation import gap_checks
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE

@@ -6,19 +6,19 @@ from zoneinfo import ZoneInfo
 import numpy as np
 
 from gridquorum.market import BlockInput
-from gridquorum.market.block import Findings
+from gridquorum.market.core.block import Findings
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.cases import list_changes
-from gridquorum.market.members.roster import Roster
-from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement.account_entries import apply_account_entries, apply_readings
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.membership.verdicts import Histories, record_verdicts, select_fresh_entries
 from gridquorum.market.settlement.accounts import (
     advance_drift_interval,
     book_plan,
     create_accounts,
     plan_target,
 )
-from gridquorum.market.settlement.interval_end import settle_due_interval
-from gridquorum.market.verdicts import Histories, record_verdicts, select_fresh_entries
+from gridquorum.market.transition.entries import apply_account_entries, apply_readings
+from gridquorum.market.transition.interval_end import settle_due_interval
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry

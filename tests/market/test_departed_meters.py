@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.metering.drift_trigger import (
+from gridquorum.market.balancing.drift_trigger import (
     ALLOWANCE_BURST_COUNT,
     ALLOWANCE_PERIOD_MS,
     BACKLOG_PERIOD_MS,

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from gridquorum.market.metering.deferred_gaps import DEFERRAL_INTERVAL_COUNT
+from gridquorum.market.reconciliation.deferred_gaps import DEFERRAL_INTERVAL_COUNT
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.state import _encode_custom_value, decode_snapshot
 from gridquorum.protocol.outcome import Reason

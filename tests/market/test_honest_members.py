@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
 from gridquorum.market.credit.claims import Claim, list_liabilities
-from gridquorum.market.metering import suspects
+from gridquorum.market.reconciliation import suspects
 from gridquorum.market.settlement.accounts import record_failure
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, MINUTE_MS

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.metering import estimates
-from gridquorum.market.settlement.account_entries import is_account_entry_pending
-from gridquorum.market.settlement.interval_end import READING_TIMEOUT_MS
+from gridquorum.market.transition.entries import is_account_entry_pending
+from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32

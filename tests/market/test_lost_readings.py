@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.metering.projection import project_limit_meters, project_site_deviations
+from gridquorum.market.balancing.projection import project_limit_meters, project_site_deviations
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, QWH_PER_WH
 from tests.market.test_late_readings import CHECK_METER, GAP_KINDS, GRID, OWN_KINDS, ExactDistrict
 

@@ -1,10 +1,10 @@
 import numpy as np
 import pytest
 
+from gridquorum.market.balancing.margins import MarginCuts, compute_margins
 from gridquorum.market.exchange.zones import UNLIMITED_W
-from gridquorum.market.margins import MarginCuts, compute_margins
-from gridquorum.market.metering.limit_flows import GRID_LIMIT, estimate_errors
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.topology.limit_flows import GRID_LIMIT, estimate_errors
 from gridquorum.protocol.outcome import Margin
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from gridquorum.client.outbox import RECEIPT_TIMEOUTS_S, Outbox
-from gridquorum.market.block import MAX_LISTED_REJECTION_COUNT
+from gridquorum.market.core.block import MAX_LISTED_REJECTION_COUNT
 from gridquorum.protocol.blocks import Batch, build_entry_tree
 from gridquorum.protocol.client_messages import Receipt
 from gridquorum.protocol.payloads import SolveRequest

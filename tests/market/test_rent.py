@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.schedule import Correction, Plan
+from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.settlement.accounts import book_plan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32

@@ -1,6 +1,6 @@
 """Routine requests for a solve leave a reserve for a site's outage, which no site can use to get more."""
 
-from gridquorum.market.standing import REQUEST_PERIOD_MS, SiteDeclarations, limit_request_rate
+from gridquorum.market.membership.declarations import REQUEST_PERIOD_MS, SiteDeclarations, limit_request_rate
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import SolveRequest

@@ -4,8 +4,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gridquorum.market.settlement.account_entries import is_account_entry_pending
 from gridquorum.market.state import State, create_state, decode_snapshot, encode_state
+from gridquorum.market.transition.entries import is_account_entry_pending
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode

@@ -5,8 +5,8 @@ from functools import cache
 import numpy as np
 import pytest
 
-from gridquorum.market import solve_lifecycle
-from gridquorum.market.metering import drift_trigger
+from gridquorum.market.balancing import drift_trigger
+from gridquorum.market.solve import lifecycle as solve_lifecycle
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.outcome import FailureCause, Trigger

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import LoadStep

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.client.outbox import MAX_FLIGHT_SIZE
+from gridquorum.market.balancing.limits import list_current_limits
 from gridquorum.market.credit.cases import open_case
-from gridquorum.market.limits import list_current_limits
-from gridquorum.market.settlement.interval_end import READING_TIMEOUT_MS
-from gridquorum.market.standing import MAX_REQUEST_BURST_COUNT, REQUEST_PERIOD_MS
-from gridquorum.market.verdicts import MAX_OUTSIDER_HISTORY_COUNT, OWNER_VERDICT_COUNT
+from gridquorum.market.membership.declarations import MAX_REQUEST_BURST_COUNT, REQUEST_PERIOD_MS
+from gridquorum.market.membership.verdicts import MAX_OUTSIDER_HISTORY_COUNT, OWNER_VERDICT_COUNT
+from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.changes import KeyReplacement, Proposal, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import MAX_COUNTER, ZERO_DIGEST, encode_power_vector, encode_vector32

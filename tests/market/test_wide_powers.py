@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 from numpy.testing import assert_array_equal
 
-from gridquorum.market.arrays import stack_vectors
+from gridquorum.market.core.arrays import stack_vectors
 from gridquorum.market.metering.meter_table import Meter, create_rows
 from gridquorum.market.metering.readings import judge_readings
 from gridquorum.market.metering.register_checks import MAX_STEP_WH

@@ -11,7 +11,7 @@ from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.statement.collection import Collector
 from gridquorum.audit.statement.table import create_statement
 from gridquorum.client import ReadError, Verifier
-from gridquorum.market.members.proposals import MAX_OPEN_APPROVALS_PER_OWNER
+from gridquorum.market.membership.proposals import MAX_OPEN_APPROVALS_PER_OWNER
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.changes import KeyReplacement, SeatReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.members.grid_replacement import _transfer_position
-from gridquorum.market.unseen_rows import FINALITY_TIMEOUT_MS
+from gridquorum.market.settlement.unseen_rows import FINALITY_TIMEOUT_MS
+from gridquorum.market.transition.grid_replacement import _transfer_position
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import GridReplacement, ParameterChange, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32

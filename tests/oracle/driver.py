@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum import market
-from gridquorum.market.solve_lifecycle import start_solve
+from gridquorum.market.solve.lifecycle import start_solve
 from gridquorum.protocol.changes import FeederLimits
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridquorum.market.metering.gap_checks import compute_feeder_flows
+from gridquorum.market.reconciliation.gap_checks import compute_feeder_flows
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
 from gridquorum.simulation.physics.meters import SimulatedMeter
 

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market import solve_lifecycle
-from gridquorum.market.columns import Axis, add_rows
+from gridquorum.market.core.columns import Axis, add_rows
+from gridquorum.market.solve import lifecycle as solve_lifecycle
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from tests.known_bugs import mark_known_bug

@@ -67,7 +67,11 @@ def install_next_release(directory):
             rf"\g<1>{RULES_VERSION}: lambda genesis, data: decode_snapshot(genesis, data, State),",
         ),
         # The rule change.
-        ("market/members/proposals.py", r"^MAX_PROPOSAL_DAYS: Final = \d+", "MAX_PROPOSAL_DAYS: Final = 1"),
+        (
+            "market/membership/proposals.py",
+            r"^MAX_PROPOSAL_DAYS: Final = \d+",
+            "MAX_PROPOSAL_DAYS: Final = 1",
+        ),
     ]
     for name, pattern, replacement in edits:
         text, count = re.subn(pattern, replacement, (package / name).read_text(), flags=re.MULTILINE)

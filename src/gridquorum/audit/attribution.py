@@ -11,10 +11,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.gaps import ENERGY_FLOOR_WH, MIN_NOISE_PPM
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.reconciliation.gaps import ENERGY_FLOOR_WH, MIN_NOISE_PPM
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray, Int64Array
 
 # Without a case, gains are taken as constant for this long. Noise in the regressors biases longer fits.

@@ -50,8 +50,8 @@ def run_ruling(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a validator owner's vote on a case. A quorum of equal votes closes it."""
-    from gridquorum.market.members.topology import Topology
     from gridquorum.market.settlement.bills import MIN_PENALTIES_PER_DEPOSIT
+    from gridquorum.market.topology.topology import Topology
     from gridquorum.protocol.cases import Ruling, Verdict
 
     credentials = load_credentials(district_path, fingerprint, key_path)

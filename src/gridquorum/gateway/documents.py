@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.client import ReadError, VerifyingReader
-from gridquorum.market.schedule import compute_totals
+from gridquorum.market.core.schedule import compute_totals
 from gridquorum.market.settlement.capped_prices import select_horizon
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header

@@ -1,10 +1,10 @@
 """The replicated state machine: admission, exchange, metering, demand response and settlement."""
 
-from gridquorum.market.block import BlockInput
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.core.block import BlockInput
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import migrate_state
 from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
-from gridquorum.market.transition import (
+from gridquorum.market.transition.pipeline import (
     OpenRound,
     Transition,
     execute_block,

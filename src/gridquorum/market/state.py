@@ -9,19 +9,19 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.balancing.margins import MarginCuts
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.schedule import Schedule
 from gridquorum.market.exchange.update import WarmStart
-from gridquorum.market.margins import MarginCuts
-from gridquorum.market.members.roster import Roster
-from gridquorum.market.restrictions import Restrictions
-from gridquorum.market.schedule import Schedule
+from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.membership.verdicts import Histories
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.solve import Solve
-from gridquorum.market.standing import SiteDeclarations
-from gridquorum.market.verdicts import Histories
+from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, PublicKey, Record, decode, encode, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import stack_bounds
+from gridquorum.market.core.arrays import stack_bounds
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import ParameterChange

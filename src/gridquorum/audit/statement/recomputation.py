@@ -10,8 +10,7 @@ from msgspec import structs
 from gridquorum.audit.statement.collection import Records
 from gridquorum.audit.statement.meter_replay import MeterReplay
 from gridquorum.audit.statement.trades import iterate_positions
-from gridquorum.market.members.terms import rewind_parameters
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.membership.terms import rewind_parameters
 from gridquorum.market.metering.deliveries import create_usage, settle_usage
 from gridquorum.market.metering.spike_transfers import settle_transfers
 from gridquorum.market.metering.usage import add_spans
@@ -23,6 +22,7 @@ from gridquorum.market.settlement.bills import (
     create_terms,
 )
 from gridquorum.market.settlement.deviations import record_terms
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.stored_parameters import store_parameters

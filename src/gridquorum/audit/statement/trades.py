@@ -6,11 +6,11 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.arithmetic import ZERO_PAIR, pack_array
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.schedule import Plan
+from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64

@@ -5,7 +5,7 @@ from typing import Any, Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import Approval, Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import PublicKey, Record, hash_record
 from gridquorum.protocol.outcome import Clearance, Flag, Reason

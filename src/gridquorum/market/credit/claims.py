@@ -11,10 +11,10 @@ from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.schedule import Plan
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 

@@ -7,9 +7,9 @@ deviation back is no withdrawal of supply.
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.balancing.corrected_rows import RESPONSE_MS
+from gridquorum.market.core.schedule import Correction
 from gridquorum.market.credit.ranges import Credit
-from gridquorum.market.metering.corrected_rows import RESPONSE_MS
-from gridquorum.market.schedule import Correction
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 

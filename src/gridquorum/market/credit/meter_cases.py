@@ -9,16 +9,16 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.credit.cases import Cases
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.gap_checks import (
+from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
+from gridquorum.market.metering.metering import Metering, create_meter_flag
+from gridquorum.market.metering.readings import Violation
+from gridquorum.market.reconciliation.gap_checks import (
     RULE_DISTRICT_GAP,
     RULE_FALSE_METER,
     RULE_FEEDER_GAP,
     Finding,
 )
-from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
-from gridquorum.market.metering.metering import Metering, create_meter_flag
-from gridquorum.market.metering.readings import Violation
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 

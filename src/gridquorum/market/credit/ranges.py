@@ -11,10 +11,10 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_SITE
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
 

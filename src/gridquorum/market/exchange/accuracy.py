@@ -21,7 +21,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from gridquorum.kernels import kernel
-from gridquorum.market.arrays import Mask, Rows, RowZones, ZoneSums, clip_values
+from gridquorum.market.core.arrays import Mask, Rows, RowZones, ZoneSums, clip_values
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import (
     MAX_PRICE,

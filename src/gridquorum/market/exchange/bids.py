@@ -5,7 +5,7 @@ from typing import Annotated
 import numpy as np
 
 from gridquorum.kernels import Indexes, Input, Output, kernel
-from gridquorum.market.arrays import ZoneValues
+from gridquorum.market.core.arrays import ZoneValues
 from gridquorum.market.exchange.convexity import Answers, compute_gradient
 from gridquorum.market.exchange.update import Requests
 from gridquorum.market.exchange.zones import Zones

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
 

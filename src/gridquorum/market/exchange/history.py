@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.kernels import Indexes, Input, kernel
-from gridquorum.market.arrays import Mask, NewRowValues, find_rows
+from gridquorum.market.core.arrays import Mask, NewRowValues, find_rows
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, MAX_TERM, Answers, find_non_convex
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
-from gridquorum.market.arrays import Mask, NewRowValues, RowZones, StepRows
+from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows
 from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Requests

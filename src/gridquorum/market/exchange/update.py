@@ -40,7 +40,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gridquorum.kernels import kernel
-from gridquorum.market.arrays import (
+from gridquorum.market.core.arrays import (
     Mask,
     NewRows,
     NewRowValues,
@@ -54,7 +54,7 @@ from gridquorum.market.arrays import (
     clamp,
     clip_values,
 )
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import Logarithms, Weights

@@ -16,7 +16,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from gridquorum.kernels import Input, Output, kernel
-from gridquorum.market.arrays import (
+from gridquorum.market.core.arrays import (
     Mask,
     NewStepRows,
     RowMask,

@@ -14,7 +14,7 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from gridquorum.kernels import kernel
-from gridquorum.market.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
+from gridquorum.market.core.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
 

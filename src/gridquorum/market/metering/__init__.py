@@ -1,1 +1,1 @@
-"""From signed readings to delivered energy, drift, and the feeder checks that locate a false meter."""
+"""From signed readings to each interval's delivered energy."""

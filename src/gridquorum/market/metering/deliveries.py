@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering import estimates as estimate_rules
 from gridquorum.market.metering.estimates import Corrections, Feeders
 from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, MIN_OUTAGE_MS, find_long_spans

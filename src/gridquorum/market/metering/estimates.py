@@ -11,8 +11,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, divide_steps, find_long_spans
 from gridquorum.market.metering.usage import (
     END_MS,

@@ -8,7 +8,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, END_MS, IS_OUTAGE, START_MS
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, Int64Array
 

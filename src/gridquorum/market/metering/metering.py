@@ -8,17 +8,14 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_METER
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering import drift as drift_rules
-from gridquorum.market.metering import gap_checks
+from gridquorum.market.balancing import drift as drift_rules
+from gridquorum.market.balancing.drift import Drift, Positions, ScheduledInterval
+from gridquorum.market.balancing.span_shifts import SpanShifts, compute_span_shifts
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_METER
 from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
-from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
 from gridquorum.market.metering.estimates import IS_DRIFT_COUNTED, DistrictMeters, Feeders, find_newest_rows
-from gridquorum.market.metering.gap_checks import Finding, GapChecks
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
-from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.metering.meter_table import (
     BASE,
     IS_SUSPENDED,
@@ -34,10 +31,13 @@ from gridquorum.market.metering.meter_table import (
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
-from gridquorum.market.metering.span_shifts import SpanShifts, compute_span_shifts
 from gridquorum.market.metering.spike_transfers import SpikeTransfers, add_transfers, settle_transfers
 from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
 from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, METER, START_MS, Usage, add_spans
+from gridquorum.market.reconciliation import gap_checks
+from gridquorum.market.reconciliation.gap_checks import Finding, GapChecks
+from gridquorum.market.topology.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry

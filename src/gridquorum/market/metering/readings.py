@@ -2,8 +2,8 @@
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 
-As in `market/verdicts.py`, a reading has one verdict: it uses up its sequence number even if it is refused,
-and a copy gets the first verdict or, once that is forgotten, REPLAY.
+As in `membership/verdicts.py`, a reading has one verdict: it uses up its sequence number even if it is
+refused, and a copy gets the first verdict or, once that is forgotten, REPLAY.
 """
 
 from typing import Annotated, Final, NamedTuple, cast

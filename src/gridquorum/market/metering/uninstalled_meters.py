@@ -12,7 +12,7 @@ MAX_UNINSTALLED_METER_COUNT: Final = 64
 class UninstalledMeters(Record, frozen=True):
     # From the least recent key on.
     next_sequences: dict[PublicKey, int] = field(default_factory=dict)
-    # As in `market/verdicts.py`: the block time at which a key was last forgotten.
+    # As in `market/membership/verdicts.py`: the block time at which a key was last forgotten.
     forgotten_until_ms: int = 0
 
     def get_next_sequence(self, key: PublicKey) -> int:

@@ -5,7 +5,7 @@ from typing import Annotated, Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.columns import BY_METER
+from gridquorum.market.core.columns import BY_METER
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.usage import Usage
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, Int64Array
 
 

@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.membership.verdicts import Histories, History, get_history_key
 from gridquorum.market.metering import meter_table
 from gridquorum.market.metering.readings import ACCEPTED, remember_verdict
-from gridquorum.market.verdicts import Histories, History, get_history_key
 from gridquorum.protocol.cases import MeterService, Ruling
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest

@@ -9,7 +9,10 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.market.balancing import drift as drift_rules
+from gridquorum.market.balancing.drift import Drift
+from gridquorum.market.core.arithmetic import ZERO_PAIR
+from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.credit.cases import (
     Approvals,
     Cases,
@@ -27,13 +30,9 @@ from gridquorum.market.credit.claims import (
 )
 from gridquorum.market.credit.late_supply import deduct_late_supply
 from gridquorum.market.credit.ranges import Credit, create_credit, record_redispatch, suspend_credit
-from gridquorum.market.members.proposals import OpenProposals
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering import drift as drift_rules
-from gridquorum.market.metering.drift import Drift
+from gridquorum.market.membership.proposals import OpenProposals
 from gridquorum.market.metering.metering import Metering, create_metering, divide_long_spans
 from gridquorum.market.metering.usage import list_spans
-from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.settlement.bills import Funds, create_funds
 from gridquorum.market.settlement.clearing import (
     Clearing,
@@ -54,6 +53,7 @@ from gridquorum.market.settlement.positions import (
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.market.settlement.withdrawn_supply import find_scarce_price_rises, record_withdrawals
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure

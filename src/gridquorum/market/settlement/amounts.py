@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arithmetic import clip_magnitude
+from gridquorum.market.core.arithmetic import clip_magnitude
 from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
 
 MAX_RATE_MICROS_PER_KWH: Final = 1 << 60

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.claims import Claim, Liability, list_liabilities
 from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.usage import START_MS
 from gridquorum.market.settlement import clearing as clearing_rules
@@ -24,6 +23,7 @@ from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.withdrawn_supply import compute_withdrawal_lines
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_KWH, QWH_PER_WH, Int64Array
 

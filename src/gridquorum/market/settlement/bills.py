@@ -12,9 +12,9 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_FEEDER, BY_SITE, Axis, Column
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_FEEDER, BY_SITE, Axis, Column
 from gridquorum.market.credit.cases import (
     Cases,
     compute_suspect_hold,
@@ -22,7 +22,6 @@ from gridquorum.market.credit.cases import (
     has_gap_account,
     list_flags,
 )
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.usage import Usage
@@ -45,6 +44,7 @@ from gridquorum.market.settlement.deviations import (
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros, compute_undue_rent
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import MAX_COUNTER, Record

@@ -8,7 +8,7 @@ from typing import Annotated, Final
 
 import numpy as np
 
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.units import DAY_MS, Int64Array

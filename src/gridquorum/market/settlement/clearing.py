@@ -11,10 +11,9 @@ from typing import Annotated, Final
 import numpy as np
 from msgspec.structs import astuple, replace
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.credit.cases import Approvals, add_approval, list_supporters
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.waterfall import (
@@ -27,6 +26,7 @@ from gridquorum.market.settlement.waterfall import (
     record_allocation,
     reverse_allocations,
 )
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Account, Invoice, LineKind
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import astuple, replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.usage import METER, START_MS, Usage

@@ -10,7 +10,6 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
@@ -23,6 +22,7 @@ from gridquorum.market.settlement.positions import (
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_utility_flow_w
 from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, Int64Array
 

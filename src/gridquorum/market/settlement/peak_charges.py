@@ -14,14 +14,14 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import clip_magnitude
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.core.arithmetic import clip_magnitude
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.settlement.deviations import iterate_corrected_rents
 from gridquorum.market.settlement.peak_imports import Imports, confirm_import
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.rent import GridTerms, RentPayment
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import MAX_COUNTER, Record
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
 

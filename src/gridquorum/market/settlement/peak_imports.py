@@ -10,16 +10,16 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
-from gridquorum.market.metering.gap_checks import bound_import_wh
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, UNDONE_TIMES_MS, UNDONE_WH
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.register_checks import MAX_GLITCH_MS, compute_rounding_wh
 from gridquorum.market.metering.usage import METER, START_MS, Usage
+from gridquorum.market.reconciliation.gap_checks import bound_import_wh
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.rent import GridTerms
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, QWH_PER_WH
 

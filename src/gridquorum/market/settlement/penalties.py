@@ -11,11 +11,11 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.schedule import Plan
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.positions import Position, find_price_zones
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Flag, Reason
 from gridquorum.protocol.units import HORIZON, Int64Array

@@ -7,12 +7,11 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
-from gridquorum.market.columns import PackedBySite
+from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
+from gridquorum.market.core.columns import PackedBySite
+from gridquorum.market.core.schedule import Plan, compute_draw_w
 from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import sum_rows
-from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
 from gridquorum.market.settlement.rent import (
@@ -25,6 +24,7 @@ from gridquorum.market.settlement.rent import (
     revise_rent,
     trade_rent,
 )
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
@@ -87,7 +87,7 @@ class Position(Record, frozen=True):
     # By market: the sites whose rows the last plan has cut.
     cut_sites: tuple[tuple[int, ...], ...] = NO_CUT_SITES
     withdrawals: tuple[SupplyWithdrawal, ...] = ()
-    # See `market/unseen_rows.py`.
+    # See `market/settlement/unseen_rows.py`.
     is_fee_waived: bool = False
     # In the last plan. The price alone does not show this, since it includes the rescheduling cost.
     is_grid_at_limit: bool = False

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.settlement.rent import TARIFF_TOLERANCE_DIVISOR
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record

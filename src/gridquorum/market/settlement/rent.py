@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import PublicKey, Record, decode_power_vector, decode_vector32
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff

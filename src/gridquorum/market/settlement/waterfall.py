@@ -13,7 +13,7 @@ from typing import Annotated, Final
 
 import numpy as np
 
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.settlement.amounts import scale_amounts, split_amount, sum_amounts
 from gridquorum.market.settlement.positions import TradingResults
 from gridquorum.protocol.encoding import Record

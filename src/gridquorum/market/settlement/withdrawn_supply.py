@@ -10,15 +10,15 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.late_supply import compute_late_supply
 from gridquorum.market.credit.ranges import MARGIN_PERCENT, SUPPLY, Credit
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
 from gridquorum.market.settlement.positions import Position, SupplyWithdrawal
 from gridquorum.market.settlement.prices import get_scarcity_cap
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
 
 # Keeps a record within 64 bits.

@@ -20,7 +20,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.accuracy import Accuracy
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
 from gridquorum.market.solve.participation import MAX_ACTIVE_ROUND_COUNT

@@ -9,8 +9,8 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
-from gridquorum.market.arrays import Mask, find_rows
-from gridquorum.market.block import Findings
+from gridquorum.market.core.arrays import Mask, find_rows
+from gridquorum.market.core.block import Findings
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges, find_excesses, measure_range
 from gridquorum.market.exchange.bids import read_answers
 from gridquorum.market.exchange.convexity import Answers, find_non_convex

@@ -10,12 +10,12 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range, measure_range
+from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_missing_sites
 from gridquorum.market.solve.solve import Containment, Solve
-from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import DAY_MS, HORIZON, Int64Array

@@ -6,16 +6,16 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
 from gridquorum.market.exchange.accuracy import select_large_supplies
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.range_extensions import plan_extension
 from gridquorum.market.solve.solve import Solve, Task
-from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.solve import Solve, Task

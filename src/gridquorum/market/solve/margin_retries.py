@@ -3,11 +3,11 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.margins import MarginCuts
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS
+from gridquorum.market.balancing.margins import MarginCuts
 from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import Phase, Solve
+from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
 

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import Int64Array
 

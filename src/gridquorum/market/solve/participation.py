@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 

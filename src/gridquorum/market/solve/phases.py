@@ -61,8 +61,8 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.exchange.accuracy import (
     TARGET_ERROR_PERCENT,
     Accuracy,
@@ -85,7 +85,7 @@ from gridquorum.market.exchange.update import (
 )
 from gridquorum.market.exchange.weights import damp_weights
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission
 from gridquorum.market.solve.failures import list_lost_suppliers

@@ -14,7 +14,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.accuracy import Accuracy
 from gridquorum.market.exchange.weights import (
     MIN_PERSISTENT_IMBALANCE_W,

@@ -4,8 +4,8 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import measure_range
 from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.outcome import SolveFailure

@@ -9,9 +9,9 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import FirstValues, Solve
+from gridquorum.market.topology.topology import Topology
 
 # Two answers at the same bound differ by at most this rounding error.
 MAX_ROUNDING_W: Final = 4

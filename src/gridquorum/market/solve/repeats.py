@@ -2,7 +2,7 @@
 
 from typing import Annotated, Final
 
-from gridquorum.market.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.solve import Solve

@@ -5,9 +5,9 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct
 
+from gridquorum.market.core.schedule import Correction
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges
 from gridquorum.market.exchange.update import Exchange
-from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.participation import Participation
 from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
 from gridquorum.protocol.encoding import encode_vector64

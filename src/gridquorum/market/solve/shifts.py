@@ -3,13 +3,13 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.market.solve.solve import Phase, Solve, Task
+from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE, Int64Array

@@ -7,12 +7,12 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, field
 
-from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
+from gridquorum.market.balancing.margins import MarginCuts, Margins
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
-from gridquorum.market.margins import MarginCuts, Margins
-from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_ERROR_PERCENT, DriftDeadlines
 from gridquorum.market.solve.grid_offer import GridOffer

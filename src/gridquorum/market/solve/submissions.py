@@ -6,8 +6,8 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from gridquorum.market.arrays import Mask
-from gridquorum.market.block import Findings
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.block import Findings
 from gridquorum.protocol.encoding import VECTOR32_SIZE
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable

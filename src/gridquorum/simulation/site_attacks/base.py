@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import stack_bounds
+from gridquorum.market.core.arrays import stack_bounds
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import Entry

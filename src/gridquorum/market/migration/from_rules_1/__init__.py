@@ -1,6 +1,6 @@
 """The migration from rules version 1. Each part of the market migrates its fields in a module of its own."""
 
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.from_rules_1 import layout, metering, money, solve
 from gridquorum.market.migration.sequences import migrate_histories

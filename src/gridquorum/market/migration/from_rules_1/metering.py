@@ -3,12 +3,10 @@
 import numpy as np
 from msgspec.structs import astuple, replace
 
-from gridquorum.market.arithmetic import ZERO_PAIR, unpack_array
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.balancing.drift import Drift, create_drift
+from gridquorum.market.core.arithmetic import ZERO_PAIR, unpack_array
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering import meter_table
-from gridquorum.market.metering.drift import Drift, create_drift
-from gridquorum.market.metering.gap_checks import create_gap_checks
-from gridquorum.market.metering.limit_flows import create_flow_errors
 from gridquorum.market.metering.meter_table import Meter
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.usage import IS_OUTAGE, METER, Usage
@@ -16,6 +14,8 @@ from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.estimates import migrate_usage
 from gridquorum.market.migration.from_rules_1 import layout
 from gridquorum.market.migration.sequences import add_reading_verdicts
+from gridquorum.market.reconciliation.gap_checks import create_gap_checks
+from gridquorum.market.topology.limit_flows import create_flow_errors
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 

@@ -8,10 +8,10 @@ collected collateral with a site's first bill, so a site that has had none still
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import unpack_array
+from gridquorum.market.core.arithmetic import unpack_array
 from gridquorum.market.credit.cases import Cases
 from gridquorum.market.credit.ranges import EXCESS_SCORE_LIMIT, Credit, measure_range
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_1 import layout
 from gridquorum.market.settlement.bills import Funds

@@ -1,10 +1,10 @@
 """The schedule in force and the warm start."""
 
+from gridquorum.market.core.schedule import Schedule
 from gridquorum.market.exchange.update import WarmStart
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_1 import layout
-from gridquorum.market.schedule import Schedule
 
 
 def migrate_state_fields(old: layout.State, roster: Roster) -> Fields:

@@ -2,7 +2,7 @@
 
 from msgspec.structs import astuple
 
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.estimates import migrate_usage

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_2 import layout
 from gridquorum.market.settlement.amounts import split_amount, sum_amounts

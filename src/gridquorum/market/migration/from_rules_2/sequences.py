@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from gridquorum.market.members.roster import Roster
+from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration.from_rules_2 import layout
 from gridquorum.market.migration.sequences import UsedSequence
 from gridquorum.protocol.changes import KeyReplacement

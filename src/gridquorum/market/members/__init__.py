@@ -1,1 +1,0 @@
-"""The district's members, and the approved changes to them."""

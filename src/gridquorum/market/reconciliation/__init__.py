@@ -1,0 +1,1 @@
+"""Compares each check meter with the meters behind it, and selects the suspects for a gap."""

@@ -1,0 +1,62 @@
+"""The terms at which a solve answers for a silent grid connection (see `solve/grid_offer.py`)."""
+
+import numpy as np
+
+from gridquorum.market.balancing.margins import Margins
+from gridquorum.market.credit.ranges import DRAW, SUPPLY
+from gridquorum.market.settlement.rent import GridTerms, get_terms
+from gridquorum.market.solve.admission import BidTable
+from gridquorum.market.solve.grid_offer import GridOffer
+from gridquorum.market.state import State
+from gridquorum.market.topology.limit_flows import GRID_LIMIT
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, PRICE_SCALE, QWH_PER_WH, Int64Array
+
+
+def create_grid_offer(
+    state: State, first_interval: int, bids: BidTable, margins: Margins
+) -> GridOffer | None:
+    """Return None unless the grid connection's latest tariff is an offer."""
+    site = max(state.roster.topology.grid_sites, default=-1)
+    if (tariff := state.accounts.tariffs.get(site)) is None or not tariff.is_offer:
+        return None
+    terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
+    prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
+    import_prices, export_prices = prices_micros * PRICE_SCALE // MICROS_PER_CURRENCY
+    if tariff.is_price_range and (warm_start := state.warm_start) is not None:
+        # The last plan's prices show the site's marginal cost, in the direction of its row.
+        columns = (np.arange(HORIZON) + first_interval - warm_start.first_interval).clip(0) % HORIZON
+        last_prices = warm_start.prices[ELECTRICITY, columns].clip(export_prices, import_prices)
+        row_w = warm_start.reference_w[site, ELECTRICITY, columns]
+        import_prices = np.where(row_w < 0, last_prices, import_prices)
+        export_prices = np.where(row_w > 0, last_prices, export_prices)
+    limits_w = margins.limits_w[GRID_LIMIT, ELECTRICITY] - margins.grid_margins_w
+    limits_w = limits_w.clip(0, bids.limits.allowed_w[site, ELECTRICITY, ::-1, None])
+    limits_w[:, 1:] *= not bids.is_single_interval
+    max_price = state.roster.parameters.infeasible_price * MAX_PEAK_PRICE_SIXTEENTHS // 16
+    return GridOffer(
+        site,
+        import_prices,
+        np.minimum(export_prices, import_prices),
+        max_import_w=limits_w[DRAW],
+        max_export_w=limits_w[SUPPLY],
+        peak_price=terms[0].peak_price_micros_per_kw * QWH_PER_WH * PRICE_SCALE // MICROS_PER_CURRENCY,
+        max_surcharges=(max_price - import_prices).clip(0),
+        paid_peak_w=_compute_paid_peaks(state, site, first_interval, terms),
+        month_start_intervals=np.array([item.month_start_interval for item in terms], np.int64),
+    )
+
+
+def _compute_paid_peaks(state: State, site: int, first_interval: int, terms: list[GridTerms]) -> Int64Array:
+    """The rows before `first_interval` that are not settled yet count like metered imports."""
+    month = terms[0].month_start_interval
+    peak, excess_w = state.accounts.peak_charges.peaks.get(month), 0
+    if peak is not None and peak.masked_base_peak_w == terms[0].masked_base_peak_w:
+        excess_w = max(peak.excess_w, 0)
+    for interval, position in state.accounts.positions.items():
+        rent = position.rents.get(site)
+        if interval < first_interval and rent and rent.terms.month_start_interval == month:
+            excess_w = max(excess_w, -int(position.power_w[site, ELECTRICITY]) - rent.terms.base_peak_w)
+    peaks_w = (item.base_peak_w + excess_w * (item.month_start_interval == month) for item in terms)
+    return np.array([min(peak_w, MAX_POWER_W) for peak_w in peaks_w], np.int64)

@@ -1,0 +1,45 @@
+"""After missed rows, a site's meter shows its repair an interval before its metered range includes it."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.balancing.corrections import project_delivered_ranges
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.credit.ranges import (
+    MIN_TESTED_PERCENT_OF_CONNECTION,
+    add_margin,
+    find_failing_ranges,
+    measure_range,
+)
+from gridquorum.market.state import State
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+
+MIN_DELIVERED_PERCENT: Final = 90
+
+
+def project_repaired_ranges(state: State, time_ms: int, is_corrected: bool) -> Int64Array:
+    """Return `project_delivered_ranges` where a range is failing, and 0 elsewhere.
+
+    Without a reading in the interval, the projection is only the row. That counts only if `is_corrected`,
+    since a correction may have traded on it.
+    """
+    accounts, interval = state.accounts, time_ms // INTERVAL_MS
+    is_failing = find_failing_ranges(accounts.credit)
+    has_reading = accounts.metering.reported_until_ms[: len(is_failing)] > interval * INTERVAL_MS
+    is_failing &= (has_reading | is_corrected)[:, None, None]
+    if interval not in accounts.positions or not is_failing.any():
+        return np.zeros_like(accounts.credit.envelope_w)
+    return np.asarray(project_delivered_ranges(state, time_ms) * is_failing)
+
+
+def find_repaired_sites(state: State, time_ms: int) -> Mask:
+    """Return the sites that are delivering a row of a tested size in each of their failing ranges."""
+    topology, is_failing = state.roster.topology, find_failing_ranges(state.accounts.credit)
+    if (position := state.accounts.positions.get(time_ms // INTERVAL_MS)) is None or not is_failing.any():
+        return np.zeros(len(is_failing), np.bool_)
+    row_w = measure_range(position.power_w[..., None].astype(np.int64))
+    required_w = add_margin(topology, row_w * MIN_DELIVERED_PERCENT // 100)
+    is_delivered = project_repaired_ranges(state, time_ms, is_corrected=False) >= required_w
+    is_delivered &= 100 * row_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w
+    return np.asarray((is_delivered | ~is_failing).all((1, 2)) & is_failing.any((1, 2)))

@@ -1,0 +1,100 @@
+"""When the next solve starts: at once for a limit, drift or a site's request, or else at the next roll."""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from gridquorum.market.balancing.corrections import (
+    find_due_correction,
+    get_reading_deadline_ms,
+    is_correction_expected,
+)
+from gridquorum.market.balancing.drift_trigger import SLOW_SOLVE_MS, get_gathering_ms, restore_allowances
+from gridquorum.market.balancing.projection import MAX_READING_AGE_MS
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.solve.drift_deadlines import shorten_drift_deadlines
+from gridquorum.market.solve.lifecycle import start_correction, start_shifted_solve
+from gridquorum.market.solve.solve import Solve
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import FailureCause, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.units import INTERVAL_MS
+
+# A meter signs 4 to 5 s after a boundary.
+FIRST_POWER_TIMEOUT_MS: Final = 6_000
+# A correction trades the drift, so a drift solve just before it would only delay it.
+LIMIT_READING_TIMEOUT_MS: Final = 4_000
+
+
+def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
+    """Return the start time and trigger of the next solve, as of time_ms. That time may have passed."""
+    boundary_ms = state.rolled_interval * INTERVAL_MS
+    due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
+    due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
+    if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > time_ms):
+        due_ms, trigger = time_ms, Trigger.REQUEST
+    delay_ms = state.roster.parameters.roll_delay_ms
+    if due_ms is not None and state.solve_count:
+        if (start_ms := max(due_ms, time_ms)) < boundary_ms:
+            return start_ms, trigger
+        # After the boundary the roll serves the same purpose, so it may be only seconds away.
+        delay_ms = min(delay_ms, max(start_ms - boundary_ms, FIRST_POWER_TIMEOUT_MS))
+    return _get_roll_time_ms(state, boundary_ms, delay_ms), Trigger.ROLL
+
+
+def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:
+    """A roll briefly awaits each meter's first power, or new forecast errors would open a second solve."""
+    metering, roll_ms = state.accounts.metering, boundary_ms + delay_ms
+    until_ms = metering.reported_until_ms
+    if ((until_ms > max(boundary_ms - MAX_READING_AGE_MS, 0)) & (until_ms <= boundary_ms)).any():
+        return max(
+            roll_ms, boundary_ms + FIRST_POWER_TIMEOUT_MS + 2 * get_gathering_ms(metering.drift.trigger)
+        )
+    return roll_ms
+
+
+def start_due_solve(state: State, block: BlockInput) -> State:
+    if correction := find_due_correction(state, block.time_ms):
+        return start_correction(state, block, correction)
+    start_ms, trigger = get_next_solve(state, block.time_ms)
+    if block.time_ms < start_ms:
+        return state
+    is_delayed = block.time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
+    if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(state, block.time_ms):
+        end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state))
+        return replace(state, drift_delay_end_ms=end_ms)
+    return start_shifted_solve(state, block, trigger)
+
+
+def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
+    """A slow solve leaves no time to wait for an allowance, and itself limits the rate of solves."""
+    metering = state.accounts.metering
+    # Only a large site paces a solve beyond its closing deadline.
+    is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.pacing.has_used_window
+    is_slow = is_paced or time_ms - solve.task.start_ms >= SLOW_SOLVE_MS
+    if not (is_slow and (metering.drift.trigger.allowance_times_ms > time_ms).any()):
+        return state
+    drift = replace(metering.drift, trigger=restore_allowances(metering.drift.trigger, time_ms))
+    return replace(state, accounts=replace(state.accounts, metering=replace(metering, drift=drift)))
+
+
+def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    """Replace the open `solve` if it is a repeat, and otherwise shorten it for the drift that is due."""
+    state = _restore_allowances(state, solve, block.time_ms)
+    due_ms, task = state.accounts.metering.drift.trigger.due_ms, solve.task
+    if due_ms is not None and due_ms <= block.time_ms and state.drift_wait_start_ms is None:
+        state = replace(state, drift_wait_start_ms=block.time_ms)
+        if not solve.is_cold:
+            timeout_ms = state.roster.parameters.solve_timeout_ms
+            deadlines = shorten_drift_deadlines(task.drift_deadlines, block.time_ms, timeout_ms)
+            state = replace(state, solve=replace(solve, task=replace(task, drift_deadlines=deadlines)))
+    if not task.is_repeat:
+        return state
+    successor = start_due_solve(replace(state, solve=None), block)
+    if successor.solve is None:
+        return replace(successor, solve=state.solve)
+    failure = SolveFailure(0, task.first_interval, 0, FailureCause.SUPERSEDED)
+    findings.solve_end = SolveEnd(
+        solve.number, task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
+    )
+    # A correction may fail, or plan only one interval.
+    return replace(successor, is_repeat_due=successor.solve.correction is not None)

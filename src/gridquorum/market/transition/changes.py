@@ -1,0 +1,177 @@
+"""Applies approved changes. A solve's arrays are by site, so this runs between solves."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.credit.cases import is_quorum
+from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.membership.proposals import OpenProposal, is_proposal_valid
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.metering.meter_table import LINK_COUNT
+from gridquorum.market.metering.metering import replace_meters
+from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.state import State
+from gridquorum.market.transition.grid_replacement import transfer_connection
+from gridquorum.market.transition.growth import add_feeder, add_site
+from gridquorum.protocol.changes import (
+    AppliedChange,
+    Change,
+    ConnectionIncrease,
+    FeederAddition,
+    FeederLimits,
+    GridReplacement,
+    Handover,
+    KeyReplacement,
+    ProposedChange,
+    SeatReplacement,
+    SiteExit,
+    SiteJoin,
+    TimedMeterExchange,
+    Upgrade,
+)
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
+
+
+def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
+    """Also drop the proposals that have expired, or that another change has made invalid."""
+    state = _record_meter_exchanges(state, block)
+    if not state.accounts.proposals:
+        return state
+    remaining = {}
+    proposals = {
+        digest: replace(item, has_had_quorum=_is_approved(state, item))
+        for digest, item in state.accounts.proposals.items()
+    }
+    for digest, item in proposals.items():
+        change = item.proposal.change
+        # A block ends one epoch at most.
+        if findings.handover or not _is_approved(state, item) or block.time_ms < _get_start_ms(change):
+            if block.time_ms < item.proposal.expiry_ms:
+                remaining[digest] = item
+        elif _is_valid(state, item):
+            state = _apply_change(state, change, block)
+            findings.handover = change if isinstance(change, Handover) else None
+    members = state.roster.members
+    if members.changes and members.changes[-1].height == block.height:
+        remaining = {digest: item for digest, item in remaining.items() if _is_valid(state, item)}
+    return replace(state, accounts=replace(state.accounts, proposals=remaining))
+
+
+def list_change_times_ms(state: State) -> list[int]:
+    """Return the times at which the approved changes are due."""
+    proposals = state.accounts.proposals.values()
+    return [_get_start_ms(item.proposal.change) for item in proposals if _is_approved(state, item)]
+
+
+def _is_approved(state: State, item: OpenProposal) -> bool:
+    return item.has_had_quorum or is_quorum(state.roster.topology, item.supporters)
+
+
+def _is_valid(state: State, item: OpenProposal) -> bool:
+    members, accounts = state.roster.members, state.accounts
+    return is_proposal_valid(members, item, accounts.unproven_keys, accounts.metering.retired_meters)
+
+
+def _get_start_ms(change: ProposedChange) -> int:
+    return change.start_ms if isinstance(change, Upgrade) else 0
+
+
+def _record_meter_exchanges(state: State, block: BlockInput) -> State:
+    members, accounts = state.roster.members, state.accounts
+    keys = accounts.unproven_keys
+    if accounts.metering.service_count != sum(members.service_counts.values()):
+        for number in range(len(accounts.metering.meters)):
+            meter = accounts.metering.meters[members.get_meter_index(number)]
+            if meter.service_count != members.service_counts.get(number, 0):
+                keys += () if meter.card.key in members.used_keys else (meter.card.key,)
+                exchange = TimedMeterExchange(
+                    number, meter.card, meter.service_count, meter.service_height, meter.service_time_ms
+                )
+                state = _extend_roster(state, exchange, block)
+    keys = tuple(key for key in keys if not _has_signed_reading(accounts, key))
+    return (
+        state
+        if keys == accounts.unproven_keys
+        else replace(state, accounts=replace(accounts, unproven_keys=keys))
+    )
+
+
+def _has_signed_reading(accounts: Accounts, key: PublicKey) -> bool:
+    return key in accounts.metering.meter_by_key and bool(
+        accounts.metering.table[accounts.metering.meter_by_key[key], LINK_COUNT]
+    )
+
+
+def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
+    previous = state.roster
+    state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), change, block)
+    match change:
+        case SiteJoin():
+            state = add_site(state, change.card)
+        case GridReplacement():
+            state = add_site(state, change.card)
+            # The successor's agent asks for a solve once it runs.
+            for site in previous.topology.grid_sites[-1:]:
+                state = _stop_trading(transfer_connection(state, site, len(previous.sites)), site)
+        case FeederAddition():
+            state = add_feeder(state, block.time_ms)
+        case FeederLimits():
+            state = replace(state, is_solve_requested=True)
+        case SiteExit():
+            state = replace(_stop_trading(state, change.site), is_solve_requested=True)
+        case SeatReplacement():
+            flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
+            state = replace(state, flagged_validators=flagged)
+        case ConnectionIncrease() if (index := previous.members.find_site(change.card.site_id)) is not None:
+            state = _replace_standing(
+                state, index, replace(state.standings[index], bounds=change.card.bounds)
+            )
+        case KeyReplacement() if change.revoked_key in previous.bidding_keys:
+            # The revoked key may have signed any bounds, fallback and tariff.
+            site = previous.bidding_keys.index(change.revoked_key)
+            state = _reset_standing(state, site, state.roster.sites[site].bounds)
+            tariffs = {grid: tariff for grid, tariff in state.accounts.tariffs.items() if grid != site}
+            state = replace(state, accounts=replace(state.accounts, tariffs=tariffs))
+    return state
+
+
+def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
+    """A meter that only claimed one of `keys` stays silent until its next exchange."""
+    accounts = state.accounts
+    if not (released_keys := state.roster.members.exchanged_keys.intersection(keys)):
+        return state
+    meters = tuple(
+        replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))
+        if meter.card.key in released_keys
+        else meter
+        for meter in accounts.metering.meters
+    )
+    unproven_keys = tuple(key for key in accounts.unproven_keys if key not in released_keys)
+    return replace(
+        state,
+        accounts=replace(
+            accounts, metering=replace_meters(accounts.metering, meters), unproven_keys=unproven_keys
+        ),
+    )
+
+
+def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
+    changes = (*state.roster.members.changes, AppliedChange(block.height, block.time_ms, change))
+    return replace(state, roster=Roster(state.roster.genesis, changes))
+
+
+def _stop_trading(state: State, site: int) -> State:
+    """The next solve holds the site at 0, and so sells any positions that it has."""
+    return _reset_standing(state, site, (Bounds(0, 0), Bounds(0, 0)))
+
+
+def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:
+    is_expected = state.is_site_expected & (np.arange(len(state.standings)) != site)
+    return replace(_replace_standing(state, site, SiteDeclarations(bounds)), is_site_expected=is_expected)
+
+
+def _replace_standing(state: State, site: int, standing: SiteDeclarations) -> State:
+    return replace(state, standings=(*state.standings[:site], standing, *state.standings[site + 1 :]))

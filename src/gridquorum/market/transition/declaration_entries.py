@@ -1,0 +1,115 @@
+"""Applies the entries that are neither bids nor readings: declarations, restrictions and notices."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from msgspec import structs
+
+from gridquorum.market.core.block import Findings, IndexedEntry
+from gridquorum.market.membership.declarations import Declaration, apply_declaration, limit_request_rate
+from gridquorum.market.solve.withdrawals import withdraw_bids
+from gridquorum.market.state import State
+from gridquorum.market.topology.feeder_limits import compute_feeder_limits
+from gridquorum.market.topology.restrictions import apply_restriction, is_signed_by_owner
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.outcome import Flag, Reason
+from gridquorum.protocol.payloads import FeederRestriction, Rejoin, SolveRequest, VoteEvidence
+
+# Older nonces are forgotten; committing one again is harmless.
+MAX_REJOIN_COUNT: Final = 256
+
+
+def apply_declarations(
+    state: State, entries: Sequence[IndexedEntry], findings: Findings, time_ms: int
+) -> State:
+    if not entries:
+        return state
+    standings = list(state.standings)
+    for index, entry in entries:
+        payload, site = entry.payload, state.roster.get_site(entry.public_key)
+        reason = _find_key_error(state, entry)
+        if reason is None and isinstance(payload, Declaration):
+            site = payload.site
+            standings[site], reason = apply_declaration(
+                standings[site], state.roster.sites[site], entry, payload
+            )
+            if reason == Reason.OUT_OF_BOUNDS:
+                findings.flag(site, reason)
+            elif reason is None and isinstance(payload, SolveRequest):
+                standings[site], reason = limit_request_rate(standings[site], time_ms, payload.is_urgent)
+                state = _expect_site(state, site)
+                state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
+                if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:
+                    solve = withdraw_bids(state.solve, time_ms, state.roster.parameters)
+                    state = structs.replace(state, solve=solve)
+        elif reason is None and isinstance(payload, FeederRestriction):
+            state, reason = _restrict_feeder(state, payload, time_ms)
+        elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
+            reason = _find_notice_error(state, payload)
+            if reason is None:
+                state = _apply_notice(state, payload, findings)
+        if reason is not None:
+            findings.reject(index, site, reason)
+    return structs.replace(state, standings=tuple(standings))
+
+
+def is_declaration_pending(state: State, entry: Entry) -> bool:
+    payload = entry.payload
+    if _find_key_error(state, entry) is not None:
+        return False
+    return not isinstance(payload, Rejoin | VoteEvidence) or _find_notice_error(state, payload) is None
+
+
+def _expect_site(state: State, site: int) -> State:
+    """A site that asks for a solve is back, and gets its grace period even if it missed the last one."""
+    is_expected = state.is_site_expected.copy()
+    is_expected[site] = True
+    return structs.replace(state, is_site_expected=is_expected)
+
+
+def _find_key_error(state: State, entry: Entry) -> Reason | None:
+    payload, roster = entry.payload, state.roster
+    if isinstance(payload, Declaration):
+        is_authorized = roster.is_bidding_key(payload.site, entry.public_key)
+    elif isinstance(payload, FeederRestriction):
+        is_authorized = is_signed_by_owner(roster.members, entry.public_key, payload)
+    elif isinstance(payload, Rejoin):
+        cards = roster.committee.cards
+        is_authorized = (
+            payload.validator < len(cards) and cards[payload.validator].signing_key == entry.public_key
+        )
+    else:
+        # Evidence proves itself, so anyone may submit it.
+        is_authorized = isinstance(payload, VoteEvidence)
+    return None if is_authorized else Reason.WRONG_KEY
+
+
+def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> tuple[State, Reason | None]:
+    """Ask for a solve if a limit of the latest plan changes."""
+    members = state.roster.members
+    restrictions, reason = apply_restriction(members, state.restrictions, payload, time_ms)
+    old_w, new_w = (
+        compute_feeder_limits(members, item, payload.feeder, state.rolled_interval)
+        for item in (state.restrictions, restrictions)
+    )
+    is_requested = state.is_solve_requested or bool((old_w != new_w).any())
+    return structs.replace(state, restrictions=restrictions, is_solve_requested=is_requested), reason
+
+
+def _find_notice_error(state: State, notice: Rejoin | VoteEvidence) -> Reason | None:
+    if isinstance(notice, Rejoin):
+        return Reason.DUPLICATE if (notice.validator, notice.nonce) in state.rejoins else None
+    if notice.first.signer in state.flagged_validators:
+        return Reason.REPLAY
+    votes = (notice.first, notice.second)
+    if notice.first.conflicts_with(notice.second) and all(map(state.roster.committee.is_vote_valid, votes)):
+        return None
+    return Reason.INVALID_EVIDENCE
+
+
+def _apply_notice(state: State, notice: Rejoin | VoteEvidence, findings: Findings) -> State:
+    if isinstance(notice, Rejoin):
+        rejoins = (*state.rejoins, (notice.validator, notice.nonce))
+        return structs.replace(state, rejoins=rejoins[-MAX_REJOIN_COUNT:])
+    findings.flags.append(Flag(None, "vote_equivocation", notice.first.signer))
+    return structs.replace(state, flagged_validators=(*state.flagged_validators, notice.first.signer))
