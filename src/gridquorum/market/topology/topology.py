@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import MARKET_COUNT
 
 
 class Topology:
@@ -15,6 +17,10 @@ class Topology:
         self.meter_cards = members.list_meters()
         feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(members.feeders)}
         self.site_feeders = tuple(feeder_indexes.get(site.feeder) for site in sites)
+        # No card names a parent yet, or a feeder for each market.
+        self.tree = FeederTree(
+            [None] * len(members.feeders), [(feeder,) * MARKET_COUNT for feeder in self.site_feeders]
+        )
         self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in members.feeders)
         for site, feeder in enumerate(self.site_feeders):
             if feeder is not None:
