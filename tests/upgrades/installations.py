@@ -14,11 +14,20 @@ import venv
 import zipfile
 from pathlib import Path
 
-from gridquorum.protocol.rules import RULES_VERSION
+from gridquorum.protocol.rules import RELEASE_BY_RULES_VERSION, RULES_VERSION
 
 ROOT = Path(__file__).parents[2]
-COMMIT_BY_RELEASE = {"0.1.0": "8a07f2c", "0.2.0": "d90ddc8"}
+COMMIT_BY_RELEASE = {"0.1.0": "8a07f2c", "0.2.0": "d90ddc8", "0.3.0": "67cba790"}
+PREVIOUS_RELEASE = RELEASE_BY_RULES_VERSION[RULES_VERSION - 1]
+# Any other release upgrades through the ones after it.
+DIRECTLY_UPGRADABLE_RELEASES = ("0.1.0", PREVIOUS_RELEASE)
 NEXT_RELEASE = "99.0.0"
+KERNEL_CACHE_DIRECTORY = ROOT / ".pytest_cache/release-kernels"
+COMPILE_SCRIPT = """
+import gridquorum.site.agent_core, gridquorum.validator.hosting.process
+from gridquorum.kernels import load_kernels
+load_kernels()
+"""
 
 
 def create_environment(directory):
@@ -40,9 +49,20 @@ def install_release(release, directory):
     command = [sys.executable, "-m", "hatchling", "build", "-t", "wheel"]
     subprocess.run(command, cwd=source, check=True, capture_output=True)
     with zipfile.ZipFile(*source.glob("dist/*.whl")) as wheel:
-        wheel.extractall(create_environment(directory))
+        wheel.extractall(packages := create_environment(directory))
     shutil.rmtree(source)
+    if (kernels := packages / "gridquorum/kernels").exists():
+        share_kernel_cache(directory, kernels / "__pycache__", KERNEL_CACHE_DIRECTORY / commit)
     return directory
+
+
+def share_kernel_cache(installation, link_path, cache_directory):
+    """Compile a release's kernels once for all of its installations, and before any timeout starts."""
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    link_path.symlink_to(cache_directory)
+    if not (marker_path := cache_directory / "complete").exists():
+        subprocess.run([installation / "bin/python", "-I", "-c", COMPILE_SCRIPT], check=True)
+        marker_path.touch()
 
 
 def install_checkout(directory):
@@ -78,3 +98,9 @@ def install_next_release(directory):
         assert count == 1, f"{name} no longer has {pattern}"
         (package / name).write_text(text)
     return directory
+
+
+def approve_upgrade(installation, configs, finalized_count):
+    """End a stopped ledger with an upgrade, which the first `finalized_count` validators finalize."""
+    script = ROOT / "tests/fixtures/approval_script.py"
+    subprocess.run([installation / "bin/python", "-I", script, str(finalized_count), *configs], check=True)

@@ -1,7 +1,7 @@
 """Takes a running district from an earlier release to this one, and on to an invented next one.
 
 In both upgrades the last validator is down, and validator 1 is killed midway. Run it at full size as
-`python -m tests.upgrades.rehearsal DIRECTORY --sites 400 --validators 31 --release 0.2.0`.
+`python -m tests.upgrades.rehearsal DIRECTORY --sites 400 --validators 31 --release 0.3.0`.
 """
 
 import argparse
@@ -258,7 +258,11 @@ def main():
     parser.add_argument("--sites", type=int, default=400)
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--meter-period-s", type=float, default=10)
-    parser.add_argument("--release", choices=installations.COMMIT_BY_RELEASE, default="0.2.0")
+    parser.add_argument(
+        "--release",
+        choices=installations.DIRECTLY_UPGRADABLE_RELEASES,
+        default=installations.PREVIOUS_RELEASE,
+    )
     arguments, start_s = parser.parse_args(), time.monotonic()
 
     def log(text):

@@ -1,13 +1,13 @@
 import pytest
 
 from tests.upgrades.district import LiveDistrict
-from tests.upgrades.installations import COMMIT_BY_RELEASE
+from tests.upgrades.installations import DIRECTLY_UPGRADABLE_RELEASES
 from tests.upgrades.rehearsal import KILLED, Rehearsal
 
 pytestmark = pytest.mark.district
 
 
-@pytest.mark.parametrize("release", COMMIT_BY_RELEASE)
+@pytest.mark.parametrize("release", DIRECTLY_UPGRADABLE_RELEASES)
 def test_running_district_upgrades_twice(tmp_path, release):
     (root := tmp_path / "district").mkdir()
     with LiveDistrict(root, site_count=3, validator_count=4, agent_process_count=3) as district:

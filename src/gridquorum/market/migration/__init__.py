@@ -14,6 +14,7 @@ from gridquorum.protocol.merkle import derive_salt
 _MIGRATION_BY_RULES_VERSION: Final[dict[int, Callable[[Genesis, bytes], State]]] = {
     1: from_rules_1.migrate_state,
     2: from_rules_2.migrate_state,
+    3: lambda genesis, data: decode_snapshot(genesis, data, State),
 }
 
 

@@ -28,7 +28,6 @@ from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
 from gridquorum.validator.hosting.copy_detection import MARKER_NAME, MarkerUpdater, is_directory_copied
-from gridquorum.validator.hosting.early_switch import resume_earlier_release
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 from gridquorum.validator.hosting.upgrade_watcher import (
@@ -262,7 +261,6 @@ async def run_validator(setup: ValidatorSetup) -> None:
         start_next_release(setup.data_directory)
     try:
         with explain_storage_errors(setup.data_directory):
-            await resume_earlier_release(setup.data_directory)
             await ValidatorService(setup).run()
     except SwitchDue:
         start_next_release(setup.data_directory)

@@ -14,15 +14,13 @@ from gridquorum.kernels import load_kernels
 from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.rules import RULES_VERSION, describe_rules
+from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION, describe_rules
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import LedgerReader, MissingBlock
 from gridquorum.storage.snapshots import list_snapshot_heights, read_state
 from gridquorum.validator.execution import restore_checkpoint
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
-# Exists once this release has opened the data directory after the prepared switch.
-OPENED_NAME: Final = "upgrade-opened"
 _FILE_NAME: Final = "upgrade.json"
 _KIND: Final = "upgrade"
 
@@ -71,7 +69,6 @@ def prepare_upgrade(data_directory: Path, genesis: Genesis, earlier_directory: P
         write_prepared_upgrade(
             data_directory, PreparedUpgrade(earlier, inspect_installation(Path(sys.prefix)))
         )
-        (data_directory / OPENED_NAME).unlink(missing_ok=True)
     return height
 
 
@@ -95,6 +92,12 @@ def _rehearse_migration(data_directory: Path, genesis: Genesis, installation: In
                     f"{data_directory}: the ledger has {describe_rules(version)}, but --from is release "
                     f"{installation.name}; pass the release that the validator runs"
                 )
+        # An approved upgrade names the next rules version. Only the first rules end without an approval.
+        if installation.rules_version not in (FIRST_RULES_VERSION, RULES_VERSION - 1):
+            raise InputError(
+                f"{data_directory}: release {installation.name} upgrades only to "
+                f"{describe_rules(installation.rules_version + 1)}; upgrade the district to that first"
+            )
         start = max(
             (height for height, data in states.items() if data and height <= reader.height), default=0
         )
