@@ -1,0 +1,71 @@
+"""Tampering opens a case that holds money, until a ruling says who pays."""
+
+import pytest
+from pytest import approx
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Dispute, Verdict
+from gridquorum.simulation.events import SiteAttack
+from tests.market_scenarios.sites import IMPORT_PRICE, create_generator, create_grid, create_load, create_site
+
+
+def run_theft(start_district):
+    """For two hours the thief's meter shows half of its 600 kW."""
+    district = start_district(
+        create_grid(3000),
+        create_site("thief", create_load(600), feeder="east"),
+        create_site("office", create_load(200), feeder="east"),
+        create_site("depot", create_load(400), feeder="west"),
+    )
+    district.run_until(30)
+    district.start_event(SiteAttack, "thief", mode="meter_scale", magnitude=0.5, duration_minutes=120)
+    district.run_until(170)
+    return district, district.list_cases()
+
+
+def test_liable_site_pays_for_the_stolen_energy(start_district):
+    district, cases = run_theft(start_district)
+    for case in cases:
+        district.rule_on_case(case, Verdict.SITE_LIABLE, "thief", penalty=50)
+    district.run_until(200)
+    assert district.outcome.open_case_count == 0
+    assert district.sum_lines("thief", LineKind.PENALTY) == approx(50 * len(cases))
+    hours = len(district.bills) / 4
+    assert district.sum_lines("thief") >= IMPORT_PRICE * 600 * hours + 40
+    assert district.sum_lines("depot") <= IMPORT_PRICE * 400 * hours * 1.01
+
+
+def test_dismissed_gap_is_shared_by_its_feeder(start_district):
+    district, cases = run_theft(start_district)
+    district.submit(Dispute(cases[0], "The meter is sealed."), district.get_site_keys("thief").owner)
+    for case in cases:
+        district.rule_on_case(case, Verdict.DISMISSED)
+    district.run_until(200)
+    assert district.outcome.open_case_count == 0
+    assert district.bills[-1]["thief"].held_micros == 0
+    shares = [district.sum_lines(site_id, LineKind.FEEDER_LOSS) for site_id in ("thief", "office", "depot")]
+    assert min(shares[:2]) > 0.3 * sum(shares) > 0
+    assert shares[2] == approx(0, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    ("mode", "rule"),
+    [("meter_rollback", "meter_rollback"), ("meter_forge", "meter_forgery")],
+    ids=["rollback", "forgery"],
+)
+def test_tampering_holds_earnings_until_the_ruling(start_district, mode, rule):
+    district = start_district(
+        create_grid(1000),
+        create_site("works", create_load(600), feeder="east"),
+        create_site("engine", create_generator(400, 0.1), feeder="east"),
+    )
+    district.run_until(20)
+    district.start_event(SiteAttack, "engine", mode=mode, duration_minutes=20)
+    district.run_until(80)
+    assert ("engine", rule) in district.list_flags()
+    assert district.bills[-1]["engine"].held_micros > 0
+    for case in district.list_cases():
+        district.rule_on_case(case, Verdict.DISMISSED)
+    district.run_until(110)
+    assert district.bills[-1]["engine"].held_micros == 0
+    assert district.sum_lines("engine", LineKind.HELD) == 0
