@@ -9,6 +9,7 @@ Each report ended by itself, but its remedy sends the operator to the firewall.
 **Cause.** By reading the code: `PortProbe._probe_peer` treats a handshake of over 3 s as a wrong address if that peer has sent
 a frame in the last 0.4 s. A starved peer still sends some. The result stays until the next probe, and none runs during a round.
 
-**Still open.** It was found just before the release, and no fix was tried. A timeout after the TCP connection has opened could be retried with a longer limit.
+**Fix.** `connect` now tells a port that never opens from a handshake that times out. After the latter, a peer that still sends frames is probed again with the 10 s that a site
+allows. A port that opens and then stays silent is still reported, since no site could use it. See [round-trip-timeouts.md](round-trip-timeouts.md).
 
-**Test.** `tests/simulator/test_port_probe.py`, whose slow handshake is expected to fail.
+**Test.** `tests/simulator/test_port_probe.py`, on a real listener whose handshake is prompt, slow or absent.

@@ -21,6 +21,8 @@ KEY = SigningKey(bytes(32))
 
 
 class RecordingConnection:
+    round_trip_s = 0.0
+
     def __init__(self):
         self._entries = []
 

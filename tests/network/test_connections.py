@@ -16,7 +16,7 @@ from gridquorum.network import Dialer, HandshakeError, connect, handshake
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
 from gridquorum.network.dialer import DialedConnection
-from gridquorum.network.tcp import CONNECT_TIMEOUT_S, LossMonitor
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError, SafetyError
 from gridquorum.protocol.genesis import ValidatorCard
@@ -329,7 +329,7 @@ async def test_dialer_outlasts_a_slow_lookup_and_an_address_that_never_answers(m
     ):
 
         async def resolve_slowly(host, port, **options):
-            await asyncio.sleep(CONNECT_TIMEOUT_S + 0.1)
+            await asyncio.sleep(MAX_ROUND_TRIP_S + 0.1)
             return [(socket.AF_INET, 0, 0, "", (address, port)) for address in ("127.0.0.2", "127.0.0.1")]
 
         monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_slowly)

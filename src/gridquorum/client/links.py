@@ -3,10 +3,11 @@
 import logging
 import random
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from typing import Final, Protocol
 
 from gridquorum.network import Connection, ConnectionLimits, Dialer, SystemClock
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.encoding import PublicKey, get_decoder
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -29,7 +30,7 @@ SITES_PER_KEEPALIVE_SECOND: Final = 1000
 RELAY_REDIAL_WINDOW_S: Final = 0.6
 STANDBY_REDIAL_WINDOW_S: Final = 4.5
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
-ISOLATED_TIMEOUT_MS: Final = 3_000
+ISOLATED_TIMEOUT_MS: Final = 1000 * MAX_ROUND_TRIP_S
 
 _logger: Final = logging.getLogger(__name__)
 _decode_message: Final = get_decoder(ServerMessage)
@@ -42,6 +43,11 @@ def create_validator_order(validator_count: int, key: PublicKey, first_validator
         order.remove(first_validator)
         order.insert(0, first_validator)
     return order
+
+
+def get_round_trip_s(connections: Iterable[Connection]) -> float:
+    """Return the shortest, which a faulty validator cannot inflate while an honest one is connected."""
+    return min((connection.round_trip_s for connection in connections), default=0.0)
 
 
 class LinkHandler(Protocol):
@@ -121,14 +127,15 @@ class Links:
         """
         now_ms = self._clock.get_monotonic_ms()
         kept: list[int] = []
-        timeout_ms = UNREACHABLE_TIMEOUT_MS
+        timeout_ms: float = UNREACHABLE_TIMEOUT_MS
         if not self.connections:
             # The default relay stays a candidate, so that sites spread evenly after an outage.
             kept, timeout_ms = self._initial_order[: min(self.candidate_count - 1, 1)], ISOLATED_TIMEOUT_MS
         for validator, since_ms in list(self._unreachable_since_ms.items()):
+            opening_ms = 1000 * self._dialers[validator].opening_duration_s
             if validator in kept:
                 self._unreachable_since_ms[validator] = now_ms
-            elif now_ms - since_ms > timeout_ms * self._get_keepalive_s():
+            elif now_ms - since_ms > timeout_ms * self._get_keepalive_s() + opening_ms:
                 self._move(validator, len(self.order))
 
     def add_connection(self, validator: int, connection: Connection) -> None:

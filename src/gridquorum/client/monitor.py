@@ -4,11 +4,12 @@ import asyncio
 import logging
 import random
 import statistics
+from collections import Counter
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from gridquorum.client.reader import KeyRefusedError, Reader
+from gridquorum.client.reader import KeyRefusedError, Reader, ReadTimeoutError
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
@@ -52,7 +53,8 @@ class DistrictMonitor:
         # The local clock minus the monotonic clock at the latest poll.
         self._polled_offset_ms = float("inf")
         self._district_problems: list[Problem] = []
-        self._refusing_validators: set[int] = set()
+        # Of the validators whose latest poll has failed.
+        self._error_types: dict[int, type[ReadError]] = {}
         self._poll_count = 0
 
     @property
@@ -117,15 +119,14 @@ class DistrictMonitor:
         return self._local.get_time_ms() - self.get_monotonic_ms()
 
     async def _read_sample(self, reader: Reader, validator: int) -> _Sample | None:
-        self._refusing_validators.discard(validator)
+        self._error_types.pop(validator, None)
         try:
             # The handshake's round trips would shift the estimate of the validator's clock.
             await reader.open_connection(validator)
             start_ms = self.get_monotonic_ms()
             report = await reader.read_status(validator)
         except ReadError as error:
-            if isinstance(error, KeyRefusedError):
-                self._refusing_validators.add(validator)
+            self._error_types[validator] = type(error)
             return None
         error_ms = (self.get_monotonic_ms() - start_ms) / 2
         return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger)
@@ -140,7 +141,10 @@ class DistrictMonitor:
     def _apply_samples(self, samples: list[_Sample]) -> None:
         committee = self.verifier.committee
         statuses = [sample.ledger for sample in samples]
-        self._district_problems = diagnose_district(statuses, committee, len(self._refusing_validators))
+        error_counts = Counter(self._error_types.values())
+        self._district_problems = diagnose_district(
+            statuses, committee, error_counts[KeyRefusedError], error_counts[ReadTimeoutError]
+        )
         district_ms, error_ms = self._district_offset_ms, 0.0
         if len(samples) >= committee.quorum:
             district_ms = statistics.median_low(sample.offset_ms for sample in samples)

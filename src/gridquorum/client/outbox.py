@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import Final, NamedTuple
 
+from gridquorum.client.links import get_round_trip_s
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network import Connection
 from gridquorum.protocol.blocks import Header
@@ -252,7 +253,7 @@ class Outbox:
             deferral_s = (
                 compute_deferral_ms(self._get_site_count()) / 1000 * (0.5 if stream.timeout_count else 1.5)
             )
-            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + deferral_s
+            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + deferral_s + get_round_trip_s(connections)
             stream.timer = self._loop.call_later(timeout_s, self._handle_timeout, stream)
 
     def _handle_timeout(self, stream: _Stream) -> None:

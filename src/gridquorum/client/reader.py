@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Final, TypeVar
 
@@ -10,7 +11,7 @@ from msgspec import Struct
 
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError, VerifyingReader
-from gridquorum.network import Connection, ConnectionLimits, HandshakeError, connect
+from gridquorum.network import Connection, ConnectionLimits, ConnectTimeoutError, HandshakeError, connect
 from gridquorum.protocol.client_messages import (
     Query,
     Read,
@@ -30,9 +31,11 @@ READ_LIMITS: Final = ConnectionLimits(
     frames_per_second=16_384,
     max_send_buffer_size=1 << 20,
 )
+# Both apply to an answer, and to each step of a handshake. The link's round trips come on top.
 READ_TIMEOUT_S: Final = 5.0
-# For each round trip of a status request, of which the handshake takes four.
 STATUS_TIMEOUT_S: Final = 2.0
+# TCP's slow start delivers about 200 kB in this many round trips.
+ANSWER_ROUND_TRIP_COUNT: Final = 4
 MAX_STATUS_BYTES: Final = 256 << 10
 # Holds the longest proof and all handovers, or the documents of a few thousand sites.
 MAX_BASE_ANSWER_BYTES: Final = 16 << 20
@@ -58,6 +61,22 @@ class KeyRefusedError(ReadError):
     """The validator runs, and has refused the reader's key in the handshake."""
 
 
+class ReadTimeoutError(ReadError):
+    """The validator has neither answered nor refused the connection."""
+
+
+@contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except HandshakeError as error:
+        raise (KeyRefusedError if error.is_key_refused else ReadError)(str(error)) from error
+    except (ConnectTimeoutError, TimeoutError) as error:
+        raise ReadTimeoutError(str(error) or "timed out") from error
+    except (DecodeError, OSError) as error:
+        raise ReadError(str(error)) from error
+
+
 class Reader(VerifyingReader):
     def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
         super().__init__(verifier, key.public_key)
@@ -66,27 +85,14 @@ class Reader(VerifyingReader):
 
     async def open_connection(self, validator: int) -> None:
         """Do nothing if it is open. A paused validator times out soon, and a distant one does not."""
-
-        def restart_timeout() -> None:
-            if not timeout.expired():
-                timeout.reschedule(asyncio.get_running_loop().time() + STATUS_TIMEOUT_S)
-
-        try:
-            async with asyncio.timeout(STATUS_TIMEOUT_S) as timeout:
-                await self._open_session(validator, restart_timeout)
-        except HandshakeError as error:
-            raise (KeyRefusedError if error.is_key_refused else ReadError)(str(error)) from error
-        except OSError as error:
-            raise ReadError(str(error) or "timed out") from error
+        with _convert_errors():
+            await self._open_session(validator, STATUS_TIMEOUT_S)
 
     async def read_status(self, validator: int) -> StatusReport:
         """Read what a validator claims about itself. One that is catching up admits no clients."""
-        await self.open_connection(validator)
-        try:
-            async with asyncio.timeout(STATUS_TIMEOUT_S):
-                return await self._ask(validator, StatusRequest, StatusReport, MAX_STATUS_BYTES)
-        except (DecodeError, HandshakeError, OSError) as error:
-            raise ReadError(str(error) or "timed out") from error
+        timeout_s = min(STATUS_TIMEOUT_S, self._timeout_s)
+        with _convert_errors():
+            return await self._ask(validator, StatusRequest, StatusReport, MAX_STATUS_BYTES, timeout_s)
 
     def close(self) -> None:
         for session in self._sessions.values():
@@ -97,7 +103,8 @@ class Reader(VerifyingReader):
         max_bytes = min(
             MAX_BASE_ANSWER_BYTES + MAX_ANSWER_BYTES_PER_SITE * site_count, READ_LIMITS.max_frame_size
         )
-        return await self._ask(validator, partial(Read, query=query, height=height), ReadResult, max_bytes)
+        create_request = partial(Read, query=query, height=height)
+        return await self._ask(validator, create_request, ReadResult, max_bytes, self._timeout_s)
 
     async def _ask(
         self,
@@ -105,26 +112,34 @@ class Reader(VerifyingReader):
         create_request: Callable[[int], Read | StatusRequest],
         answer_type: type[AnswerT],
         max_answer_bytes: int,
+        timeout_s: float,
     ) -> AnswerT:
-        async with asyncio.timeout(self._timeout_s):
-            session = await self._open_session(validator)
+        session = await self._open_session(validator, timeout_s)
+        round_trip_s = session.connection.round_trip_s if session.connection else 0.0
+        async with asyncio.timeout(timeout_s + ANSWER_ROUND_TRIP_COUNT * round_trip_s):
             answer = await session.request(create_request, max_answer_bytes)
         if not isinstance(answer, answer_type):
             raise DecodeError(f"it answered with a {type(answer).__name__}, expected {answer_type.__name__}")
         return answer
 
-    async def _open_session(
-        self, validator: int, on_round_trip: Callable[[], object] = bool
-    ) -> "ReadSession":
+    async def _open_session(self, validator: int, timeout_s: float) -> "ReadSession":
         district, session = self._verifier.genesis.fingerprint, self._sessions[validator]
+        failure = session.connect_failure
         async with session.connect_lock:
+            # Reads that have waited for one attempt share its failure, so that their timeouts do not add up.
+            if session.connect_failure is not failure and session.connect_failure is not None:
+                raise session.connect_failure
             card = self._verifier.committee.cards[validator]
             # A replaced validator may still run.
             if session.connection is not None and session.connection.remote_key != card.tls_key:
                 session.close()
                 session = self._sessions[validator] = ReadSession()
             if session.connection is None:
-                await connect(card, self._key, district, READ_LIMITS, session, on_round_trip)
+                try:
+                    await connect(card, self._key, district, READ_LIMITS, session, timeout_s)
+                except ConnectTimeoutError as error:
+                    session.connect_failure = error
+                    raise
         return session
 
 
@@ -134,6 +149,7 @@ class ReadSession:
     def __init__(self) -> None:
         self.connection: Connection | None = None
         self.connect_lock = asyncio.Lock()
+        self.connect_failure: ConnectTimeoutError | None = None
         self._request_count = 0
         self._answers: dict[int, asyncio.Future[ReadResult | StatusReport]] = {}
         # By unanswered request of this connection.

@@ -70,6 +70,8 @@ class ReturnPolicy:
 class RelayMonitor:
     def __init__(self, candidate_count: int) -> None:
         self._candidate_count = candidate_count
+        # Of the site's own link. No sooner can a request show that a bid has been heard.
+        self.round_trip_ms = 0.0
         # Since the site last had RECOVERY_ROUND_COUNT timely rounds.
         self._change_count = 0
         self._round_id: RoundId = (-1, 0)
@@ -150,7 +152,7 @@ class RelayMonitor:
                 bid.next_request_round = round_number
         if not bids or (first_round := bids[0].next_request_round) is None:
             return False
-        is_old = arrival_ms - bids[0].sent_ms >= MIN_LOSS_TIMEOUT_MS
+        is_old = arrival_ms - bids[0].sent_ms >= MIN_LOSS_TIMEOUT_MS + self.round_trip_ms
         return is_old and round_number >= first_round + LOSS_ROUND_COUNT
 
     def _judge_failure(self, now_ms: float) -> RelayAction:

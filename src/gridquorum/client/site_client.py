@@ -14,6 +14,7 @@ from collections.abc import Callable, Container, Iterable
 from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
+from gridquorum.client.links import get_round_trip_s
 from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
@@ -124,6 +125,7 @@ class SiteClient(Client):
         super().close()
 
     def handle_connect(self, validator: int) -> None:
+        self._monitor.round_trip_ms = 1000 * get_round_trip_s(self.links.connections.values())
         self._update_subscriptions()
         if self._requested_solve == self._seen_solve >= 0:
             self._send_frame(encode(RowRequest(self._requested_solve)), [validator])
@@ -210,6 +212,7 @@ class SiteClient(Client):
             if self._row_timer is not None:
                 self._row_timer.cancel()
             timeout_ms = ROW_TIMEOUT_MS + ROW_TIMEOUT_MS_PER_SITE * self.verifier.site_count
+            timeout_ms += self._monitor.round_trip_ms
             self._row_timer = self._loop.call_later(timeout_ms / 1000, self._handle_row_timeout)
 
     def _handle_row_timeout(self) -> None:

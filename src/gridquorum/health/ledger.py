@@ -7,6 +7,7 @@ from typing import Final
 from gridquorum.config.times import format_time
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.outcome import FailureCause, SolveEnd
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS, MINUTE_MS
@@ -40,15 +41,20 @@ def diagnose_ledger(status: LedgerStatus) -> list[Problem]:
 
 
 def diagnose_district(
-    statuses: Collection[LedgerStatus], committee: Committee, refusal_count: int = 0
+    statuses: Collection[LedgerStatus], committee: Committee, refusal_count: int = 0, timeout_count: int = 0
 ) -> list[Problem]:
-    """`statuses` are those of all validators that answer a client. `refusal_count` others refuse its key."""
+    """`statuses` are those of all validators that answer a client. Others refuse its key, or time out."""
     status = merge_statuses(statuses, committee.max_faulty)
     problems = diagnose_ledger(status) if status else []
     if len(statuses) < committee.quorum:
         if refusal_count > committee.max_faulty:
             problems.append(Problem.from_code(ProblemCode.KEY_REFUSED))
         cause = f"only {len(statuses)} validators answer, and a quorum is {committee.quorum}"
+        if timeout_count:
+            cause += (
+                f"; {timeout_count} timed out, so they are paused, or the link to them is down, filtered, "
+                f"or has a round trip of {MAX_ROUND_TRIP_S:g} s or more"
+            )
         problems.append(Problem(ProblemCode.NO_QUORUM, cause))
     return problems
 

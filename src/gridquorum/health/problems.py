@@ -70,7 +70,8 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.NO_QUORUM: (
         "too few validators are reachable",
-        "check that they run with the same genesis, and that firewalls pass the ports on their cards",
+        "check this machine's link, that they run with the same genesis, "
+        "and that firewalls pass the ports on their cards",
     ),
     ProblemCode.KEY_REFUSED: (
         "the validators refuse this service's key",

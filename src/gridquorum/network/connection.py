@@ -14,11 +14,12 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import StreamCompressor
 from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
-from gridquorum.network.tcp import LossMonitor, configure_socket
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor, configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
 HANDSHAKE_TIMEOUT_S: Final = 10.0
+HANDSHAKE_TIMEOUT_CAUSE: Final = "the handshake timed out"
 # Bytes that a listener receives before authentication, TLS records included.
 MAX_HANDSHAKE_SIZE: Final = 16 * 1024
 HANDSHAKE_LIMITS: Final = ConnectionLimits(
@@ -78,6 +79,10 @@ class TlsConnection(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
         self._handshake_input_s = self._loop.time()
         self._has_authenticated_frame = False
+        self.round_trip_s = MAX_ROUND_TRIP_S
+        self.handshake_timeout_s = HANDSHAKE_TIMEOUT_S
+        # Of the handshake's latest write, until its answer arrives.
+        self._unanswered_write_s: float | None = None
 
     def attach(self, remote_key: PublicKey, budget: ReceiveBudget, handler: Handler) -> None:
         """End the handshake and pass the connection to `handler`."""
@@ -85,8 +90,9 @@ class TlsConnection(asyncio.Protocol):
         self.remote_key, self._budget, self._handler = remote_key, budget, handler
         self.max_frame_size = budget.limits.max_frame_size
         self.max_send_buffer_size = budget.limits.max_send_buffer_size
-        if budget.limits.keepalive_s != HANDSHAKE_LIMITS.keepalive_s and not self._transport.is_closing():
-            configure_socket(self._transport.get_extra_info("socket"), budget.limits.keepalive_s)
+        if not self._transport.is_closing():
+            tcp_socket = self._transport.get_extra_info("socket")
+            configure_socket(tcp_socket, budget.limits.keepalive_s, self.round_trip_s)
         handler.handle_connect(self)
 
     def is_opening(self, max_silence_s: float) -> bool:
@@ -116,6 +122,8 @@ class TlsConnection(asyncio.Protocol):
     def send(self, frame: bytes, compressor: StreamCompressor | None = None, prefix_size: int = 0) -> None:
         if self._is_closed:
             return
+        if not self.remote_key:
+            self._unanswered_write_s = self._loop.time()
         self.traffic.sent_frame_bytes += len(frame)
         data = self._encoder.encode(frame, compressor, prefix_size)
         if self._is_corked:
@@ -163,9 +171,9 @@ class TlsConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
         self._transport.set_write_buffer_limits(high=0)
-        configure_socket(transport.get_extra_info("socket"), HANDSHAKE_LIMITS.keepalive_s)
+        configure_socket(transport.get_extra_info("socket"), HANDSHAKE_LIMITS.keepalive_s, self.round_trip_s)
         self._loss_monitor = LossMonitor(transport.get_extra_info("socket"))
-        self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "the handshake timed out")
+        self._timer = self._loop.call_later(self.handshake_timeout_s, self.close, HANDSHAKE_TIMEOUT_CAUSE)
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
@@ -179,7 +187,10 @@ class TlsConnection(asyncio.Protocol):
         if self.remote_key:
             self._process_input(len(data))
         else:
-            self._handshake_input_s = self._loop.time()
+            self._handshake_input_s = now_s = self._loop.time()
+            if self._unanswered_write_s is not None:
+                self.round_trip_s = min(self.round_trip_s, now_s - self._unanswered_write_s)
+                self._unanswered_write_s = None
             self._process_handshake_input()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -238,7 +249,9 @@ class TlsConnection(asyncio.Protocol):
         except ssl.SSLError as error:
             raise DecodeError(f"the TLS handshake failed: {error}") from error
         self._ciphertext = self._incoming.read()
-        self._transport.write(self._outgoing.read())
+        if flight := self._outgoing.read():
+            self._transport.write(flight)
+            self._unanswered_write_s = self._loop.time()
         if self._is_tls_up:
             self._handler.handle_connect(self)
 

@@ -6,10 +6,15 @@ import random
 from collections.abc import Callable
 from typing import Final
 
-from gridquorum.network.connection import ReceiveBudget, TlsConnection
+from gridquorum.network.connection import (
+    HANDSHAKE_TIMEOUT_CAUSE,
+    HANDSHAKE_TIMEOUT_S,
+    ReceiveBudget,
+    TlsConnection,
+)
 from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
 from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler
-from gridquorum.network.tcp import open_transport
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S, open_transport
 from gridquorum.network.tls import get_client_context, get_server_key
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.genesis import ValidatorCard
@@ -21,8 +26,18 @@ MAX_BACKOFF_S: Final = 0.8
 EARLY_REDIAL_COUNT: Final = 4
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
+# Of TLS, the challenge and the verdict. TCP takes one more.
+HANDSHAKE_ROUND_TRIP_COUNT: Final = 3
 
 _logger: Final = logging.getLogger(__name__)
+
+
+class ConnectTimeoutError(ConnectionError):
+    """The address has not answered in time."""
+
+
+class HandshakeTimeoutError(ConnectTimeoutError):
+    """The port is open, but the process behind it is paused, overloaded or no validator."""
 
 
 class DialedConnection(TlsConnection):
@@ -40,7 +55,6 @@ class DialedConnection(TlsConnection):
         self._card, self._key, self._district = card, key, district
         self._limits, self._final_handler = limits, handler
         self._has_responded = False
-        self.on_round_trip: Callable[[], object] = bool
         self.mismatch: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()
         self.closed = asyncio.Event()
@@ -50,8 +64,18 @@ class DialedConnection(TlsConnection):
         self.closed.set()
         super().connection_lost(exc)
 
+    async def wait_for_handshake(self, max_silence_s: float) -> None:
+        """Close the connection if the handshake gets no input for `max_silence_s`."""
+        while not self.handshake_ended.is_set():
+            try:
+                async with asyncio.timeout_at(self._handshake_input_s + max_silence_s):
+                    await self.handshake_ended.wait()
+            except TimeoutError:
+                if not (self.remote_key or self.is_opening(max_silence_s)):
+                    self.close(HANDSHAKE_TIMEOUT_CAUSE)
+                    return
+
     def handle_connect(self, connection: Connection) -> None:
-        self.on_round_trip()
         if (server_key := get_server_key(self.session)) != self._card.tls_key:
             actual = server_key.hex() if server_key else "not an Ed25519 key"
             self._reject(HandshakeError(f"its TLS key is {actual}, expected {self._card.tls_key.hex()}"))
@@ -59,7 +83,6 @@ class DialedConnection(TlsConnection):
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if not self._has_responded:
             self._has_responded = True
-            self.on_round_trip()
             try:
                 self.send(answer_challenge(frame, self._key, self._district, self._card.tls_key))
             except HandshakeError as error:
@@ -84,27 +107,31 @@ async def connect(
     district: Digest,
     limits: ConnectionLimits,
     handler: Handler,
-    on_round_trip: Callable[[], object] = bool,
-    on_open: Callable[[DialedConnection], object] = bool,
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+    on_open: Callable[[DialedConnection, float], object] = lambda *_: None,
 ) -> DialedConnection:
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError.
 
-    It takes four round trips, and calls `on_round_trip` after each but the last. `on_open` gets the
-    connection before its handshake.
+    Each step of the handshake may take `timeout_s` beyond the round trip that TCP took to connect.
+    `on_open` gets the connection before its handshake, and that round trip.
     """
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
-        transport = await open_transport(card.host, card.port)
+        transport, round_trip_s = await open_transport(card.host, card.port)
+    except TimeoutError as error:
+        cause = f"the connection attempt timed out after {MAX_ROUND_TRIP_S:g} s"
+        raise ConnectTimeoutError(f"{name}: {cause}") from error
     except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
-        raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
+        raise ConnectionError(f"{name}: {error}") from error
+    if transport.is_closing():
+        raise ConnectionError(f"{name}: the remote end closed the connection")
     connection = DialedConnection(card, key, district, limits, handler)
-    connection.on_round_trip = on_round_trip
-    on_round_trip()
+    connection.handshake_timeout_s += HANDSHAKE_ROUND_TRIP_COUNT * round_trip_s
     transport.set_protocol(connection)
     connection.connection_made(transport)
-    on_open(connection)
+    on_open(connection, round_trip_s)
     try:
-        await connection.handshake_ended.wait()
+        await connection.wait_for_handshake(timeout_s + round_trip_s)
     except asyncio.CancelledError:
         connection.close()
         raise
@@ -113,7 +140,9 @@ async def connect(
             f"{name}: {connection.close_cause}", mismatch.rules_version, mismatch.is_key_refused
         )
     if not connection.remote_key:
-        raise ConnectionError(f"{name}: {connection.close_cause}")
+        has_timed_out = connection.close_cause == HANDSHAKE_TIMEOUT_CAUSE
+        error_type = HandshakeTimeoutError if has_timed_out else ConnectionError
+        raise error_type(f"{name}: {connection.close_cause}")
     return connection
 
 
@@ -134,6 +163,8 @@ class Dialer:
         self._redial_window_s = limits.redial_window_s
         # Set from the start of the handshake on. It may have closed.
         self.connection: DialedConnection | None = None
+        # How long the four round trips of a new connection take, judging by TCP's latest one.
+        self.opening_duration_s = 0.0
         self._task = asyncio.get_running_loop().create_task(self._run())
         self._task.add_done_callback(_report_failure)
 
@@ -142,8 +173,9 @@ class Dialer:
         if self.connection is not None:
             self.connection.close()
 
-    def _set_connection(self, connection: DialedConnection) -> None:
+    def _set_connection(self, connection: DialedConnection, round_trip_s: float) -> None:
         self.connection = connection
+        self.opening_duration_s = (1 + HANDSHAKE_ROUND_TRIP_COUNT) * round_trip_s
 
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()

@@ -44,6 +44,9 @@ class Connection(Protocol):
     max_frame_size: int
     max_send_buffer_size: int
 
+    # The shortest of the handshake, and at most `tcp.MAX_ROUND_TRIP_S`. Add it to the timeout of an answer.
+    round_trip_s: float
+
     # Replace it to add up several connections.
     traffic: Traffic
 

@@ -6,12 +6,17 @@ import socket
 import struct
 import sys
 from contextlib import suppress
+from itertools import cycle
 from typing import Final
 
-# Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
-CONNECT_TIMEOUT_S: Final = 1.3
+# The slowest supported link. It also bounds how far a remote end can extend a timeout by answering slowly.
+MAX_ROUND_TRIP_S: Final = 3.0
+# Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a new attempt.
+CONNECT_INTERVAL_S: Final = 1.3
 # An idle connection gets this many probes, a second apart, before the kernel closes it.
 KEEPALIVE_PROBE_COUNT: Final = 3
+# A lost segment is acknowledged after a retransmission timeout of up to three round trips, and a fourth.
+ACKNOWLEDGEMENT_ROUND_TRIP_COUNT: Final = 4
 # A round's messages are single segments, so only the retransmission timer repairs a loss. Its default floor
 # is 200 ms, the time of several rounds. The kernel shortens its delay of acknowledgements to match.
 MIN_RETRANSMISSION_TIMEOUT_US: Final = 20_000
@@ -59,40 +64,70 @@ class LossMonitor:
         )
 
 
-async def open_transport(host: str, port: int) -> asyncio.Transport:
-    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s.
+async def open_transport(host: str, port: int) -> tuple[asyncio.Transport, float]:
+    """Return a connection and the seconds that it took to open. Raises TimeoutError or another OSError.
 
-    The caller sets the protocol, because uvloop closes a cancelled attempt without `connection_lost`.
+    Attempts overlap, so a slow link has time to answer, and the end of an outage is still noticed soon.
+    The timeout excludes the lookup: a name server that is down costs 5 s.
     """
-    loop, last_error = asyncio.get_running_loop(), OSError("the host has no address")
-    for *_, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                transport, _ = await loop.create_connection(asyncio.Protocol, str(address[0]), port)
-            if not transport.is_closing():
-                return transport
-            last_error = OSError("the remote end closed the connection")
-        except OSError as error:
-            last_error = error
-    raise last_error
+    loop = asyncio.get_running_loop()
+    addresses = [str(item[-1][0]) for item in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+    attempts: dict[asyncio.Task[tuple[asyncio.Transport, float]], str] = {}
+    errors: dict[str, BaseException] = {}
+    try:
+        async with asyncio.timeout(MAX_ROUND_TRIP_S + CONNECT_INTERVAL_S * (len(addresses) - 1)):
+            for address in cycle(addresses):
+                if address in errors:
+                    continue
+                attempts[loop.create_task(_connect_address(address, port))] = address
+                done, _ = await asyncio.wait(
+                    attempts, timeout=CONNECT_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in done:
+                    attempted_address = attempts.pop(attempt)
+                    if (error := attempt.exception()) is None:
+                        return attempt.result()
+                    errors[attempted_address] = error
+                    if errors.keys() == set(addresses):
+                        raise error
+    finally:
+        for attempt in attempts:
+            attempt.cancel()
+            attempt.add_done_callback(_close_attempt)
+    raise OSError("the host has no address")
 
 
-def compute_acknowledgement_timeout_ms(keepalive_s: int) -> int:
+async def _connect_address(address: str, port: int) -> tuple[asyncio.Transport, float]:
+    """The caller sets the protocol, because uvloop closes a cancelled attempt without `connection_lost`."""
+    loop = asyncio.get_running_loop()
+    start_s = loop.time()
+    transport, _ = await loop.create_connection(asyncio.Protocol, address, port)
+    return transport, loop.time() - start_s
+
+
+def _close_attempt(attempt: asyncio.Task[tuple[asyncio.Transport, float]]) -> None:
+    if not attempt.cancelled() and attempt.exception() is None:
+        attempt.result()[0].abort()
+
+
+def compute_acknowledgement_timeout_ms(keepalive_s: int, round_trip_s: float = 0.0) -> int:
     """Return how long data may stay unacknowledged.
 
     Linux counts that timeout from the last received packet for probes too. If it were not longer than
     `keepalive_s`, one lost probe would close the connection.
     """
-    return 1000 * (keepalive_s + KEEPALIVE_PROBE_COUNT)
+    return round(
+        1000 * (keepalive_s + KEEPALIVE_PROBE_COUNT + ACKNOWLEDGEMENT_ROUND_TRIP_COUNT * round_trip_s)
+    )
 
 
-def configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
+def configure_socket(tcp_socket: socket.socket, keepalive_s: int, round_trip_s: float) -> None:
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     options = {
         "TCP_NODELAY": 1,
         "TCP_KEEPIDLE": keepalive_s,
         "TCP_KEEPINTVL": 1,
-        "TCP_USER_TIMEOUT": compute_acknowledgement_timeout_ms(keepalive_s),
+        "TCP_USER_TIMEOUT": compute_acknowledgement_timeout_ms(keepalive_s, round_trip_s),
     }
     for name, value in options.items():
         if hasattr(socket, name):  # Only Linux has all of them.

@@ -6,7 +6,7 @@ import sys
 from random import Random
 from typing import NamedTuple
 
-from gridquorum.network.tcp import CONNECT_TIMEOUT_S, compute_acknowledgement_timeout_ms
+from gridquorum.network.tcp import CONNECT_INTERVAL_S, compute_acknowledgement_timeout_ms
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid, Reading
@@ -100,7 +100,7 @@ def time_recovery(seed, validator_count, site_count, split_ms, reading_period_ms
         validator_count=validator_count,
         site_count=site_count,
         latency_ms=0.5,
-        redial_interval_ms=1000 * CONNECT_TIMEOUT_S,
+        redial_interval_ms=1000 * CONNECT_INTERVAL_S,
         step_delay_ms=0.2,
         district_name=f"outage {seed}",
         host_class=BudgetedHost,

@@ -22,6 +22,8 @@ class VirtualDialer:
 
     def __init__(self, cluster, card, key, _district, _limits, handler):
         self.key = key
+        self.round_trip_s = 2 * cluster.settings.latency_ms / 1000
+        self.opening_duration_s = 0.0
         self._cluster = cluster
         self._host = cluster.hosts[cluster.committee.cards.index(card)]
         self._handler = handler

@@ -84,7 +84,7 @@ class Backfill:
             return
         request = self._create_request(peer, runs[peer])
         self._next_peer, self._requests[peer] = None, (request, timer.now_ms)
-        self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
+        self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS + self._peers.get_quorum_round_trip_ms()
         self._sources.record_request(peer)
         self._outbox.send(peer, request)
 

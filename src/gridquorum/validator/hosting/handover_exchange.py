@@ -20,7 +20,7 @@ from typing import Final
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
 from gridquorum.network.connection import HANDSHAKE_TIMEOUT_S
-from gridquorum.network.dialer import MAX_BACKOFF_S
+from gridquorum.network.dialer import MAX_BACKOFF_S, DialedConnection
 from gridquorum.protocol.encoding import Digest, PublicKey, decode, encode, hash_record
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
 from gridquorum.protocol.errors import VerificationError
@@ -41,7 +41,7 @@ EXCHANGE_LIMITS: Final = network.ConnectionLimits(
 )
 EXCHANGE_INTERVAL_S: Final = 2.0
 CONNECT_TIMEOUT_S: Final = 3.0
-# Both ends close the connection after this long.
+# Both ends close the connection after this long, plus two round trips.
 EXCHANGE_DURATION_S: Final = 1.5
 
 
@@ -152,7 +152,9 @@ class ExchangeHandler:
     def handle_connect(self, connection: Connection) -> None:
         for frame in self._frames:
             connection.send(frame)
-        asyncio.get_running_loop().call_later(EXCHANGE_DURATION_S, connection.close)
+        asyncio.get_running_loop().call_later(
+            EXCHANGE_DURATION_S + 2 * connection.round_trip_s, connection.close
+        )
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         self._receive(connection, frame)
@@ -167,11 +169,11 @@ async def open_exchange(
     district: Digest,
     handler: ExchangeHandler,
     timeout_s: float = CONNECT_TIMEOUT_S,
-) -> None:
-    """Do nothing if the validator is unreachable, or refuses `key`."""
+) -> DialedConnection | None:
+    """Return None if the validator is unreachable, or refuses `key`."""
     with suppress(HandshakeError, OSError):
-        async with asyncio.timeout(timeout_s):
-            await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
+        return await network.connect(card, key, district, EXCHANGE_LIMITS, handler, timeout_s)
+    return None
 
 
 async def fetch_handovers(genesis: Genesis, known: Sequence[Proof], tls_key: SigningKey) -> tuple[Proof, ...]:
@@ -189,7 +191,9 @@ async def fetch_handovers(genesis: Genesis, known: Sequence[Proof], tls_key: Sig
             proofs.append(proof)
 
     handler, district, cards = ExchangeHandler([], receive_frame), genesis.fingerprint, epochs.committee.cards
-    await asyncio.gather(*(open_exchange(card, tls_key, district, handler) for card in cards))
-    # Every connection has closed after that.
-    await asyncio.sleep(EXCHANGE_DURATION_S + 0.1)
+    for connection in await asyncio.gather(
+        *(open_exchange(card, tls_key, district, handler) for card in cards)
+    ):
+        if connection is not None:
+            await connection.closed.wait()
     return tuple(proofs)

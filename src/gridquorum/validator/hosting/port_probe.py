@@ -9,7 +9,7 @@ from collections.abc import Callable
 from typing import Final
 
 from gridquorum import network
-from gridquorum.network import Connection, HandshakeError
+from gridquorum.network import Connection, HandshakeError, HandshakeTimeoutError
 from gridquorum.network.connection import HANDSHAKE_TIMEOUT_S, TlsConnection
 from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.keys import SigningKey
@@ -68,8 +68,8 @@ class PortProbe:
         """Return None unless it differs from this process's. A new key displaces no connection."""
         committee, key = self._node.committee, SigningKey.generate()
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                await network.connect(committee.cards[validator], key, committee.district, PROBE_LIMITS, self)
+            card = committee.cards[validator]
+            await network.connect(card, key, committee.district, PROBE_LIMITS, self, PROBE_TIMEOUT_S)
         except (HandshakeError, OSError) as error:
             return error.rules_version if isinstance(error, HandshakeError) else None
         return None
@@ -114,11 +114,14 @@ class PortProbe:
         instance = peer.status.instance if peer.status else None
         if self._is_due(index, instance):
             is_answered = await self._try_connect(index)
-            # A peer that is paused or overloaded fails the probe too, but is also silent.
-            is_alive = self._node.clock.get_monotonic_ms() - peer.heard_ms < 2 * STATUS_INTERVAL_MS
-            peer.is_port_unreachable = is_alive and not is_answered
+            peer.is_port_unreachable = self._is_alive(index) and not is_answered
             if is_answered:
                 self._record_success(index, instance)
+
+    def _is_alive(self, validator: int) -> bool:
+        """A peer that is paused fails the probe too, but is also silent."""
+        peer, now_ms = self._node.peers.by_index.get(validator), self._node.clock.get_monotonic_ms()
+        return peer is not None and now_ms - peer.heard_ms < 2 * STATUS_INTERVAL_MS
 
     async def _probe_own_address(self) -> None:
         """A failure proves nothing, since many routers do not pass a machine its own public address."""
@@ -145,11 +148,14 @@ class PortProbe:
         self._successes[validator] = (instance, self._node.clock.get_monotonic_ms() + PROBE_INTERVAL_MS)
 
     async def _try_connect(self, validator: int) -> bool:
-        committee = self._node.committee
-        try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                card = committee.cards[validator]
-                await network.connect(card, self._key, committee.district, PROBE_LIMITS, self)
-        except (HandshakeError, OSError):
-            return False
-        return True
+        """The open port of a peer that runs is unreachable only if a site's handshake would time out too."""
+        card, district = self._node.committee.cards[validator], self._node.committee.district
+        for timeout_s in (PROBE_TIMEOUT_S, HANDSHAKE_TIMEOUT_S):
+            try:
+                await network.connect(card, self._key, district, PROBE_LIMITS, self, timeout_s)
+            except (HandshakeError, OSError) as error:
+                if not (isinstance(error, HandshakeTimeoutError) and self._is_alive(validator)):
+                    break
+            else:
+                return True
+        return False
