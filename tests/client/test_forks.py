@@ -106,7 +106,7 @@ async def test_reconnected_client_asks_each_validator_for_its_height_before_the_
     # As a reader does that shares `verifier`.
     verifier.verify_proof(create_proof(20, 2000))
     for validator in (1, 2):
-        connection = client.links.connections[validator] = Mock()
+        connection = client.links.connections[validator] = Mock(round_trip_s=0)
         client.handle_connect(validator)
         connection.send.assert_any_call(encode(BranchCheck(5)))
         client.handle_message(validator, Update(create_proof(30, 3000), None, None, ()))
