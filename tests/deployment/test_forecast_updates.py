@@ -15,7 +15,6 @@ from gridquorum.site.live.savings_log import _read_tariff
 from gridquorum.site.savings import Tariff
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
-from tests.known_bugs import mark_known_bug
 
 BERLIN = ZoneInfo("Europe/Berlin")
 START = int(datetime.datetime(2027, 3, 27, tzinfo=BERLIN).timestamp()) // INTERVAL_S
@@ -151,21 +150,41 @@ def test_past_rows_outside_the_range_of_later_rows_are_repeated(grid, night_kw):
     assert list(forecasts.forecast.get_series("base", START + 96, 24)) == day_kw[:8] + day_kw[12:28]
 
 
-PLAUSIBLE_NUMBER = mark_known_bug("a night shift gives the same rows")
+def declare_format(setup, **keys):
+    return replace(setup, config=structs.replace(setup.config, forecast=ProfileFormat(**keys)))
 
 
-@pytest.mark.parametrize(
-    "placeholder",
-    ["n/a", -999, 999.9, 9999, -99999, 1e9, *(pytest.param(n, marks=PLAUSIBLE_NUMBER) for n in (0, 1999))],
-)
+@pytest.mark.parametrize("placeholder", ["n/a", -999, 999.9, 9999, -99999, 1e9, 0, 1999])
 @pytest.mark.parametrize("is_first", [True, False])
 def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
+    if placeholder in (0, 1999):  # A night shift gives the same rows.
+        grid = declare_format(grid, missing_values=(placeholder,))
     forecasts = ForecastStore(grid, START)
     if not is_first:
         forecasts.accept("test", create_forecast(START, 400, row_count=8), START)
     rows = {interval: placeholder if interval < START else 400 for interval in range(START - 96, START + 48)}
     forecasts.accept("test", create_rows(rows), START)
     assert set(forecasts.forecast.get_series("base", START, 200)) == {400}
+
+
+def test_status_warns_while_past_rows_fill_the_plan(grid):
+    def send_rows(start, stop):
+        ForecastStore(grid, START).accept("test", create_rows(dict.fromkeys(range(start, stop), 400)), START)
+        return ForecastStore(grid, START).warnings
+
+    assert send_rows(START, START + 48) == []
+    (warning,) = send_rows(START - 96, START + 48)
+    assert "'base'" in warning and "missing_values" in warning
+    assert send_rows(START + 8, START + 9) == [warning]
+    assert send_rows(START - 96, START + 97) == []
+
+
+def test_declared_missing_value_is_an_empty_cell_but_a_planned_zero_is_data(grid):
+    forecasts = ForecastStore(declare_format(grid, missing_values=(0, 1999)), START)
+    with pytest.raises(InputError, match=r"line 3, .* '1999' is one of `missing_values`"):
+        forecasts.accept("test", create_rows(dict(enumerate([400, 1999, 400], START))), START)
+    forecasts.accept("test", create_rows(dict(enumerate([400, 0, 300, 1999], START))), START)
+    assert list(forecasts.forecast.get_series("base", START, 4)) == [400, 0, 300, 300]
 
 
 def test_past_number_that_later_rows_also_have_is_no_placeholder(grid):

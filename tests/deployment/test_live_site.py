@@ -154,7 +154,7 @@ def test_forecast_that_cannot_be_planned_is_not_stored(setup, monkeypatch):
     setup = load_site_setup(setup.config_path)
     forecasts = ForecastStore(setup, START)
     forecasts.accept("test", create_forecast(START, 12), START)
-    with pytest.raises(InputError, match="test, line 3, column 'base': -999 is not between"):
+    with pytest.raises(InputError, match=r"test, line 3, column 'base'.*: -999 is not between"):
         forecasts.accept("test", create_forecast(START, -999), START)
     monkeypatch.setattr(SitePlanner, "compute_fallback", fail_solver)
     with pytest.raises(InputError, match="no plan can be computed"):

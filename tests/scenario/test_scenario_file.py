@@ -37,6 +37,11 @@ def add_event(event):
 
 
 INVALID_DOCUMENTS = {
+    "unknown key `min_kw`; expected one of max_kw, cost_per_kwh, name": build_document(
+        [{"type": "heat_dump", "max_kw": 9, "min_kw": 1}]
+    ),
+    "unknown key `start_cost`; expected one of market": build_document([GENERATOR | {"start_cost": 1}]),
+    "expected a currency code of three capital letters": build_document() | {"currency": "eur"},
     "unknown key `sead`; did you mean 'seed'?": build_document() | {"sead": 1},
     "unknown key `forecast`": build_document() | {"forecast": 1},
     "site 'plant': unknown key `feder`; did you mean 'feeder'?": change_plant(feder="a"),

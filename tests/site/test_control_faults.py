@@ -664,6 +664,7 @@ def test_removal_of_a_past_session_keeps_the_reported_ones():
 def test_long_downtime_keeps_the_energy_only_of_a_vehicle_that_has_stayed(departure_minute, expected_kwh):
     sessions = [create_session(0, departure_minute, 60), create_session(departure_minute, 3 * 1440, 60)]
     site = Site(spec.EvCharger(100, tuple(sessions)))
+    site.set_minute(25)
     site.measure("ev_charger", delivered_kwh=40, in_service=False)
     site.time_ms += (HORIZON + 20) * INTERVAL_MS
     site.restart()

@@ -79,10 +79,16 @@ def run_site_card(
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.config.times import load_timezone
     from gridquorum.site.inputs.device_file import create_site_card, read_device_file
+    from gridquorum.site.inputs.input_checks import describe_quoted_number, list_column_names
     from gridquorum.site.live.connection_limits import check_connection_limits
 
     site, meter = read_device_file(devices_path), read_meter_card(meter_card_path)
     check_connection_limits(devices_path, site)
+    for name in sorted(list_column_names([site])):
+        if hint := describe_quoted_number([name]):
+            typer.echo(
+                f"warning: {devices_path}: {name!r} is read as a forecast column's name{hint}", err=True
+            )
     config_path = directory / "site.toml"
     if timezone is not None:
         load_timezone(config_path, timezone)

@@ -17,6 +17,8 @@ TypeT = TypeVar("TypeT", bound=msgspec.inspect.Type)
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 MAX_SUGGESTED_NAME_LENGTH = 256
+# `import` has 0.67 with `export`.
+MIN_WORD_SIMILARITY = 0.7
 _ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
 _PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
 _UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
@@ -30,7 +32,6 @@ _ITEM_NAMES = {
 _HINT_BY_PROBLEM = {
     "datetime": "write a time such as 2027-01-11T07:30:00Z",
     "encoded time": "write a time of day such as 22:00:00",
-    "[A-Z]{3}": 'write a currency code such as "EUR"',
     "`array`, got `object`": "give the table's header double brackets",
 }
 
@@ -51,12 +52,27 @@ def suggest_name(name: str, valid_names: Iterable[str]) -> str:
     if len(name) > MAX_SUGGESTED_NAME_LENGTH:
         return ""
     by_folded_name = {_compose(valid_name).lower(): valid_name for valid_name in valid_names}
-    if not (matches := difflib.get_close_matches(_compose(name).lower(), by_folded_name, n=1)):
+    folded_name = _compose(name).lower()
+    matches = difflib.get_close_matches(folded_name, by_folded_name)
+    if not (matches := [match for match in matches if _has_same_words(folded_name, match)]):
         return ""
     closest = by_folded_name[matches[0]]
     if closest != name and _compose(closest) == _compose(name):
         return f"; {name!a} and {closest!a} look the same but have different code points, so copy the second"
     return f"; did you mean {closest!r}?"
+
+
+def _has_same_words(name: str, other_name: str) -> bool:
+    """A word may be missing or misspelled, and the unit may differ. `min_kw` for `max_kw` is neither."""
+    words, other_words = (re.split(r"[\W_]+", item) for item in (name, other_name))
+    if len(words) > 1 and words[:-1] == other_words[:-1]:
+        return True
+    rest = "".join(word for word in words if word not in other_words)
+    other_rest = "".join(word for word in other_words if word not in words)
+    return (
+        not (rest and other_rest)
+        or difflib.SequenceMatcher(None, rest, other_rest).ratio() >= MIN_WORD_SIMILARITY
+    )
 
 
 def _compose(name: str) -> str:
@@ -94,6 +110,8 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
             f"{location}: unknown value {value!r}; expected one of {', '.join(map(str, value_type.values))}"
         )
     problem = problem.replace("Object missing required field", "missing key").replace(" | null", "")
+    if "[A-Z]{3}" in problem:
+        problem = 'expected a currency code of three capital letters, such as "EUR"'
     if not isinstance(value, dict | list):
         problem += f" (the value is {quote_cell(value) if isinstance(value, str) else value})"
     problem += next((f"; {hint}" for text, hint in _HINT_BY_PROBLEM.items() if text in problem), "")
@@ -103,7 +121,7 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
 def _suggest_key(key: str, valid_keys: Collection[str], outer_keys: Collection[str]) -> str:
     if key == "devices" and "sites" in valid_keys:
         return "; below [[sites]], a device's header is [[sites.devices]]"
-    hint = suggest_name(key, valid_keys)
+    hint = suggest_name(key, valid_keys) or f"; expected one of {', '.join(valid_keys)}"
     if key in outer_keys:
         hint += "; if it is meant for an outer table, move it above the [header] of this one"
     return hint

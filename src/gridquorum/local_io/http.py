@@ -43,6 +43,9 @@ def create_local_application(
 
     async def post_input(request: web.Request) -> web.Response:
         name = request.match_info["name"]
+        if request.content_type.startswith("multipart/"):
+            message = "the body is a form; send the file itself, as with `curl --data-binary @FILE`"
+            return create_json_response({"error": message}, 400)
         try:
             data = await request.read()
         except web.HTTPRequestEntityTooLarge:

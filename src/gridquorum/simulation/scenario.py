@@ -17,7 +17,7 @@ from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.scenario_feeders import FeederSpecification, list_limits
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
-from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
+from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
 from gridquorum.site.inputs.profile_format import ProfileSource
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
@@ -84,14 +84,15 @@ def load_scenario(directory: Path) -> Scenario:
         f"feeder {feeder_id!r}, `{MARKETS[market]}`": limits.get_columns()
         for feeder_id, market, limits in list_limits(file.feeders)
     }
+    limit_names = {name for columns in limit_columns.values() for name in columns.values()}
     sources = [ProfileSource(path=item) if isinstance(item, str) else item for item in file.profiles]
     profiles = read_profiles(
         {directory / source.path: source for source in sources},
-        list_column_names(file.sites).union(*(item.values() for item in limit_columns.values())),
+        list_column_names(file.sites) | limit_names,
         timezone,
         file.start_interval,
         range(file.start_interval, file.start_interval + HORIZON),
-    )
+    ).clip_noise(list_non_negative_names(file.sites) - limit_names)
     forecast = profiles.create_forecast(file.start_interval, timezone)
     checker = SiteChecker(path, profiles, forecast)
     for site in file.sites:

@@ -6,18 +6,20 @@ from typing import Final
 
 from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control.messages import Measurement, Override
 from gridquorum.site.control.records import TimedControls
 from gridquorum.site.devices import create_model
+from gridquorum.site.devices.ev_charger import EvChargerModel
+from gridquorum.site.inputs.input_checks import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.specification import Device, EvCharger, Grid, Pv, Sessions, Storage, ThermalZone
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
 MAX_MEASUREMENT_LEAD_MS: Final = 60_000
-# Sensors report faults as values such as -999 or 3276.7.
-MIN_TEMPERATURE_C: Final = -100.0
-MAX_TEMPERATURE_C: Final = 250.0
 MAX_CHARGE_PER_CAPACITY: Final = 1.05
+# A high voltage raises a charger's power, and its counter is rounded.
+MAX_CHARGING_POWER_PER_RATING: Final = 1.1
+DELIVERED_RESOLUTION_KWH: Final = 0.1
 MAX_PEAK_PER_LIMIT: Final = 2.0
 # How far inside a hard limit the temperature must be before its enforcement ends.
 HYSTERESIS_K: Final = 0.25
@@ -58,6 +60,23 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
     if state is None and measurement.in_service is None and measurement.sessions is None:
         raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
     return state
+
+
+def compute_max_delivered_kwh(charger: EvChargerModel, time_ms: int) -> float:
+    """Return what the session at `time_ms` can have received. A vacant charger may show any value."""
+    if (stay := charger.find_stay(time_ms)) is None or not charger.is_occupied(time_ms):
+        return math.inf
+    hours = (time_ms - stay.arrival_ms + MAX_MEASUREMENT_LEAD_MS) / INTERVAL_MS * INTERVAL_HOURS
+    return MAX_CHARGING_POWER_PER_RATING * charger.device.max_kw * hours + DELIVERED_RESOLUTION_KWH
+
+
+def check_delivered_energy(location: str, charger: EvChargerModel, energy_kwh: float, time_ms: int) -> None:
+    if energy_kwh > (max_kwh := compute_max_delivered_kwh(charger, time_ms)):
+        raise InputError(
+            f"{location}: `delivered_kwh` = {energy_kwh:g} exceeds the {max_kwh:.1f} kWh that `max_kw` = "
+            f"{charger.device.max_kw:g} can deliver since the session's `arrival`; send this session's "
+            "energy, not the lifetime counter or the previous session's, or correct the arrival"
+        )
 
 
 def replace_sessions(location: str, device: Device, sessions: Sessions) -> EvCharger:

@@ -63,6 +63,11 @@ class MeasurementTracker:
         state = device_inputs.check_measurement(location, device, measurement, time_ms)
         measured_ms = convert_to_ms(measurement.time)
         state, is_in_service, sessions = _drop_outdated_values(location, record, measurement, state, time_ms)
+        if state is not None and isinstance(charger := self.planner.timelines[index].model, EvChargerModel):
+            if sessions is not None:
+                edited = device_inputs.replace_sessions(location, charger.device, sessions)
+                charger = EvChargerModel(edited, charger.start_interval)
+            device_inputs.check_delivered_energy(location, charger, state, measured_ms)
         self._exceptions.record_issued(index, self.interval, time_ms)
         if sessions is not None:
             self._replace_sessions(location, index, record, sessions)
@@ -127,6 +132,7 @@ class MeasurementTracker:
         if old is None or not is_continued or self.interval < old.intervals.start:
             # Only a measurement since its arrival shows that a new vehicle has received the energy.
             is_measured = new is not None and new.arrival_ms <= measured_ms
+            is_measured &= measured_kwh <= device_inputs.compute_max_delivered_kwh(model, measured_ms)
             delivered_kwh = is_measured * (measured_kwh + record.sum_issued_kwh(measured_ms))
             if not is_measured and old and new and old.arrival_ms == new.arrival_ms:
                 delivered_kwh = record.sum_issued_kwh(new.arrival_ms)

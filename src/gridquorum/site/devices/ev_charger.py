@@ -3,11 +3,12 @@
 import bisect
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
 from gridquorum.config.times import convert_to_ms
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS
 from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling, State
 from gridquorum.site.devices.windowed_load import Window, WindowedLoadModel
 from gridquorum.site.forecast import Forecast
@@ -39,6 +40,24 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
             for intervals, energy_kwh in self._windows
             if max(intervals.start, first, self.start_interval) < min(intervals.stop, end)
         ]
+
+    def compute_known_shortfall_kwh(self, window: Window) -> float:
+        return max(window.energy_kwh - self.device.max_kw * INTERVAL_HOURS * len(window.intervals), 0.0)
+
+    def describe_unreachable_sessions(self, time_ms: int) -> list[str]:
+        """Return a warning for each session within a day of `time_ms` that is too short for its energy."""
+        return [
+            f"{self.label}: {problem}"
+            for session, problem in self._unreachable_sessions
+            if convert_to_ms(session.arrival) - HORIZON * INTERVAL_MS
+            < time_ms
+            < convert_to_ms(session.departure)
+        ]
+
+    @cached_property
+    def _unreachable_sessions(self) -> list[tuple[ChargingSession, str]]:
+        problems = ((item, describe_unreachable_session(self.device, item)) for item in self.device.sessions)
+        return [(session, problem) for session, problem in problems if problem]
 
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]

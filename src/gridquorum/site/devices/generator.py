@@ -102,7 +102,7 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             return unit.min_kw, unit.max_kw
         if max(unit.min_kw - last_output_kw, last_output_kw - unit.max_kw) > unit.ramp_kw:
             context.warnings.append(
-                f"{unit.type_name} cannot reach its output range from {last_output_kw:.3f} kW "
+                f"{self.label} cannot reach its output range from {last_output_kw:.3f} kW "
                 f"in one interval with `ramp_kw` = {unit.ramp_kw:g}"
             )
         reach_kw = unit.ramp_kw * (np.arange(1.0, HORIZON + 1) - context.outage_length).clip(0)

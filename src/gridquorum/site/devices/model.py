@@ -83,6 +83,12 @@ class DeviceModel(Generic[DeviceT]):
         """Return the state at the start of `interval` under its public name."""
         return {} if self.state_name is None else {self.state_name: None if state is None else float(state)}
 
+    @property
+    def label(self) -> str:
+        """Names the device in warnings, as in "ev_charger 'bay 3'"."""
+        name = self.device.name
+        return self.device.type_name if name is None else f"{self.device.type_name} {name!r}"
+
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         raise NotImplementedError
 

@@ -118,7 +118,7 @@ class StorageModel(DeviceModel[Storage]):
         reachable_kwh = retentions * (kept_kwh - elapsed_kwh) + retentions.cumsum() * step_kwh
         if reachable_kwh[-1] < store.initial_kwh - MIN_REPORTED_SHORTFALL_KWH:
             context.warnings.append(
-                f"storage can reach only {reachable_kwh[-1]:.3f} kWh by the plan's end, "
+                f"{self.label} can reach only {reachable_kwh[-1]:.3f} kWh by the plan's end, "
                 f"not `initial_kwh` = {store.initial_kwh:g}"
             )
         lowest_kwh: FloatArray = np.maximum(_LAST_INTERVAL_MASK * store.initial_kwh, store.min_kwh).clip(

@@ -123,6 +123,6 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         )
         if max(coldest_c - max_c, min_c - warmest_c) > MIN_REPORTED_VIOLATION_K:
             context.warnings.append(
-                f"thermal_zone starts at {start_c:.2f} C and cannot be between `min_c` = {min_c:g} "
+                f"{self.label} starts at {start_c:.2f} C and cannot be between `min_c` = {min_c:g} "
                 f"and `max_c` = {max_c:g} after the first interval"
             )

@@ -38,6 +38,10 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         """Return the whole windows that contain an interval from `first` to `end` - 1."""
         raise NotImplementedError
 
+    def compute_known_shortfall_kwh(self, window: Window) -> float:
+        """Return the shortfall that another warning already reports."""
+        return 0.0
+
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         first, end = context.first_interval, context.first_interval + HORIZON
         max_kw, required = np.zeros(HORIZON), np.zeros(HORIZON)
@@ -51,8 +55,14 @@ class WindowedLoadModel(DeviceModel[LoadT]):
                 remaining_kwh -= require_state(state)
             max_kw[start:stop] = self.device.max_kw
             continues[start : stop - 1] = is_last[stop - 1] = True
-            interval_count = stop - max(start, elapsed_fraction)
-            required[stop - 1] = self._limit_energy(context, remaining_kwh, interval_count) / INTERVAL_HOURS
+            reachable_kwh = self.device.max_kw * INTERVAL_HOURS * (stop - max(start, elapsed_fraction))
+            known_shortfall_kwh = self.compute_known_shortfall_kwh(Window(window, energy_kwh))
+            if remaining_kwh > reachable_kwh + known_shortfall_kwh + MIN_REPORTED_SHORTFALL_KWH:
+                context.warnings.append(
+                    f"{self.label} needs {remaining_kwh:.3f} kWh in a window, "
+                    f"but `max_kw` = {self.device.max_kw:g} allows only {reachable_kwh:.3f} kWh"
+                )
+            required[stop - 1] = min(max(remaining_kwh, 0.0), reachable_kwh) / INTERVAL_HOURS
 
         # `delivered` accumulates within a window. The row of its last interval takes `required` out.
         builder = context.builder
@@ -63,7 +73,7 @@ class WindowedLoadModel(DeviceModel[LoadT]):
             [Term(power, 1.0), Term(delivered, 1.0, lag=1), Term(delivered, -1.0)],
             required,
             Relaxation(
-                f"the {self.device.type_name}'s `energy_kwh`",
+                f"{self.label}: `energy_kwh`",
                 is_last,
                 ENERGY_SHORTFALL_PENALTY,
                 may_increase=False,
@@ -117,12 +127,3 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         intervals, energy_kwh = window
         counted_count = intervals.stop - max(intervals.start, self.start_interval)
         return energy_kwh * counted_count / len(intervals) - float(require_state(state))
-
-    def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: float) -> float:
-        reachable_kwh = self.device.max_kw * INTERVAL_HOURS * interval_count
-        if energy_kwh > reachable_kwh + MIN_REPORTED_SHORTFALL_KWH:
-            context.warnings.append(
-                f"{self.device.type_name} needs {energy_kwh:.3f} kWh in a window, "
-                f"but `max_kw` = {self.device.max_kw:g} allows only {reachable_kwh:.3f} kWh"
-            )
-        return min(max(energy_kwh, 0.0), reachable_kwh)

@@ -1,5 +1,6 @@
 """A site's private device file, and the public card that follows from it."""
 
+import unicodedata
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -58,7 +59,7 @@ def list_device_names(path: Path, site: SiteSpecification) -> list[str]:
     names = [device.name or device.type_name for device in site.devices]
     for index, name in enumerate(names):
         # The name becomes one level of an MQTT topic.
-        if not name.isprintable() or name != name.strip() or set(name) & set("/+#"):
+        if any(map(_is_control_character, name)) or name != name.strip() or set(name) & set("/+#"):
             raise InputError(
                 f"{path}, device {index + 1}: `name` = {name!r} must not contain / + # or a control "
                 "character, or begin or end with a space"
@@ -69,3 +70,11 @@ def list_device_names(path: Path, site: SiteSpecification) -> list[str]:
                 "give each its own `name`"
             )
     return names
+
+
+def _is_control_character(character: str) -> bool:
+    """MQTT disallows controls and noncharacters. The joiners in emoji and in some scripts are neither."""
+    code = ord(character)
+    is_noncharacter = 0xFDD0 <= code <= 0xFDEF or code & 0xFFFE == 0xFFFE
+    reorders_text = unicodedata.bidirectional(character) in ("LRO", "RLO", "LRE", "RLE", "LRI", "RLI", "FSI")
+    return is_noncharacter or reorders_text or unicodedata.category(character) in ("Cc", "Cs", "Zl", "Zp")

@@ -5,10 +5,10 @@ mistake is a warning, and is used as written.
 """
 
 import functools
-import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from gridquorum.config.validation import suggest_name
@@ -18,34 +18,33 @@ from gridquorum.site import specification as spec
 from gridquorum.site.devices.ev_charger import describe_unreachable_session
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_limits import find_limit_violation
+from gridquorum.site.inputs.profile_units import CONVERSIONS, Quantity, find_suggested_unit
 from gridquorum.site.inputs.profiles import Profiles, format_interval
 
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
 MAX_PLAUSIBLE_PV_PROFILE = 1.5
+# Sensors and weather services report faults as values such as -999 or 3276.7.
+MIN_TEMPERATURE_C = -100.0
+MAX_TEMPERATURE_C = 250.0
 
-_ENERGY_NAME = re.compile(r"(?<![a-z/])wh(?![a-z])|(?<!/)[km]wh", re.IGNORECASE)
-_POWER_NAME = re.compile(
-    r"(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))", re.IGNORECASE
-)
-_PRICE_NAME = re.compile(
-    r"mwh|(?<![a-z])(c€|((euro?|usd?)?(ct|cents?)|pence|gbx|rappen|øre|öre|(?-i:GBp|USc))(?![a-z]))"
-    r"|(?-i:(?<=[a-z])(Ct|Cents?|Pence)(?![a-z]))|¢"
-    # Elsewhere in a name, these letters may be a label, as in `zone_c` or the quantile `p50`.
-    r"|(?<![a-z])(p|c|rp|ore)[\s_.-]*(per[\s_-]*)?kwh|(?<=[(\[])(?-i:p|c)(?=[)\]])",
-    re.IGNORECASE,
-)
-_SERIES_KEYS = (
-    "profile",
-    "cost_per_kwh",
-    "cop",
-    "ambient_c",
-    "min_c",
-    "max_c",
-    "import_price",
-    "export_price",
-    "max_import_kw",
-    "max_export_kw",
-)
+# The keys that are series. A profile times `scale_kw` or `peak_kw` is a power, so it may be either.
+_QUANTITIES_BY_KEY: Mapping[str, tuple[Quantity, ...]] = {
+    "profile": ("power", "ratio"),
+    "cost_per_kwh": ("price",),
+    "cop": ("ratio",),
+    "ambient_c": ("temperature",),
+    "min_c": ("temperature",),
+    "max_c": ("temperature",),
+    "import_price": ("price",),
+    "export_price": ("price",),
+    "max_import_kw": ("power",),
+    "max_export_kw": ("power",),
+}
+_READING_BY_QUANTITY: Mapping[Quantity, str] = {
+    "power": "as kW",
+    "price": "per kWh",
+    "temperature": "as degrees Celsius",
+}
 
 
 def list_column_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
@@ -53,13 +52,30 @@ def list_column_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
     return {name for site in sites for device in site.devices for name in _get_columns(device).values()}
 
 
-def find_price_unit(column_name: str) -> str | None:
-    """Return the part of a price column's name that suggests a unit other than the currency per kWh."""
-    return match.group() if (match := _PRICE_NAME.search(column_name)) else None
+def list_non_negative_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
+    """Return the columns that are only profiles of devices whose power cannot reverse."""
+    names: set[str] = set()
+    other_names: set[str] = set()
+    for site in sites:
+        for device in site.devices:
+            is_one_way = isinstance(device, spec.Pv | spec.CurtailableLoad) or (
+                isinstance(device, spec.FixedLoad)
+                and device.scale_kw > 0
+                and not getattr(site, device.market).max_supply_kw
+            )
+            for name in _get_columns(device).values():
+                (names if is_one_way else other_names).add(name)
+    return names - other_names
+
+
+def describe_quoted_number(column_names: Iterable[str]) -> str:
+    """Return a message suffix if one of the names looks like a constant."""
+    is_number = any(name.strip().lstrip("-").replace(".", "", 1).isdecimal() for name in column_names)
+    return "; write a constant without quotes" * is_number
 
 
 def _get_columns(device: spec.Device) -> dict[str, str]:
-    return {key: value for key in _SERIES_KEYS if isinstance(value := getattr(device, key, None), str)}
+    return {key: value for key in _QUANTITIES_BY_KEY if isinstance(value := getattr(device, key, None), str)}
 
 
 class SiteChecker:
@@ -78,12 +94,22 @@ class SiteChecker:
         self._get_median = functools.cache(self._compute_median)
         self._find_excess = functools.cache(self._compute_first_excess)
 
-    def check_site(self, site: spec.SiteSpecification) -> None:
-        """Raise an InputError for the site's first error, and append its warnings to `warnings`."""
+    def check_site(self, site: spec.SiteSpecification, pending_names: Collection[str] = ()) -> None:
+        """Raise an InputError for the site's first error, and append its warnings to `warnings`.
+
+        The columns in `pending_names` may arrive later, so the checks that need them are left out.
+        """
         for number, device in enumerate(site.devices, start=1):
             self._subject = f"site {site.id!r}, device {number} ({device.type_name})"
-            self._check_columns_exist(_get_columns(device))
-            self._check_device(device)
+            columns = _get_columns(device)
+            pending_keys = {key for key, name in columns.items() if name in pending_names}
+            self._check_columns_exist({key: columns[key] for key in columns if key not in pending_keys})
+            scale_kw = getattr(device, "scale_kw", getattr(device, "peak_kw", 1.0))
+            for key in (key for key in columns if key not in pending_keys):
+                self._check_unit(key, columns[key], _QUANTITIES_BY_KEY[key], scale_kw)
+            self._check_device(msgspec.structs.replace(device, **dict.fromkeys(pending_keys, 0.0)))
+        if pending_names:
+            return
         self._subject = f"site {site.id!r}"
         if violation := find_limit_violation(site, self._get_range, self._get_values):
             raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
@@ -93,7 +119,7 @@ class SiteChecker:
         self._subject = subject
         self._check_columns_exist(column_by_key)
         for key, name in column_by_key.items():
-            self._check_power_unit(name)
+            self._check_unit(key, name, ("power",))
             self._check_non_negative(key, name)
 
     def _check_columns_exist(self, column_by_key: dict[str, str]) -> None:
@@ -102,23 +128,22 @@ class SiteChecker:
             if name in self._forecast.columns:
                 continue
             hint = suggest_name(name, (cell.strip() for header in headers.values() for cell in header))
-            if name.lstrip("-").replace(".", "", 1).isdecimal():
-                hint = "; write a constant without quotes"
+            hint = describe_quoted_number([name]) or hint
             file_names = ", ".join(path.name for path in list(headers)[:5]) or "`profiles`, which is empty"
             raise InputError(self._describe(f"`{key}` = {name!r} is not a column in {file_names}{hint}"))
 
     def _check_device(self, device: spec.Device) -> None:
         match device:
-            case spec.FixedLoad():
-                self._check_power_unit(device.profile, device.scale_kw)
             case spec.CurtailableLoad():
-                self._check_power_unit(device.profile, device.scale_kw)
                 self._check_non_negative("profile", device.profile)
             case spec.Pv():
                 self._check_non_negative("profile", device.profile)
                 if (index := self._find_excess(device.profile, MAX_PLAUSIBLE_PV_PROFILE)) is not None:
                     value = self._get_values(device.profile)[index]
                     problem = f"`profile` is {value:g}, but it is a fraction of `peak_kw`; is it in kW or %?"
+                    # A `peak_kw` of up to 1 is the scale of a profile in kW, or of an irradiance.
+                    if device.peak_kw > 1:
+                        raise InputError(self._describe(problem, device.profile, index))
                     self._warn("pv", problem, device.profile, index)
             case spec.HeatPump():
                 self._check_non_negative("cop", device.cop)
@@ -140,31 +165,32 @@ class SiteChecker:
             problem = f"`{key}` is {self._get_values(series)[index]:g}, but must not be negative"
             raise InputError(self._describe(problem, series, index))
 
-    def _check_power_unit(self, series: spec.Series, scale_kw: float = 1.0) -> None:
-        """A scale other than 1 may be the conversion."""
-        if not (unit := self._find_undeclared_unit(series, _ENERGY_NAME, _POWER_NAME)):
-            return
-        meaning = "energy per row" if unit.lower().endswith("h") else unit
-        problem = f"the column's name suggests {meaning}, but it would be read as kW; declare its `units`"
-        if unit.lower() == "kwh" and self._profiles.columns[str(series)].row_spacing * INTERVAL_HOURS == 1:
-            return
-        if scale_kw == 1:
-            raise InputError(self._describe(problem, series))
-        self._warn("energy", problem, series)
-
-    def _find_undeclared_unit(self, series: spec.Series, *patterns: re.Pattern[str]) -> str | None:
-        if (
-            not isinstance(series, str)
-            or (column := self._profiles.columns.get(series)) is None
-            or column.unit
-        ):
-            return None
-        return next((match.group() for pattern in patterns if (match := pattern.search(series))), None)
+    def _check_unit(
+        self, key: str, name: str, quantities: tuple[Quantity, ...], scale_kw: float = 1.0
+    ) -> None:
+        """A `scale_kw` other than 1 may be the user's own conversion."""
+        column, problem = self._profiles.columns[name], None
+        if column.unit and column.is_unit_stated:
+            conversion = CONVERSIONS[column.unit]
+            if conversion.quantity not in quantities:
+                problem = f"the file states the unit `{column.unit}`, but `{key}` is a {quantities[0]}"
+            elif conversion.quantity == "power" and not conversion.is_identity and scale_kw != 1:
+                problem = (
+                    f"the file states the unit `{column.unit}`, which the scale {scale_kw:g} may convert too"
+                )
+        elif not column.unit and (unit := find_suggested_unit(name, quantities[0])):
+            if unit.lower() == "kwh" and column.row_spacing * INTERVAL_HOURS == 1:
+                return
+            meaning = "energy per row" if quantities[0] == "power" and unit.lower().endswith("h") else unit
+            verb = f"suggests {meaning}" if quantities[0] == "power" else f"has {unit!r}"
+            problem = f"the column's name {verb}, but it would be read {_READING_BY_QUANTITY[quantities[0]]}"
+            if scale_kw != 1:
+                self._warn("energy", f"{problem}; declare its `units`", name)
+                return
+        if problem:
+            raise InputError(self._describe(f"{problem}; declare its `units`", name))
 
     def _check_price(self, key: str, series: spec.Series) -> None:
-        if unit := self._find_undeclared_unit(series, _PRICE_NAME):
-            problem = f"the column's name has {unit!r}, but it would be read per kWh; declare its `units`"
-            raise InputError(self._describe(problem, series))
         if abs(self._get_median(series)) > MAX_PLAUSIBLE_PRICE_PER_KWH:
             lowest, highest = self._get_range(series)
             amount = f"{lowest:g}" if lowest == highest else f"{lowest:g} to {highest:g}"
@@ -174,7 +200,6 @@ class SiteChecker:
 
     def _check_grid(self, grid: spec.Grid) -> None:
         for key, limit_kw in (("max_import_kw", grid.max_import_kw), ("max_export_kw", grid.max_export_kw)):
-            self._check_power_unit(limit_kw)
             self._check_non_negative(key, limit_kw)
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
@@ -211,6 +236,17 @@ class SiteChecker:
             self._warn("loss", problem)
 
     def _check_thermal_zone(self, zone: spec.ThermalZone) -> None:
+        if isinstance(ambient_c := zone.ambient_c, str):
+            for index in (
+                self._find_excess(MIN_TEMPERATURE_C, ambient_c),
+                self._find_excess(ambient_c, MAX_TEMPERATURE_C),
+            ):
+                if index is not None:
+                    problem = (
+                        f"{self._get_values(ambient_c)[index]:g} is not between {MIN_TEMPERATURE_C:g} and "
+                        f"{MAX_TEMPERATURE_C:g} degrees Celsius"
+                    )
+                    raise InputError(self._describe(problem, ambient_c, index))
         if INTERVAL_HOURS * zone.conductance_kw_per_k > zone.capacitance_kwh_per_k:
             problem = (
                 "`capacitance_kwh_per_k` / `conductance_kw_per_k` is a time constant below one interval, "

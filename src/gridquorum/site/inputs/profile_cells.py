@@ -20,6 +20,7 @@ _DIGIT_OR_ERROR = re.compile(r"[\d#]|err|fehler|^\W*inf", re.IGNORECASE)
 _MARK_NAMES = {".": "point", ",": "comma"}
 # A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
 _CERTAIN_DECIMAL_MARK = re.compile(r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))")
+_AMBIGUOUS_MARK = re.compile(r"(?<![\d.,])[1-9]\d{0,2}[.,]\d{3}(?![\d.,eE])")
 # Thousands separators count only where they cannot be a decimal mark.
 _GROUPED_INTEGER_PART = {
     ".": re.compile(r"[1-9]\d{0,2}((,\d{3})+(?=\.)|([ ']\d{3})+)"),
@@ -41,6 +42,11 @@ def choose_decimal_mark(cells: Iterable[str]) -> str | None:
                 parse_number(cell, mark)
                 return mark
     return None
+
+
+def has_ambiguous_mark(text: str) -> bool:
+    """Whether `text` has a number such as 1.250, which another decimal mark makes a thousand times larger."""
+    return _AMBIGUOUS_MARK.search(text) is not None
 
 
 def is_placeholder(cell: str) -> bool:

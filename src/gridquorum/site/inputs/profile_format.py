@@ -2,37 +2,16 @@
 
 import re
 import unicodedata
-from collections.abc import Mapping
-from typing import Final, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 
-from gridquorum.site.specification import Name
+from gridquorum.site.inputs.profile_units import Unit
+from gridquorum.site.specification import Name, Number
 
-Unit = Literal["per_kwh", "cent_per_kwh", "per_mwh", "w", "kw", "mw", "wh", "kwh", "mwh"]
 DateOrder = Literal["day_first", "month_first"]
 
-# To a price per kWh, to kW or to kWh.
-UNIT_FACTORS: Final[Mapping[Unit, float]] = {
-    "per_kwh": 1.0,
-    "cent_per_kwh": 0.01,
-    "per_mwh": 0.001,
-    "w": 0.001,
-    "kw": 1.0,
-    "mw": 1000.0,
-    "wh": 0.001,
-    "kwh": 1.0,
-    "mwh": 1000.0,
-}
-ENERGY_UNITS: Final = ("wh", "kwh", "mwh")
-_PRICE_UNIT_PATTERNS: Final[Mapping[Unit, re.Pattern[str]]] = {
-    "per_mwh": re.compile(r"/ ?mwh", re.IGNORECASE),
-    # `GBp` is pence, and `GBP` pounds.
-    "cent_per_kwh": re.compile(
-        r"((?<![a-z])((euro?|usd?)?(ct|cents?)|c|p|rp|pence|øre|öre)|¢|(?-i:GBp|USc|Ct|Cents?))[.€]? ?/ ?kwh",
-        re.IGNORECASE,
-    ),
-}
+MAX_MISSING_VALUE_COUNT: Final = 16
 
 
 def normalize_name(name: str) -> str:
@@ -48,13 +27,14 @@ class ProfileFormat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     timezone: Name | None = None
     # By column name.
     units: dict[str, Unit] = {}
+    # Numbers that stand for an unknown value.
+    missing_values: Annotated[tuple[Number, ...], msgspec.Meta(max_length=MAX_MISSING_VALUE_COUNT)] = ()
 
     def get_unit(self, header_name: str) -> Unit | None:
-        """A price's unit may also be in its column's name, as in `Price [EUR/MWh]`."""
+        """Return the column's declared unit."""
         key = normalize_name(header_name)
-        declared_units = [unit for name, unit in self.units.items() if normalize_name(name) == key]
-        named_units = [unit for unit, pattern in _PRICE_UNIT_PATTERNS.items() if pattern.search(header_name)]
-        return self.units.get(header_name) or next(iter(declared_units + named_units), None)
+        units = (unit for name, unit in self.units.items() if normalize_name(name) == key)
+        return self.units.get(header_name) or next(units, None)
 
 
 class ProfileSource(ProfileFormat, frozen=True, kw_only=True):

@@ -5,6 +5,7 @@ import itertools
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from zoneinfo import ZoneInfo
@@ -18,11 +19,13 @@ from gridquorum.protocol.units import INTERVAL_SECONDS, FloatArray
 from gridquorum.site.inputs.profile_cells import (
     choose_decimal_mark,
     find_decimal_mark,
+    has_ambiguous_mark,
     is_placeholder,
     parse_number,
 )
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
-from gridquorum.site.inputs.profile_times import TimeParser, choose_time_column, is_date
+from gridquorum.site.inputs.profile_times import TimeColumn, TimeParser, choose_time_column, is_date
+from gridquorum.site.inputs.profile_units import Unit, find_named_unit, parse_unit
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 MAX_PROFILE_FILE_MIB = 256
@@ -37,6 +40,7 @@ _CELL_SEPARATOR = "\x1f"
 _LINE = re.compile(r"(?!\Z)[^\r\n]*+(?:\r\n?|\n)?")
 # The time cell of a row such as "Total (48 h)".
 _LABEL = re.compile(r"\D*$|\W*[^\W\d]{2}")
+_NUMBER_START = re.compile(r"\s*[-+.,]*\d")
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
 _MAX_ROW_SECONDS = 3600
 
@@ -49,8 +53,9 @@ class ProfileTable:
     header: list[str]
     column_names: list[str]
     """The requested names that the file has, in the order of the columns of `values`."""
-    header_names: list[str]
-    """The same columns, as the header spells them."""
+    declared_units: list[Unit | None]
+    stated_units: list[Unit | None]
+    """What the file itself says of the columns that have no declared unit."""
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
     is_end_stamped: bool
@@ -64,19 +69,38 @@ class ProfileTable:
     """NaN where a cell is not a number, which matters only if a plan uses it."""
     rows: list[str]
     decimal_mark: str | None
+    mark_conflict: str | None
+    """Where a number has the other decimal mark."""
+    missing_values: tuple[float, ...]
+    """The declared ones but 0, which a plan can really have."""
 
     def get_cell(self, row_index: int, column_index: int) -> str:
         return self.rows[row_index].split(_CELL_SEPARATOR, len(self.column_names) - 1)[column_index]
 
     def is_cell_blank(self, row_index: int, column_index: int) -> bool:
-        return is_placeholder(self.get_cell(row_index, column_index))
+        cell = self.get_cell(row_index, column_index)
+        with suppress(ValueError):
+            return parse_number(cell, self.decimal_mark) in self.missing_values
+        return is_placeholder(cell)
 
     def check_cell(self, row_index: int, column_index: int) -> None:
+        """Raise an InputError that says why the cell's value is NaN."""
+        cell = self.get_cell(row_index, column_index)
+        location = (
+            f"{self.path}, line {self.line_numbers[row_index]}, column {self.column_names[column_index]!r}"
+        )
         try:
-            parse_number(self.get_cell(row_index, column_index), self.decimal_mark)
+            value = parse_number(cell, self.decimal_mark)
         except ValueError as error:
-            line_number, name = self.line_numbers[row_index], self.column_names[column_index]
-            raise InputError(f"{self.path}, line {line_number}, column {name!r}: {error}") from None
+            raise InputError(f"{location}: {error}") from None
+        if value in self.missing_values:
+            raise InputError(
+                f"{location}: {quote_cell(cell)} is one of `missing_values`, but a plan needs it"
+            )
+        raise InputError(
+            f"{location}: {quote_cell(cell)} could have a decimal mark or a thousands separator, since "
+            f"{self.mark_conflict} has the other decimal mark; use one decimal mark in the whole file"
+        )
 
 
 def group_column_names(names: Iterable[str]) -> dict[str, list[str]]:
@@ -96,7 +120,8 @@ def read_profile_table(
 ) -> ProfileTable:
     """Read the times and the columns in `names_by_key`. Other columns may hold anything."""
     # A replaced byte is harmless: in a requested name or a number it causes an error that quotes it.
-    lines = _iterate_lines(path, read_text(path, MAX_PROFILE_FILE_MIB, errors="replace"))
+    text = read_text(path, MAX_PROFILE_FILE_MIB, errors="replace")
+    lines = _iterate_lines(path, text)
     first_lines = list(itertools.islice(lines, MAX_HEADER_LINE_NUMBER))
     header_line_number, delimiter, header = _find_header(path, first_lines, layout.time_column, names_by_key)
     location = f"{path}, line {header_line_number}"
@@ -113,13 +138,28 @@ def read_profile_table(
     # Of each row: its number of fields, and whether any field beyond the header's has content.
     shapes: list[tuple[int, bool]] = []
     time_column = footer_error = None
-    data_lines = itertools.chain(first_lines[header_line_number:], lines)
+    unit_row: tuple[str, list[str]] | None = None
+    data_lines: Iterator[str] = itertools.chain(first_lines[header_line_number:], lines)
     for line_number, cells in _iterate_rows(path, data_lines, delimiter, header_line_number):
         location = f"{path}, line {line_number}"
         if time_column is None:
-            if named_index is None and not any(map(is_date, cells[: len(header)])):
-                raise InputError(f"{location}: the row has no timestamp; remove a row of units")
-            time_column = choose_time_column(path, header, cells, named_index, layout)
+            has_date = any(map(is_date, cells[: len(header)]))
+            if (
+                not has_date
+                and unit_row is None
+                and (named_index is None or _is_unit_row(cells, named_index))
+            ):
+                unit_row = location, cells + [""] * len(header)
+                continue
+            if not has_date and named_index is None:
+                raise InputError(
+                    f"{location}: the row has no timestamp; keep one header and one row of units"
+                )
+            # The unit of a time is its zone.
+            labels = (
+                header if unit_row is None else list(map(" ".join, zip(header, unit_row[1], strict=False)))
+            )
+            time_column = choose_time_column(path, labels, cells, named_index, layout)
         time_cell, end_cell, zone_cell = (
             " ".join(cells[index].strip() for index in column_indexes if index < len(cells))
             for column_indexes in (time_column.indexes, time_column.end_indexes, time_column.zone_indexes)
@@ -127,7 +167,7 @@ def read_profile_table(
         if _LABEL.match(time_cell):
             # A row such as "Total" is an error only if data follows it.
             footer_error = footer_error or InputError(
-                f"{location}: {quote_cell(time_cell)} is not a timestamp; remove a row of units or totals"
+                f"{location}: {quote_cell(time_cell)} is not a timestamp; remove a row of totals"
             )
             continue
         if footer_error:
@@ -141,7 +181,10 @@ def read_profile_table(
         zone_cells.append(zone_cell)
         rows.append(_CELL_SEPARATOR.join(["".join(cells[index : index + 1]) for index in indexes.values()]))
     if time_column is None or not rows:
-        raise footer_error or InputError(f"{path}: there are no rows below the header")
+        hint = "; if `curl -d` sent the file without its line ends, use `--data-binary`" * (
+            len(first_lines) == 1
+        )
+        raise footer_error or InputError(f"{path}: there are no rows below the header{hint}")
 
     parser = TimeParser(path, line_numbers, time_cells, end_cells, zone_cells, time_column, timezone)
     unix_seconds = parser.compute_unix_seconds(layout.date_order, timezone, plan_seconds)
@@ -151,23 +194,80 @@ def read_profile_table(
             raise InputError(f"{path}, line {line_numbers[index]}: {problem}")
         rows[index] = _CELL_SEPARATOR * (len(indexes) - 1)
     # Other delimiters also come from locales in which 1.234 is an integer.
-    decimal_mark = _find_mark(itertools.compress(rows, unix_seconds > current_seconds - _MAX_ROW_SECONDS))
+    is_planned = unix_seconds > current_seconds - _MAX_ROW_SECONDS
+    decimal_mark = _find_mark(itertools.compress(rows, is_planned))
     decimal_mark = decimal_mark or ("." if delimiter == "," else _find_mark(rows))
+    values, mark_conflict = _parse_values(rows, len(indexes), decimal_mark), None
+    if decimal_mark and any(map(has_ambiguous_mark, rows)):
+        data_lines = itertools.islice(_iterate_lines(path, text), header_line_number, None)
+        planned_lines = set(itertools.compress(line_numbers, is_planned))
+        all_rows = _iterate_rows(path, data_lines, delimiter, header_line_number)
+        planned_rows = (row for row in all_rows if row[0] in planned_lines)
+        mark_conflict = _find_other_mark(planned_rows, time_column, decimal_mark)
+    if mark_conflict:
+        for row, row_values in zip(rows, values, strict=True):
+            row_values[list(map(has_ambiguous_mark, row.split(_CELL_SEPARATOR, len(indexes) - 1)))] = np.nan
+    missing_values = tuple(filter(None, layout.missing_values))
+    values[np.isin(values, missing_values)] = np.nan
+    declared_units = [layout.get_unit(header[index].strip()) for index in indexes.values()]
     return ProfileTable(
         path,
         header,
         list(indexes),
-        [header[index].strip() for index in indexes.values()],
+        declared_units,
+        [
+            None if declared_unit else _find_stated_unit(header[index].strip(), index, unit_row)
+            for index, declared_unit in zip(indexes.values(), declared_units, strict=True)
+        ],
         np.array(line_numbers),
         unix_seconds,
         parser.is_end,
         parser.stated_minutes,
         header[time_column.end_indexes[0]].strip() if time_column.end_indexes else None,
         parser.has_offsets,
-        _parse_values(rows, len(indexes), decimal_mark),
+        values,
         rows,
         decimal_mark,
+        mark_conflict,
+        missing_values,
     )
+
+
+def _is_unit_row(cells: list[str], time_index: int) -> bool:
+    """A row of data whose time is misspelled or missing still has a digit at the start of a cell."""
+    is_label = _LABEL.match("".join(cells[time_index : time_index + 1]))
+    return bool(is_label) and not any(_NUMBER_START.match(cell) and cell.strip() != "1" for cell in cells)
+
+
+def _find_stated_unit(name: str, index: int, unit_row: tuple[str, list[str]] | None) -> Unit | None:
+    named_unit = find_named_unit(name)
+    if unit_row is None:
+        return named_unit
+    location, cell = f"{unit_row[0]}, column {name!r}", unit_row[1][index]
+    try:
+        unit = parse_unit(cell)
+    except ValueError:
+        raise InputError(
+            f"{location}: the row has no timestamp, and {quote_cell(cell)} is not a known unit; "
+            "declare the column's `units`, or remove the row"
+        ) from None
+    if unit and named_unit and unit != named_unit:
+        raise InputError(
+            f"{location}: {quote_cell(cell)} contradicts the unit in the name; declare its `units`"
+        )
+    return unit or named_unit
+
+
+def _find_other_mark(
+    rows: Iterable[tuple[int, list[str]]], time_column: TimeColumn, decimal_mark: str
+) -> str | None:
+    """Describe the first number, in any column, that can only have the other decimal mark."""
+    other_mark, time_indexes = ".,".replace(decimal_mark, ""), time_column.indexes + time_column.end_indexes
+    for line_number, cells in rows:
+        for index, cell in enumerate(cells):
+            if other_mark in cell and index not in time_indexes and choose_decimal_mark([cell]) == other_mark:
+                return f"{quote_cell(cell)} in line {line_number}"
+    return None
 
 
 def _find_mark(rows: Iterable[str]) -> str | None:

@@ -4,7 +4,7 @@ Besides a clean file, these are read correctly:
 
 - Text in UTF-8, or in UTF-16 with a byte-order mark, with any line ends.
 - Fields separated by commas, semicolons, tabs or bars, with quotes or spaces.
-- Titles above the header, and names in any letter case, with spaces for underscores.
+- Titles above the header, a row of units below it, and names in any letter case, with spaces for underscores.
 - Rows in any order, every 15, 30 or 60 minutes; empty rows, `# ` comments and a last row of totals.
 - ISO 8601 times, local times such as `11.01.2027 07:30` or `1/11/27 7:30 AM`, and a date and time in two
   columns. A year-first time without an offset is refused, unless the time zone equals UTC then.
@@ -13,7 +13,7 @@ Besides a clean file, these are read correctly:
 
 import datetime
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
@@ -25,19 +25,16 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.profile_cells import MISSING_VALUE_CODES
-from gridquorum.site.inputs.profile_format import (
-    ENERGY_UNITS,
-    UNIT_FACTORS,
-    ProfileFormat,
-    Unit,
-    normalize_name,
-)
+from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
+from gridquorum.site.inputs.profile_units import CONVERSIONS, Unit
 
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
 # Fewer rows with a wider spacing than the file's narrowest are a gap.
 MIN_SPACING_RUN_LENGTH = 4
 HOUR_INTERVAL_COUNT = 3600 // INTERVAL_SECONDS
+# Of a column's highest value, or of 1. An inverter's standby draw and a regression's error are smaller.
+MAX_NEGATIVE_NOISE_FRACTION = 0.05
 CLOCK_CHANGE_SEARCH_SECONDS = 2 * 3600
 _END_STAMP_HINT = (
     'a timestamp marks its interval\'s start, so if these mark ends, declare `time_marks = "end"`'
@@ -55,6 +52,8 @@ class Column:
     line_numbers: NDArray[np.int64]
     # In intervals, of the shortest row.
     row_spacing: int = 1
+    # Whether the file itself states `unit`. A declared one is the user's decision, and is not checked.
+    is_unit_stated: bool = False
 
     @property
     def end_interval(self) -> int:
@@ -78,6 +77,17 @@ class Profiles:
         }
         return Forecast(first_interval, columns, timezone)
 
+    def clip_noise(self, column_names: Collection[str]) -> "Profiles":
+        """Raise the slightly negative values of these columns to 0."""
+        columns = dict(self.columns)
+        for name in columns.keys() & column_names:
+            values = columns[name].values
+            noise = MAX_NEGATIVE_NOISE_FRACTION * np.nanmax(values, initial=1)
+            values = np.where((-noise <= values) & (values < 0), 0.0, values)
+            values.flags.writeable = False
+            columns[name] = replace(columns[name], values=values)
+        return replace(self, columns=columns)
+
     def describe_cell(self, column_name: str, interval: int) -> str:
         column = self.columns[column_name]
         if interval >= column.end_interval or not column.line_numbers[interval - column.first_interval]:
@@ -92,16 +102,11 @@ def read_profiles(
     timezone: ZoneInfo,
     first_interval: int,
     required_intervals: range,
-    current_names: Collection[str] = (),
-    usual_spacing: int | None = None,
 ) -> Profiles:
     """Read those of `column_names` that the files have. No plan uses the rows before `first_interval`.
 
     Every column must begin by the start of `required_intervals` and reach its stop. `check_site` reports a
     column that no file has, because it can name the device that needs it.
-
-    The columns in `current_names` also apply to the interval before `first_interval`. A file with too few
-    rows to show their spacing has `usual_spacing`, which is that of the file that it updates.
     """
     columns: dict[str, Column] = {}
     headers, warnings = {}, []
@@ -109,22 +114,24 @@ def read_profiles(
     for path, layout in layout_by_path.items():
         table = read_profile_table(path, layout, names_by_key, timezone, first_interval * INTERVAL_SECONDS)
         headers[path] = table.header
-        header_keys = set(map(normalize_name, table.header))
-        for name in (name for name in layout.units if normalize_name(name) not in header_keys):
-            raise InputError(
-                f"{path}: `units` names {name!r}, which is no column{suggest_name(name, table.header)}"
-            )
+        check_unit_names(path, layout, table.header)
         if not table.column_names:
             continue
-        rows = _RowMap(table, timezone, first_interval, required_intervals, usual_spacing)
-        if layout.time_marks is None and rows.looks_end_stamped(timezone):
-            warnings.append(f"{path}: the rows run from just after midnight to midnight; {_END_STAMP_HINT}")
+        rows = RowMap(table, layout, timezone, first_interval, required_intervals)
+        warnings += rows.warnings
         for index, name in enumerate(table.column_names):
             if name in columns:
                 raise InputError(f"{path}: column {name!r} is also in {columns[name].path}")
-            unit = layout.get_unit(table.header_names[index])
-            columns[name] = rows.create_column(index, unit, required_intervals.stop, name in current_names)
+            columns[name] = rows.create_column(index, required_intervals.stop)
     return Profiles(columns, headers, warnings)
+
+
+def check_unit_names(path: Path, layout: ProfileFormat, column_names: Collection[str]) -> None:
+    keys = set(map(normalize_name, column_names))
+    for name in (name for name in layout.units if normalize_name(name) not in keys):
+        raise InputError(
+            f"{path}: `units` names {name!r}, which is no column{suggest_name(name, column_names)}"
+        )
 
 
 def format_interval(interval: int) -> str:
@@ -133,18 +140,20 @@ def format_interval(interval: int) -> str:
     return f"{np.datetime_as_string(start, unit='m')}Z"
 
 
-class _RowMap:
+class RowMap:
     """The intervals that each row of a table holds for. Nothing is filled in or shifted."""
 
     def __init__(
         self,
         table: ProfileTable,
+        layout: ProfileFormat,
         timezone: ZoneInfo,
         first_interval: int,
         required: range,
-        usual_spacing: int | None,
+        usual_spacing: int | None = None,
     ) -> None:
-        self._table = table
+        """A file with too few rows to show their spacing has `usual_spacing`, that of the file it updates."""
+        self._table, self._layout = table, layout
         self._first_interval = first_interval
         is_aligned = table.unix_seconds % INTERVAL_SECONDS == 0
         is_past = (table.unix_seconds < (first_interval - 1) * INTERVAL_SECONDS) & is_aligned.any()
@@ -175,6 +184,11 @@ class _RowMap:
         self._positions = np.searchsorted(self._starts, intervals, side="right") - 1
         ends = self._starts + self._durations
         self._is_covered = (self._positions >= 0) & (intervals < ends[self._positions])
+        self.warnings: list[str] = []
+        if layout.time_marks is None and self._looks_end_stamped(timezone):
+            self.warnings.append(
+                f"{table.path}: the rows run from just after midnight to midnight; {_END_STAMP_HINT}"
+            )
 
     def _check_durations(self, stated_durations: FloatArray, timezone: ZoneInfo) -> None:
         errors = np.nan_to_num(stated_durations - self._durations)
@@ -204,15 +218,16 @@ class _RowMap:
                 f"{format_interval(self._end_interval)}, but the plan needs {plan_start} to {plan_end}{hint}"
             )
 
-    def looks_end_stamped(self, timezone: ZoneInfo) -> bool:
+    def _looks_end_stamped(self, timezone: ZoneInfo) -> bool:
         edges = (int(self._starts[0] - self._durations[0]), int(self._starts[-1]))
         starts_utc_day = self._starts[0] % HORIZON == 0
         return not starts_utc_day and all(_is_midnight(interval, timezone) for interval in edges)
 
-    def create_column(
-        self, index: int, unit: Unit | None, required_end_interval: int, is_current: bool
-    ) -> Column:
-        """The column ends with its last value: an export leaves the cells of unpublished prices blank."""
+    def create_column(self, index: int, required_end_interval: int, is_current: bool = False) -> Column:
+        """The column ends with its last value: an export leaves the cells of unpublished prices blank.
+
+        With `is_current`, it also applies to the interval before the plan's first.
+        """
         table, row_indexes = self._table, self._order[self._positions]
         values = np.where(self._is_covered, table.values[row_indexes, index], np.nan)
         length = len(values)
@@ -223,15 +238,20 @@ class _RowMap:
         for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[start:length])[:1]:
             table.check_cell(row_indexes[start + offset], index)
         # Past values may be repeated in the plan, so a code for a missing one must not stay.
-        values[:start][np.isin(values[:start], np.setdiff1d(MISSING_VALUE_CODES, values[start:]))] = np.nan
-        if unit is not None:
-            values *= UNIT_FACTORS[unit]
-        if unit in ENERGY_UNITS:
-            values /= self._durations[self._positions] * INTERVAL_HOURS
+        codes = (*np.setdiff1d(MISSING_VALUE_CODES, values[start:]), *self._layout.missing_values)
+        values[:start][np.isin(values[:start], codes)] = np.nan
+        if unit := table.declared_units[index] or table.stated_units[index]:
+            conversion = CONVERSIONS[unit]
+            if unit == "percent":  # A cell's own percent sign has already divided it.
+                values *= [100 if "%" in table.get_cell(row, index) else 1 for row in row_indexes]
+            values = conversion.factor * values + conversion.offset
+            if conversion.is_energy:
+                values /= self._durations[self._positions] * INTERVAL_HOURS
         values.flags.writeable = False
         line_numbers = table.line_numbers[row_indexes] * self._is_covered
         first_interval, spacing = self._first_interval - HORIZON, int(self._durations[self._positions].min())
-        return Column(table.path, unit, first_interval, values[:length], line_numbers, spacing)
+        is_stated = table.stated_units[index] is not None
+        return Column(table.path, unit, first_interval, values[:length], line_numbers, spacing, is_stated)
 
     def _measure_spacings(
         self, stamps: NDArray[np.int64], timezone: ZoneInfo, usual_spacing: int | None

@@ -4,7 +4,7 @@ import logging
 import operator
 import tempfile
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -18,16 +18,15 @@ from gridquorum.config.versioned_files import encode_versioned_file, read_versio
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, FloatArray
-from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
+from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
+from gridquorum.site.inputs.profile_updates import KnownColumn, read_update
 from gridquorum.site.inputs.profiles import (
     Column,
     Profiles,
     format_interval,
     get_offset_interval_count,
-    read_profiles,
 )
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner, get_max_price
@@ -48,10 +47,13 @@ class _StoredForecast(msgspec.Struct, frozen=True):
     first_interval: int
     end_interval: int
     columns: dict[str, list[float]]
-    # In intervals.
+    # In intervals. It applies to a column that `row_spacings` lacks.
     row_spacing: int | None = None
     # `end_interval` is the earliest of these, and applies to a column without one.
     column_ends: dict[str, int] = {}
+    row_spacings: dict[str, int] = {}
+    # The columns whose plan repeats past rows of their file.
+    repeated_names: list[str] = []
 
 
 class _Update(NamedTuple):
@@ -61,7 +63,8 @@ class _Update(NamedTuple):
     column_ends: dict[str, int]
     # The file's values of the interval in progress, or NaN.
     current_values: dict[str, float]
-    row_spacing: int | None
+    row_spacings: dict[str, int]
+    repeated_names: list[str]
 
 
 @dataclass(frozen=True, eq=False)
@@ -108,10 +111,11 @@ class ForecastStore:
         devices = setup.specification.devices
         self._solar_names = {str(device.profile) for device in devices if isinstance(device, Pv)}
         self._solar_names |= {str(device.ambient_c) for device in devices if isinstance(device, ThermalZone)}
-        self._row_spacing: int | None = None
+        self._row_spacings: dict[str, int] = {}
+        self._repeated_names: list[str] = []
         # The district's, which a quorum can change.
         self.parameters = setup.members.parameters
-        # None before the first. After an edit of the devices it can lack columns.
+        # None before the first. It lacks the columns that no file has had yet.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
         self._column_ends: dict[str, int] = {}
@@ -125,6 +129,14 @@ class ForecastStore:
     def missing_names(self) -> set[str]:
         """The columns that the device file uses and the forecast lacks."""
         return self._column_names.difference(self.forecast.columns if self.forecast else ())
+
+    @property
+    def warnings(self) -> list[str]:
+        return [
+            f"the forecast of {name!r} ends within the plan, which repeats that file's past rows; if a "
+            "number there stands for an unknown value, declare it in `forecast.missing_values`"
+            for name in self._repeated_names
+        ]
 
     def select_devices(self, record: SiteRecord) -> tuple[SiteSpecification, list[str]]:
         """Return the devices that can be planned, and their names.
@@ -142,7 +154,7 @@ class ForecastStore:
         return msgspec.structs.replace(site, devices=tuple(devices.values())), list(devices)
 
     def accept(self, source: str, data: bytes, interval: int, baseline: Forecast | None = None) -> bool:
-        """Replace what `data` covers after `interval`, and its limits. Return whether that calls for a solve.
+        """Replace the cells that `data` has after `interval`, and its limits. Return whether to re-solve.
 
         `baseline` is the forecast of the latest solve, by default the previous one. An InputError leaves the
         previous forecast in force.
@@ -153,12 +165,15 @@ class ForecastStore:
             path = Path(directory) / "forecast.csv"
             path.write_bytes(data)
             try:
-                new, ends, current_values, row_spacing = self._read_forecast(path, interval + 1)
+                new, ends, current_values, row_spacings, repeated_names = self._read_forecast(
+                    path, interval + 1
+                )
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
         try:
             # Once stored, a forecast that defeats the solver would stop the agent at every start.
-            SitePlanner(self._setup.specification, new, interval + 1).compute_fallback(interval + 1)
+            if self._column_names <= new.columns.keys():
+                SitePlanner(self._setup.specification, new, interval + 1).compute_fallback(interval + 1)
         except ArithmeticError as error:
             raise InputError(f"{source}: no plan can be computed from these values ({error})") from error
         columns, is_material = {}, bool(missing_names := self.missing_names)
@@ -179,7 +194,9 @@ class ForecastStore:
             if name in self._limit_names and not np.isnan(limit_kw):
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
-        stored = _StoredForecast(interval, min(ends.values()), columns, row_spacing, ends)
+        stored = _StoredForecast(
+            interval, min(ends.values()), columns, None, ends, row_spacings, repeated_names
+        )
         self._start_write(
             partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
         )
@@ -188,19 +205,37 @@ class ForecastStore:
 
     def _read_forecast(self, path: Path, first_interval: int) -> _Update:
         setup, missing_names = self._setup, self.missing_names
-        known_end = first_interval if missing_names else max(self.end_interval or 0, first_interval)
-        # A congestion request may concern only the interval in progress.
-        may_end_now = known_end > first_interval and bool(self._limit_names)
-        profiles = read_profiles(
-            {path: setup.config.forecast},
+        known = {
+            name: KnownColumn(end, self._row_spacings.get(name)) for name, end in self._column_ends.items()
+        }
+        profiles = read_update(
+            path,
+            setup.config.forecast,
             self._column_names,
             setup.timezone,
             first_interval,
-            # Tomorrow's prices alone continue those of today.
-            range(known_end, first_interval + (not may_end_now)),
+            known,
             self._limit_names,
-            self._row_spacing,
+        ).clip_noise(list_non_negative_names([setup.specification]))
+        new_columns = profiles.columns
+        row_spacings = self._row_spacings | {
+            name: column.row_spacing
+            for name, column in new_columns.items()
+            if name not in self._row_spacings
+            or np.count_nonzero(column.line_numbers) >= MIN_REGULAR_INTERVAL_COUNT
+        }
+        # While a column is missing, a device's earlier definition applies, and keeps its own columns.
+        kept_names = (
+            known.keys() & self._column_names if missing_names <= new_columns.keys() else known.keys()
         )
+        # Those values are already converted. A file without any used column fails the check of the devices.
+        kept_column = Column(
+            path, "kw", first_interval - HORIZON, np.full(HORIZON, np.nan), np.zeros(HORIZON, np.int64)
+        )
+        if new_columns:
+            profiles = replace(
+                profiles, columns=dict.fromkeys(sorted(kept_names), kept_column) | dict(new_columns)
+            )
         ends = {
             name: max(column.end_interval, first_interval, self._column_ends.get(name, 0))
             for name, column in profiles.columns.items()
@@ -219,19 +254,22 @@ class ForecastStore:
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
         }
-        for name in self._limit_names:
+        for name in self._limit_names & new_columns.keys():
             if (limit_kw := current_values[name]) < 0:
                 cell = profiles.describe_cell(name, first_interval - 1)
                 raise InputError(f"{cell}: the limit is {limit_kw:g}, but must not be negative")
         if missing_names and not self._accepts_values(profiles, forecast, current_values):
             current_values |= dict.fromkeys(missing_names, np.nan)
-        column = next(iter(profiles.columns.values()))
-        is_regular = (
-            self._row_spacing is None or np.count_nonzero(column.line_numbers) >= MIN_REGULAR_INTERVAL_COUNT
-        )
-        return _Update(
-            forecast, ends, current_values, column.row_spacing if is_regular else self._row_spacing
-        )
+        repeated_names = [
+            name
+            for name, end in sorted(ends.items())
+            if end < first_interval + HORIZON
+            and (
+                name in self._repeated_names
+                or np.isfinite(profiles.columns[name].values[end - first_interval : HORIZON - 1]).any()
+            )
+        ]
+        return _Update(forecast, ends, current_values, row_spacings, repeated_names)
 
     def _accepts_values(
         self, profiles: Profiles, forecast: Forecast, current_values: dict[str, float]
@@ -273,17 +311,19 @@ class ForecastStore:
         """Return the warnings."""
         setup = self._setup
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
-        checker.check_site(setup.specification)
+        pending_names = self._column_names - forecast.columns.keys() if forecast.columns else ()
+        checker.check_site(setup.specification, pending_names)
         _check_grid_prices(setup.specification, self.parameters, profiles, forecast)
-        _check_temperatures(setup.specification, profiles, forecast)
-        return checker.warnings
+        return [] if pending_names else checker.warnings
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
         self.forecast = RepeatingForecast(
             stored.first_interval, columns, self._setup.timezone, self._solar_names
         )
-        self.end_interval, self._row_spacing = stored.end_interval, stored.row_spacing
+        self.end_interval, self._repeated_names = stored.end_interval, stored.repeated_names
+        common_spacings = dict.fromkeys(columns, stored.row_spacing) if stored.row_spacing else {}
+        self._row_spacings = common_spacings | stored.row_spacings
         self._column_ends = dict.fromkeys(columns, stored.end_interval) | stored.column_ends
 
 
@@ -294,7 +334,7 @@ def _check_grid_prices(
     limit = get_max_price(parameters)
     for device in site.devices:
         for name in (device.import_price, device.export_price) if isinstance(device, Grid) else ():
-            if isinstance(name, str) and (is_beyond := np.abs(forecast.columns[name]) >= limit).any():
+            if isinstance(name, str) and (is_beyond := np.abs(forecast.columns.get(name, 0)) >= limit).any():
                 index = int(is_beyond.argmax())
                 raise InputError(
                     f"{profiles.describe_cell(name, forecast.first_interval + index)}: no solve reaches "
@@ -306,16 +346,3 @@ def _check_grid_prices(
 def _log_warnings(warnings: list[str]) -> None:
     for warning in warnings:
         _logger.warning("%s", warning)
-
-
-def _check_temperatures(site: SiteSpecification, profiles: Profiles, forecast: Forecast) -> None:
-    """Weather services mark a missing value as -999 or 9999, and some report kelvins."""
-    for device in site.devices:
-        if isinstance(device, ThermalZone) and isinstance(name := device.ambient_c, str):
-            values = forecast.columns[name]
-            if (indexes := np.flatnonzero((values < MIN_TEMPERATURE_C) | (values > MAX_TEMPERATURE_C))).size:
-                cell = profiles.describe_cell(name, forecast.first_interval + int(indexes[0]))
-                raise InputError(
-                    f"{cell}: {values[indexes[0]]:g} is not between {MIN_TEMPERATURE_C:g} and "
-                    f"{MAX_TEMPERATURE_C:g} degrees Celsius"
-                )

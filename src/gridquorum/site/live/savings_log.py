@@ -17,8 +17,9 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control.records import read_site_record
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
-from gridquorum.site.inputs.input_checks import find_price_unit, list_column_names
+from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
+from gridquorum.site.inputs.profile_units import find_suggested_unit
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
@@ -132,7 +133,7 @@ def _read_tariff(setup: SiteSetup, tariff: Tariff, path: Path | None, intervals:
             f"the price {name!r} is not a number, and as a column name it is unknown: {location}"
         )
     for name, column in profiles.columns.items():
-        if column.unit is None and (unit := find_price_unit(name)):
+        if column.unit is None and (unit := find_suggested_unit(name, "price")):
             raise InputError(
                 f"{path}, column {name!r}: the name has {unit!r}, but it would be read per kWh; "
                 "end the name with its unit, as in `EUR/MWh` or `ct/kWh`"

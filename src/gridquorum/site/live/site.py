@@ -24,7 +24,9 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
 from gridquorum.site.control.records import SiteRecord, TimedControls, read_site_record
+from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.inputs.input_checks import describe_quoted_number
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
@@ -155,6 +157,9 @@ class LiveSite:
         schedule_end = self._record.get_end_interval(commitments[-1]) if commitments else None
         forecast_end = self._forecasts.end_interval
         plan_warnings = self._controller.planner.warnings if self._controller else []
+        for timeline in self._controller.planner.timelines if self._controller else ():
+            if isinstance(timeline.model, EvChargerModel):
+                plan_warnings += timeline.model.describe_unreachable_sessions(self._clock.get_time_ms())
         return Status(
             site=self.setup.specification.id,
             is_connected=client is not None and client.links.relay is not None,
@@ -166,6 +171,7 @@ class LiveSite:
             input_errors=dict(self._input_errors),
             warnings=[
                 *self.setup.warnings,
+                *self._forecasts.warnings,
                 *plan_warnings,
                 *self._shedding_warnings,
                 *self.deviations.warnings,
@@ -230,7 +236,7 @@ class LiveSite:
             if self._controller is None:
                 effect = "the site neither bids nor has set-points"
             cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
-            problems.append(Problem(ProblemCode.NO_FORECAST, cause))
+            problems.append(Problem(ProblemCode.NO_FORECAST, cause + describe_quoted_number(names)))
         if self._record.exit_interval is not None:
             problems.append(Problem.from_code(ProblemCode.SITE_LEFT))
         elif (
@@ -256,7 +262,7 @@ class LiveSite:
                 self._start_planning()
             elif self._forecasts.forecast is not None:
                 self._controller.set_forecast(self._forecasts.forecast, is_material)
-                if not had_all_columns:
+                if not had_all_columns and not self._forecasts.missing_names:
                     self._controller.set_devices(self.setup.specification, self.setup.device_names)
         elif self._controller is None:
             raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
@@ -268,7 +274,7 @@ class LiveSite:
     def _start_planning(self) -> None:
         setup, record = self.setup, self._record
         interval, elapsed_ms = divmod(self._clock.get_time_ms(), INTERVAL_MS)
-        if self._forecasts.forecast is None and record.interval is None:
+        if self._forecasts.missing_names and record.interval is None:
             return
         forecast = self._forecasts.forecast or Forecast(interval, {}, setup.timezone)
         specification, device_names = self._forecasts.select_devices(record)
