@@ -73,10 +73,10 @@ def test_site_plans_once_all_columns_have_arrived(grid, files):
     def check(site):
         site.accept_input(InputKind.FORECAST, "test", create_file(range(100), **files[0]))
         assert site.set_points.devices == {}
-        assert any(repr(*files[1]) in problem for problem in site.get_status().problems)
+        assert any(repr(*files[1]) in text for text in site.get_status().problems.values())
         site.accept_input(InputKind.FORECAST, "test", create_file(range(100), **files[1]))
         assert list(site.set_points.devices) == ["grid"]
-        assert site.get_status().problems == []
+        assert site.get_status().problems == {}
 
     run_with_site(grid, check)
 
@@ -110,7 +110,7 @@ def test_file_with_some_columns_is_checked(grid, cells, expected_message, is_fir
 
 def test_quoted_constant_is_named_by_the_status(root):
     setup = load_grid(root, "import_kw = 2000", 'import_kw = "2000"')
-    (problem,) = run_with_site(setup, lambda site: site.get_status().problems)
+    (problem,) = run_with_site(setup, lambda site: site.get_status().problems.values())
     assert "write a constant without quotes" in problem
 
 

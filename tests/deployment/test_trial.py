@@ -23,7 +23,7 @@ from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.trial.founding import found_trial, load_trial
 from gridquorum.simulation.trial.parties import prepare_site
 from gridquorum.site.control.records import read_site_record
-from gridquorum.site.inputs.profile_format import UNIT_FACTORS
+from gridquorum.site.inputs.profile_units import CONVERSIONS
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.planner import SitePlanner
 from tests.deployment.founders import run_command
@@ -83,7 +83,7 @@ def test_agent_does_not_convert_the_units_of_a_column_again(tmp_path):
         scenario, tmp_path / "trial", ["127.0.0.1"], 4, 7400, scenario.start_interval * INTERVAL_MS
     )
     setup = load_site_setup(prepare_site(trial, 0, tmp_path / "trial"))
-    assert UNIT_FACTORS[setup.config.forecast.get_unit(name)] == 1
+    assert CONVERSIONS[setup.config.forecast.get_unit(name)].is_identity
 
 
 def test_invalid_arguments_are_explained(tmp_path):
