@@ -23,14 +23,15 @@ lint: $(INSTALLED)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Replays the pinned ledger under each Python, with an old and the newest numpy.
+# Replays the pinned ledgers under each Python, with an old and the newest numpy.
 REPLAY_PYTHONS ?= 3.11 3.12 3.13
 replay-matrix:
 	@set -e; seed=0; for python in $(REPLAY_PYTHONS); do \
 		for numpy in "--with numpy==2.1.0" "--with numpy"; do \
 			seed=$$((seed + 1)); \
 			PYTHONPATH=src PYTHONHASHSEED=$$seed $(UV) run --quiet --no-project --isolated --python $$python \
-				$$numpy --with 'numba==0.68.*' --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
+				$$numpy --with 'numba==0.68.*' --with msgspec --with pynacl --with zstandard \
+				python -m tests.golden.ledgers tests/golden/pins/ledgers.msgpack.zst; \
 		done; \
 	done
 

@@ -1,1 +1,1 @@
-"""Pinned encodings and state roots. After an intended change, run `python -m tests.golden.regenerate`."""
+"""Pins the rules, so that none changes unnoticed. See README.md."""

@@ -1,9 +1,7 @@
 """One fixed value of every record that is signed, hashed, stored or sent, and the digests built on them."""
 
 import itertools
-import json
 from hashlib import sha256, shake_256
-from pathlib import Path
 
 from msgspec import inspect
 
@@ -23,7 +21,6 @@ from gridquorum.storage.log_records import BlockRecord, CommitRecord
 from gridquorum.storage.manifest import Manifest
 from gridquorum.validator.messages import PeerMessage
 
-PATH = Path(__file__).with_name("encodings.json")
 # Each type that one of these contains is pinned too.
 ROOT_TYPES = (
     *(Payload, PeerMessage, ClientMessage, ServerMessage, Genesis, Outcome, FinalizedBlock),
@@ -93,7 +90,3 @@ def compute_vectors():
         **{f"root of {n} leaves": Document(bytes([i]) for i in range(n)).root for n in (0, 1, 8, 9, 65)},
     }
     return vectors | {name: digest.hex() for name, digest in digests.items()}
-
-
-def write_vectors():
-    PATH.write_text(json.dumps(compute_vectors(), indent=1, sort_keys=True) + "\n")

@@ -15,7 +15,6 @@ from gridquorum import kernels
 from gridquorum.kernels import calls, loading
 from gridquorum.market.exchange import update, zones
 from gridquorum.protocol.units import VECTOR_SHAPE
-from tests.golden import transition
 
 NAMES = ["first-1.o", "second-2.o"]
 
@@ -51,17 +50,6 @@ def test_strided_input_of_a_narrower_type_is_converted():
 def test_arguments_that_could_be_indexed_out_of_bounds_are_refused(changes):
     with pytest.raises((ValueError, TypeError)):
         zones._sum_rows(*create_arguments(**changes).values())
-
-
-@pytest.mark.parametrize("thread_count", [2, 5])
-def test_pinned_ledger_has_the_same_roots_on_any_number_of_threads(monkeypatch, capsys, thread_count):
-    monkeypatch.setattr(calls, "MIN_ROW_COUNT_PER_THREAD", 1)
-    kernels.set_thread_count(thread_count)
-    try:
-        transition.main()
-    finally:
-        kernels.set_thread_count(1)
-    assert capsys.readouterr().out.endswith(transition.RESULTS_PATH.read_text().splitlines()[-1] + "\n")
 
 
 def test_call_does_not_wait_for_threads_that_are_busy(monkeypatch):

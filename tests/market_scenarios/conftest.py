@@ -10,7 +10,6 @@ from tests.market_scenarios.district import District
 from tests.market_scenarios.transcript import check_transcript
 
 TRANSCRIPT_DIRECTORY = Path(__file__).with_name("transcripts")
-DISTRICTS_KEY = pytest.StashKey[list]()
 
 
 def get_scenario_name(item):
@@ -19,9 +18,13 @@ def get_scenario_name(item):
 
 
 @pytest.fixture
-def start_district(request):
+def districts():
+    return []
+
+
+@pytest.fixture
+def start_district(districts):
     """Takes the arguments of `District`. A scenario may start several, to compare them."""
-    districts = request.node.stash[DISTRICTS_KEY] = []
 
     def start_district(*sites, **keys):
         districts.append(District(*sites, **keys))
@@ -35,7 +38,7 @@ def pytest_runtest_call(item):
     try:
         result = yield
     finally:
-        districts = item.stash.get(DISTRICTS_KEY, [])
+        districts = item.funcargs.get("districts", [])
         lines = [line for district in districts for line in ("", *district.lines)][1:]
         item.add_report_section("call", "stdout", "\n".join(lines))
     if districts:
