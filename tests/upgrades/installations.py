@@ -83,8 +83,8 @@ def install_next_release(directory):
         ),
         (
             "market/migration/__init__.py",
-            r"^(_MIGRATION_BY_RULES_VERSION: .* = \{)",
-            rf"\g<1>{RULES_VERSION}: lambda genesis, data: decode_snapshot(genesis, data, State),",
+            r"decode_layout\(data, .*\)$",
+            rf"decode_snapshot(genesis, data, State) if rules_version == {RULES_VERSION} else \g<0>",
         ),
         # The rule change.
         (

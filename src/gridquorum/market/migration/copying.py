@@ -1,47 +1,111 @@
-"""Copies the records of an earlier state into today's, field by field."""
+"""Decodes the records of a frozen layout, and copies them into those of a later one, field by field."""
 
+from collections.abc import Callable
+from enum import IntEnum
+from functools import cache
 from types import NoneType, UnionType
-from typing import Annotated, Any, TypeVar, Union, get_args, get_origin
+from typing import Annotated, Any, TypeVar, Union, get_args, get_origin, get_type_hints
 
+import msgspec
 import numpy as np
-from msgspec import structs
 from numpy.typing import NDArray
 
-from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.encoding import decode
+from gridquorum.protocol.errors import DecodeError
 
-RecordT = TypeVar("RecordT", bound=Record)
+T = TypeVar("T")
 
 Array = NDArray[Any]
-# Values by the name of a field of today's record.
+# Values by the name of a field of the later record.
 Fields = dict[str, Any]
+_Converter = Callable[[Any], Any]
 
 
-class Layout(Record, frozen=True):
+class Layout(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Base of the records that describe an earlier release's state."""
 
 
-def copy_record(old: Layout, new_type: type[RecordT], **overrides: Any) -> RecordT:
-    """A field without an override gets the value of `old`'s field of that name, or else its default."""
-    values = {
-        field.name: _copy_value(getattr(old, field.name), field.type)
-        for field in structs.fields(new_type)
-        if field.name in old.__struct_fields__ and field.name not in overrides
-    }
-    return new_type(**values, **overrides)
+class LayoutMismatchError(TypeError):
+    """A record has changed, and the migration does not say how."""
 
 
-def _copy_value(value: Any, new_type: Any) -> Any:
-    origin, arguments = get_origin(new_type), get_args(new_type)
-    if value is None:
-        return None
-    if origin in (Annotated, Union, UnionType):
-        return _copy_value(value, next(argument for argument in arguments if argument is not NoneType))
-    if isinstance(value, Layout):
-        return copy_record(value, new_type)
-    if origin is dict:
-        return {key: _copy_value(item, arguments[1]) for key, item in value.items()}
-    if origin is tuple and arguments[-1] is ...:
-        return tuple(_copy_value(item, arguments[0]) for item in value)
-    if isinstance(value, np.ndarray) and value.dtype == np.int32:  # Powers were int32 under rules 1.
-        return value.astype(np.int64)
-    return value
+def decode_layout(data: bytes, layout: type[T]) -> T:
+    def decode_array(_: Any, value: Any) -> Array:
+        dtype, shape, buffer = value
+        return np.frombuffer(buffer, dtype).reshape(shape)
+
+    try:
+        return msgspec.msgpack.decode(data, type=layout, dec_hook=decode_array)
+    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+        raise DecodeError(f"the snapshot is malformed: {error}") from error
+
+
+def unpack_array(data: bytes, *row_shape: int) -> Array:
+    """Return the values of a `packed_` field. The first dimension follows from the length of `data`."""
+    return np.frombuffer(data, "<i8").reshape(-1, *row_shape)
+
+
+def copy_record(old: Layout, new_type: Callable[..., T], /, **overrides: Any) -> T:
+    """Give each field without an override the value of `old`'s field of that name, also in nested records.
+
+    Raises LayoutMismatchError if such a field is new or has another type. That depends on the types alone, so
+    any state shows it, also one without an instance of the nested record. Only a frozen `new_type` may use
+    its defaults, since a default of today's records need not suit a running district.
+    """
+    converters = _create_field_converters(type(old), new_type, frozenset(overrides))
+    return new_type(
+        **{name: convert(getattr(old, name)) for name, convert in converters.items()}, **overrides
+    )
+
+
+@cache
+def _create_field_converters(
+    old_type: Any, new_type: Any, overridden: frozenset[str]
+) -> dict[str, _Converter]:
+    old_hints, converters = get_type_hints(old_type), {}
+    for name, hint in get_type_hints(new_type).items():
+        path = f"{new_type.__name__}.{name}"
+        if name in overridden or (name not in old_hints and issubclass(new_type, Layout)):
+            continue
+        if name not in old_hints:
+            raise LayoutMismatchError(f"{path} is new, and needs an override in the last migration step")
+        try:
+            converters[name] = _create_converter(old_hints[name], hint)
+        except LayoutMismatchError as error:
+            raise LayoutMismatchError(f"{path}: {error}") from None
+    return converters
+
+
+def _create_converter(old_type: Any, new_type: Any) -> _Converter:
+    origin, old_arguments, new_arguments = get_origin(new_type), get_args(old_type), get_args(new_type)
+    if origin is Annotated:
+        return _create_converter(old_type, new_arguments[0])
+    if old_type is msgspec.Raw and new_type is not msgspec.Raw:
+        return lambda value: decode(bytes(value), new_type)
+    if old_type == new_type or origin is get_origin(old_type) is np.ndarray:
+        return lambda value: value
+    if origin in (Union, UnionType):
+        if old_type is NoneType and NoneType in new_arguments:
+            return lambda value: None
+        if new_arguments[1:] == (NoneType,):
+            is_optional = old_arguments[1:] == (NoneType,)
+            convert = _create_converter(old_arguments[0] if is_optional else old_type, new_arguments[0])
+            return lambda value: None if value is None else convert(value)
+    elif origin is get_origin(old_type) is dict:
+        convert_key, convert = map(_create_converter, old_arguments, new_arguments)
+        return lambda value: {convert_key(key): convert(item) for key, item in value.items()}
+    elif origin is get_origin(old_type) is tuple and old_arguments[1:] == new_arguments[1:] == (...,):
+        convert = _create_converter(old_arguments[0], new_arguments[0])
+        return lambda value: tuple(map(convert, value))
+    elif origin is get_origin(old_type) is tuple and len(old_arguments) == len(new_arguments):
+        converters = list(map(_create_converter, old_arguments, new_arguments))
+        return lambda value: tuple(convert(item) for convert, item in zip(converters, value, strict=True))
+    elif isinstance(old_type, type) and isinstance(new_type, type):
+        if old_type is int and issubclass(new_type, IntEnum):
+            return new_type
+        if issubclass(old_type, Layout) and issubclass(new_type, msgspec.Struct | tuple):
+            _create_field_converters(old_type, new_type, frozenset())
+            return lambda value: copy_record(value, new_type)
+    raise LayoutMismatchError(
+        f"{old_type} has become {new_type}, and needs an override in the last migration step"
+    )

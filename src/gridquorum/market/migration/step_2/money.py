@@ -1,26 +1,29 @@
 """Funds and arrears. Release 0.2.0 recorded neither who bore a default, nor when rent or a gap arose."""
 
+from itertools import accumulate
+from typing import Final
+
 import numpy as np
 
-from gridquorum.market.membership.roster import Roster
-from gridquorum.market.migration.copying import Fields, copy_record
-from gridquorum.market.migration.from_rules_2 import layout
-from gridquorum.market.settlement.amounts import split_amount, sum_amounts
-from gridquorum.market.settlement.bills import Funds
-from gridquorum.market.settlement.calls import MAX_EARLIER_MICROS, Calls
-from gridquorum.market.settlement.clearing import Clearing
-from gridquorum.market.settlement.waterfall import Allocation
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.market.migration import layout_2
+from gridquorum.market.migration.common.state import list_member_sites
+from gridquorum.market.migration.copying import Array, Fields, copy_record
+from gridquorum.market.migration.layout_3 import Allocation, Calls, Clearing, Funds
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+# The value of rules 3.
+_MAX_EARLIER_MICROS: Final = 1 << 60
 
 
-def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
+def migrate_account_fields(old: layout_2.State, members: Members) -> Fields:
     clearing, funds, calls = old.accounts.clearing, old.accounts.funds, old.accounts.clearing.calls
     # The energy of the periods that are not cleared stands in for the unknown weights.
     energy_qwh = np.sum([item.energy_qwh for item in (*clearing.closed_periods, clearing.open_period)], 0)
-    energy_qwh[roster.topology.member_sites] += 1
+    energy_qwh[list_member_sites(members)] += 1
     zeros = np.zeros_like(calls.called_micros)
     # The earlier receipts are unknown, so any reversal may concern one of them.
-    earlier_micros = np.full_like(zeros, MAX_EARLIER_MICROS)
+    earlier_micros = np.full_like(zeros, _MAX_EARLIER_MICROS)
     return {
         "funds": copy_record(
             funds,
@@ -38,18 +41,18 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             ),
             recurring_micros=clearing.open_period.amounts_micros - funds.held_micros,
             allocations=_estimate_allocations(
-                clearing.arrears_micros, _estimate_cleared_energy(old.accounts, roster, energy_qwh)
+                clearing.arrears_micros, _estimate_cleared_energy(old.accounts, members, energy_qwh)
             ),
         ),
     }
 
 
-def _estimate_cleared_energy(accounts: layout.Accounts, roster: Roster, energy_qwh: Int64Array) -> Int64Array:
+def _estimate_cleared_energy(accounts: layout_2.Accounts, members: Members, energy_qwh: Array) -> Array:
     """Return the sites' weights in a cleared period, from their `energy_qwh` in the later ones.
 
     A site that has joined since had none. One that has left since had its mean power throughout.
     """
-    members, clearing, weights_qwh = roster.topology.members, accounts.clearing, energy_qwh.copy()
+    clearing, weights_qwh = accounts.clearing, energy_qwh.copy()
     first_interval = (*clearing.closed_periods, clearing.open_period)[0].first_interval
     interval_count = accounts.unsettled_interval - first_interval
     for site, final_interval in members.final_intervals.items():
@@ -63,10 +66,16 @@ def _estimate_cleared_energy(accounts: layout.Accounts, roster: Roster, energy_q
     return weights_qwh
 
 
-def _estimate_allocations(arrears_micros: Int64Array, energy_qwh: Int64Array) -> tuple[Allocation, ...]:
+def _estimate_allocations(arrears_micros: Array, energy_qwh: Array) -> tuple[Allocation, ...]:
     """If every member is in arrears, the balancing account has charged them all."""
     if not arrears_micros.any():
         return ()
     weights_qwh = energy_qwh * (arrears_micros == 0)
     weights_qwh = weights_qwh if weights_qwh.any() else energy_qwh
-    return (Allocation(arrears_micros, split_amount(sum_amounts(arrears_micros), weights_qwh)),)
+    return (Allocation(arrears_micros, _split_amount(sum(arrears_micros.tolist()), weights_qwh)),)
+
+
+def _split_amount(amount_micros: int, weights: Array) -> Array:
+    """Return parts that sum to exactly `amount_micros`, or zeros if the weights sum to 0."""
+    *_, total = sums = list(accumulate(weights.tolist(), initial=0))
+    return np.diff(np.array([amount_micros * item // (total or 1) for item in sums], np.int64))

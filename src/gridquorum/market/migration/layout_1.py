@@ -3,14 +3,20 @@
 A `packed_` field holds little-endian 64-bit integers, by site and market unless it is a monitor's.
 """
 
+from msgspec import Raw
+
 from gridquorum.market.migration.copying import Array, Layout
-from gridquorum.protocol.bills import BillsReference, DriftAccount
-from gridquorum.protocol.cases import Ruling
-from gridquorum.protocol.changes import Proposal
-from gridquorum.protocol.encoding import Digest, PublicKey
-from gridquorum.protocol.genesis import Bounds, MeterCard
-from gridquorum.protocol.outcome import Flag, ScheduleReference
-from gridquorum.protocol.payloads import Fallback
+from gridquorum.market.migration.protocol_records import (
+    Approval,
+    BillsReference,
+    Bounds,
+    DriftAccount,
+    Fallback,
+    Flag,
+    MeterCard,
+    Ruling,
+    ScheduleReference,
+)
 
 
 class Standing(Layout, frozen=True):
@@ -24,7 +30,7 @@ class Standing(Layout, frozen=True):
 
 class ChainLink(Layout, frozen=True):
     sequence: int
-    digest: Digest
+    digest: bytes
     height: int
 
 
@@ -65,14 +71,9 @@ class Meter(Layout, frozen=True):
     secret: bytes
 
 
-class Approval(Layout, frozen=True):
-    sequence: int
-    proposal_digest: Digest
-
-
 class OpenProposal(Layout, frozen=True):
-    proposal: Proposal
-    supporters: tuple[PublicKey, ...]
+    proposal: Raw
+    supporters: tuple[bytes, ...]
 
 
 class Position(Layout, frozen=True):
@@ -141,8 +142,8 @@ class Monitor(Layout, frozen=True):
 
 class Case(Layout, frozen=True):
     flag: Flag
-    disputes: dict[PublicKey, str]
-    rulings: dict[PublicKey, Approval]
+    disputes: dict[bytes, str]
+    rulings: dict[bytes, Approval]
     suspects: tuple[int, ...]
 
 
@@ -182,9 +183,9 @@ class MeterHistory(Layout, frozen=True):
 
 class Accounts(Layout, frozen=True):
     meters: tuple[Meter, ...]
-    meter_by_key: dict[PublicKey, int]
-    services: dict[int, dict[PublicKey, Approval]]
-    proposals: dict[Digest, OpenProposal]
+    meter_by_key: dict[bytes, int]
+    services: dict[int, dict[bytes, Approval]]
+    proposals: dict[bytes, OpenProposal]
     positions: dict[int, Position]
     drift: Drift
     monitors: tuple[tuple[Monitor, ...], ...]
@@ -234,7 +235,7 @@ class WarmStart(Layout, frozen=True):
 
 class State(Layout, frozen=True):
     encoded_changes: bytes
-    root: Digest
+    root: bytes
     standings: tuple[Standing, ...]
     is_site_expected: Array
     rolled_interval: int

@@ -5,31 +5,36 @@ balances are the reserve, and the first billing period begins with the first uns
 collected collateral with a site's first bill, so a site that has had none still owes it.
 """
 
+from typing import Final
+
 import numpy as np
-from msgspec.structs import replace
 
-from gridquorum.market.core.arithmetic import unpack_array
-from gridquorum.market.credit.cases import Cases
-from gridquorum.market.credit.ranges import EXCESS_SCORE_LIMIT, Credit, measure_range
-from gridquorum.market.membership.roster import Roster
-from gridquorum.market.migration.copying import Fields, copy_record
-from gridquorum.market.migration.from_rules_1 import layout
-from gridquorum.market.settlement.bills import Funds
-from gridquorum.market.settlement.clearing import create_clearing
-from gridquorum.market.settlement.penalties import Penalties
-from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
-from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+from gridquorum.market.migration import layout_1
+from gridquorum.market.migration.copying import Array, Fields, copy_record, unpack_array
+from gridquorum.market.migration.layout_3 import (
+    Calls,
+    Clearing,
+    Credit,
+    Exposure,
+    Funds,
+    Penalties,
+    Period,
+    Position,
+)
+from gridquorum.protocol.units import MARKET_COUNT
+
+# The values of rules 3.
+_MAX_PRICE_MICROS_PER_KWH: Final = 1 << 30
+_EXCESS_SCORE_LIMIT: Final = 16
+_PRICE_BITS: Final = 24
 
 
-def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
+def migrate_account_fields(old: layout_1.State) -> Fields:
     accounts, funds, clean_prices = old.accounts, old.accounts.funds, old.conduct.clean_prices
     deposits_micros = np.array(funds.deposits_micros, np.int64)
     reserve_micros = sum(funds.held_micros) + funds.balancing_micros - sum(funds.unexplained_micros)
-    clearing = create_clearing(deposits_micros, accounts.unsettled_interval)
     return {
         "positions": {interval: _migrate_position(item) for interval, item in accounts.positions.items()},
-        "cases": copy_record(accounts.cases, Cases),
         "funds": copy_record(
             funds,
             Funds,
@@ -40,16 +45,39 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             district_weights_qwh=np.zeros_like(deposits_micros),
             inherited_gaps_micros=np.zeros((len(deposits_micros), 2), np.int64),
         ),
-        "clearing": replace(clearing, reserve_micros=max(reserve_micros, 0)),
+        "clearing": _create_clearing(deposits_micros, accounts.unsettled_interval, max(reserve_micros, 0)),
         "credit": _migrate_credit(old, deposits_micros),
         "penalties": Penalties(
-            accounts.penalties_micros, (), None if clean_prices is None else convert_prices(clean_prices)
+            accounts.penalties_micros, (), None if clean_prices is None else _convert_prices(clean_prices)
         ),
         "tariffs": {},
     }
 
 
-def _migrate_position(old: layout.Position) -> Position:
+def _create_clearing(deposits_micros: Array, first_interval: int, reserve_micros: int) -> Clearing:
+    zeros = np.zeros_like(deposits_micros)
+    return Clearing(
+        deposits_micros=deposits_micros,
+        required_micros=deposits_micros,
+        term_debts_micros=zeros,
+        arrears_micros=zeros,
+        payments_micros=zeros,
+        settled_losses_micros=zeros,
+        open_losses_micros=zeros,
+        recurring_micros=zeros,
+        open_period=Period(first_interval, zeros, zeros, Exposure(zeros, {})),
+        calls=Calls(zeros, zeros, zeros, zeros, zeros),
+        approvals={},
+        reserve_micros=reserve_micros,
+    )
+
+
+def _convert_prices(prices: Array) -> Array:
+    """Return micros per kWh."""
+    return np.asarray((prices * 1_000_000 + (1 << _PRICE_BITS - 1)) >> _PRICE_BITS)
+
+
+def _migrate_position(old: layout_1.Position) -> Position:
     """Its trades were made without a cap, so its further ones have none either."""
     prices = old.prices_micros_per_kwh
     return copy_record(
@@ -59,12 +87,12 @@ def _migrate_position(old: layout.Position) -> Position:
         lowest_prices=prices,
         highest_prices=prices,
         first_prices=prices,
-        price_caps=(MAX_PRICE_MICROS_PER_KWH,) * MARKET_COUNT,
+        price_caps=(_MAX_PRICE_MICROS_PER_KWH,) * MARKET_COUNT,
         rents={},
     )
 
 
-def _migrate_credit(old: layout.State, collateral_micros: Int64Array) -> Credit:
+def _migrate_credit(old: layout_1.State, collateral_micros: Array) -> Credit:
     """A cap on a site that missed its rows becomes the score that removes its excess for as long."""
     history = old.accounts.history
     lowest_w, highest_w = (
@@ -79,7 +107,7 @@ def _migrate_credit(old: layout.State, collateral_micros: Int64Array) -> Credit:
         collateral_micros,
         np.stack((-lowest_w, highest_w), -1),
         unpack_array(history.packed_measured_counts),
-        measure_range(delivered_w[..., None]),
-        (EXCESS_SCORE_LIMIT + remaining_counts) * (remaining_counts > 0),
+        np.stack((-delivered_w, delivered_w), -1).clip(0),
+        (_EXCESS_SCORE_LIMIT + remaining_counts) * (remaining_counts > 0),
         old.conduct.uncovered_end_intervals,
     )

@@ -1,13 +1,21 @@
 """The encoded state of rules version 2 (release 0.2.0). It never changes."""
 
+from msgspec import Raw
+
 from gridquorum.market.migration.copying import Array, Layout
-from gridquorum.protocol.bills import BillsReference, DriftAccount
-from gridquorum.protocol.cases import Approval, Ruling
-from gridquorum.protocol.changes import Proposal
-from gridquorum.protocol.genesis import Bounds, MeterCard
-from gridquorum.protocol.outcome import Flag, Margin, ScheduleReference
-from gridquorum.protocol.payloads import Fallback
-from gridquorum.protocol.payments import Tariff
+from gridquorum.market.migration.protocol_records import (
+    Approval,
+    BillsReference,
+    Bounds,
+    DriftAccount,
+    Fallback,
+    Flag,
+    Margin,
+    MeterCard,
+    Ruling,
+    ScheduleReference,
+    Tariff,
+)
 
 
 class SiteDeclarations(Layout, frozen=True):
@@ -108,7 +116,7 @@ class Metering(Layout, frozen=True):
 
 
 class OpenProposal(Layout, frozen=True):
-    proposal: Proposal
+    proposal: Raw
     supporters: tuple[bytes, ...]
 
 

@@ -1,0 +1,1 @@
+"""What steps 1 and 2 share. Both produce layout 3."""

@@ -1,0 +1,14 @@
+"""The schedule in force, and what the next solve starts from. No solve is open at an upgrade."""
+
+from gridquorum.market.core.schedule import Plan, Schedule
+from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.migration import layout_3
+from gridquorum.market.migration.copying import Fields, copy_record
+
+
+def migrate_state_fields(old: layout_3.State) -> Fields:
+    return {
+        "schedule": old.schedule
+        and copy_record(old.schedule, Schedule, plan=copy_record(old.schedule.plan, Plan)),
+        "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
+    }
