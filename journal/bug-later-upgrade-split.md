@@ -21,4 +21,6 @@ whose watcher a script exchanges for the new one (`hosting/early_switch.py`). It
 - A validator ignored SIGTERM and SIGINT while it inspected 0.2.0, or while 0.2.0 opened a directory without the block: `exec` discarded a signal that the event loop had not yet handled.
   An early SIGINT also counted as a failure of 0.2.0. The loop now runs before each of those two `exec` calls, and that exit code ends the process.
 
-**Tests.** `tests/simulator/test_upgrade_switch.py`, `tests/upgrades/test_split.py`, and for step 4 `test_district_boots_and_publishes_the_next_schedule[0.2.0]`, in which three of four validators lack the finalization.
+**Since 0.4.0,** a district of 0.2.0 upgrades through 0.3.0, so only that release has the second start and its signal tests; see [the chain](migration-chain.md).
+
+**Tests.** `tests/simulator/test_upgrade_switch.py`, `tests/upgrades/test_split.py`, and for step 4 `test_district_boots_and_publishes_the_next_schedule[0.3.0]`, in which three of four validators lack the finalization.

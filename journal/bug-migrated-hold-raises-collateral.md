@@ -6,7 +6,7 @@
 
 **Cause.** The migration counted the hold as recurring, while its release did not count.
 
-**Fix.** The migration subtracts the held money (`from_rules_2/money.py`).
+**Fix.** The migration subtracts the held money (`step_2/money.py`).
 
 **Cost.** Release 0.2.0 did not record when money was held. A hold from an earlier period is subtracted too, which lowers that site's collateral for one period, at most to its base.
 

@@ -65,6 +65,7 @@ start only for the release's own rules; the second upgrade of the rehearsal show
 The old snapshot is decoded by a frozen layout, and fields are copied by name. Three people rewrote the state at the
 same time, and a function per record would have needed an edit for nearly each of their commits. The risk is a renamed
 field with a default, so the test continues a real 0.1.0 ledger and compares bills, cases and approvals.
+Since 0.4.0, the migrations form [a chain](migration-chain.md), and such a field is an error.
 
 ## A meter's veto
 
