@@ -11,10 +11,11 @@ from msgspec import structs
 from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling
+from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.payloads import Bid, SolveRequest
+from gridquorum.protocol.payloads import Bid, ProposalApproval, SolveRequest
 from gridquorum.protocol.payments import Payment, PaymentBatch
-from gridquorum.protocol.units import HORIZON, IDLE_BLOCK_INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
+from gridquorum.protocol.units import DAY_MS, HORIZON, IDLE_BLOCK_INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import Forecast
@@ -25,7 +26,7 @@ FORECAST_DAY_COUNT = 16
 # Meters report a change of power within this time, so blocks are then as frequent as in a real district.
 CHANGE_DURATION_MS = 20_000
 # How many of the four validators' owners must sign.
-SIGNER_COUNTS = {Ruling: 3, PaymentBatch: 2}
+SIGNER_COUNTS = {Ruling: 3, ProposalApproval: 3, PaymentBatch: 2}
 
 
 class _Simulation(InProcessDistrict):
@@ -141,6 +142,26 @@ class District(Observer):
 
         self._simulation.interceptors.append(intercept)
 
+    def distort_meter(self, site_id, duration_minutes=math.inf, draw_offset_kwh=0, clock_offset_minutes=0):
+        """Add these errors to the register of drawn electricity and to the time of each reading."""
+        errors = describe_keys(
+            {"draw_offset_kwh": draw_offset_kwh, "clock_offset_minutes": clock_offset_minutes}
+        )
+        self._print_command(f"distort meter of {site_id} for {duration_minutes:g} minutes:{errors}")
+        meter, end_minute = (
+            self._simulation.physics.meters[self.site_ids.index(site_id)],
+            self.minute + duration_minutes,
+        )
+        sign_reading = meter.sign_reading
+
+        def sign_distorted_reading(time_ms, registers_wh):
+            if self.convert_to_minute(time_ms) < end_minute:
+                time_ms += round(clock_offset_minutes * MINUTE_MS)
+                registers_wh = (registers_wh[0] + round(1000 * draw_offset_kwh), *registers_wh[1:])
+            return sign_reading(time_ms, registers_wh)
+
+        meter.sign_reading = sign_distorted_reading
+
     def replace_bids(self, site_id, replace_bid, duration_minutes=math.inf):
         """Sign and send `replace_bid(bid)` instead of each Bid of the site's agent; nothing for None.
 
@@ -170,6 +191,10 @@ class District(Observer):
         )
         site = None if site_id is None else self.site_ids.index(site_id)
         self._submit_as_owners(Ruling(0, case, verdict, site, round(penalty * MICROS_PER_CURRENCY)))
+
+    def approve_change(self, change):
+        self._print_command(f"approve {type(change).__name__}")
+        self._submit_as_owners(ProposalApproval(0, Proposal(change, self.time_ms + DAY_MS)))
 
     def record_payments(self, **amounts):
         """Record these transfers to the district, by site id, and that no others have been made until now."""

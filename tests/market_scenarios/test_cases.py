@@ -5,7 +5,7 @@ from pytest import approx
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, Verdict
-from gridquorum.simulation.events import SiteAttack
+from gridquorum.simulation.events import LoadStep, SiteAttack
 from tests.market_scenarios.sites import IMPORT_PRICE, create_generator, create_grid, create_load, create_site
 
 
@@ -69,3 +69,36 @@ def test_tampering_holds_earnings_until_the_ruling(start_district, mode, rule):
     district.run_until(110)
     assert district.bills[-1]["engine"].held_micros == 0
     assert district.sum_lines("engine", LineKind.HELD) == 0
+
+
+def test_false_check_meter_costs_no_site(start_district):
+    district = start_district(
+        create_grid(3000),
+        create_site("works", create_load(600), feeder="east"),
+        create_site("depot", create_load(400), feeder="west"),
+    )
+    district.run_until(30)
+    district.start_event(SiteAttack, "works", mode="check_meter_scale", magnitude=1.3, duration_minutes=45)
+    district.run_until(80)
+    (case,) = district.list_cases()
+    district.rule_on_case(case, Verdict.CHECK_METER_FALSE)
+    district.run_until(95)
+    assert district.sum_lines("works") == approx(IMPORT_PRICE * 600 * len(district.bills) / 4, rel=0.01)
+
+
+def test_silent_meter_is_flagged_until_its_readings_arrive(start_district):
+    district = start_district(
+        create_grid(3000),
+        create_site("works", create_load(600), feeder="east"),
+        create_site("office", create_load(200), feeder="east"),
+        reading_period_ms=900_000,
+    )
+    district.run_until(16)
+    district.delay_readings("works", 150)
+    district.start_event(LoadStep, "works", market="electricity", delta_kw=100, duration_minutes=60)
+    district.run_until(160)
+    assert district.list_flags() == [("works", "meter_silent")]
+    district.run_until(200)
+    assert district.outcome.open_case_count == 0
+    assert district.bills[-1]["works"].held_micros == 0
+    assert district.sum_lines("office", LineKind.FEEDER_LOSS) == approx(0, abs=0.05)

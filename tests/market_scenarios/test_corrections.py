@@ -4,7 +4,13 @@ import pytest
 
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.simulation.events import LoadStep
-from tests.market_scenarios.sites import create_flexible_load, create_limit, create_load, create_site
+from tests.market_scenarios.sites import (
+    IMPORT_PRICE,
+    create_flexible_load,
+    create_limit,
+    create_load,
+    create_site,
+)
 
 pytestmark = pytest.mark.parametrize("kind", ["grid", "feeder"])
 
@@ -41,3 +47,10 @@ def test_insufficient_relief_is_used_and_reported(start_district, kind):
     assert {failure.feeder_name for failure in district.list_failures()} == {
         "east" if kind == "feeder" else None
     }
+
+
+def test_shortage_within_the_tolerance_sets_no_scarcity_price(start_district, kind):
+    """The step lacks about 3 kW of relief, as a mean of the interval."""
+    district, _ = run_load_step(start_district, kind, flexible_kw=100, delta_kw=115)
+    assert -district.get_metered_kw("grid", 1) < 1006
+    assert district.sum_lines("works", intervals=slice(1, 2)) < IMPORT_PRICE * 890 / 4 + 0.7 * 115 / 6

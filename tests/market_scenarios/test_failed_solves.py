@@ -63,3 +63,16 @@ def test_ramp_does_not_fail_every_solve(start_district):
     district.run_until(65)
     assert district.solves[-1].failure is None
     assert district.schedule.power_kw["boiler"][HEAT, -1] == approx(-480, abs=2)
+
+
+def test_supplier_pays_for_the_solves_that_its_outage_fails(start_district):
+    district = start_district(
+        create_grid(500),
+        create_site("hospital", create_load(800)),
+        create_site("engine", create_generator(400, 0.1)),
+    )
+    district.run_until(29)
+    district.start_event(DeviceOutage, "engine", device_type="generator", duration_minutes=17)
+    district.run_until(65)
+    assert district.sum_lines("engine", LineKind.FAILED_SOLVE) > 0
+    assert district.sum_lines("hospital", LineKind.FAILED_SOLVE) == 0

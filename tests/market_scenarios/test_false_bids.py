@@ -12,9 +12,11 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import SiteAttack
 from tests.market_scenarios.sites import (
     IMPORT_PRICE,
+    create_flexible_load,
     create_generator,
     create_grid,
     create_load,
+    create_profile,
     create_site,
 )
 
@@ -85,3 +87,18 @@ def test_supply_that_falls_as_the_price_rises_is_held(start_district):
     district.run_until(16)
     assert district.schedule.power_kw["engine"][ELECTRICITY] == approx(-400, abs=1)
     assert_hospital_is_supplied(district)
+
+
+def test_phantom_supply_that_makes_power_scarce_is_charged(start_district):
+    """The phantom sells supply for interval 3, and withdraws it once only load shedding can replace it."""
+    district = start_district(
+        create_grid(500),
+        create_site("works", create_load(400), create_flexible_load(200, 3, "peak")),
+        create_site("phantom", create_load(-200, "peak"), electricity=(0, 400)),
+        profiles={"peak": create_profile(0, 1, [3])},
+    )
+    district.run_until(20)
+    district.change_forecast("phantom", "peak", 0, [3])
+    district.run_until(65)
+    assert district.sum_lines("phantom", LineKind.WITHDRAWN_SUPPLY) > 0
+    assert district.sum_lines("phantom") > 0

@@ -3,14 +3,17 @@
 import pytest
 from pytest import approx
 
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import DeviceOutage, SiteSilent, SiteSlow
+from gridquorum.site.specification import Storage
 from tests.market_scenarios.sites import (
     IMPORT_PRICE,
     create_flexible_load,
     create_generator,
     create_grid,
     create_load,
+    create_profile,
     create_site,
 )
 
@@ -84,3 +87,22 @@ def test_slow_supplier_sets_the_price(start_district):
     assert district.run_until(4)[0].duration_s < 60
     assert district.schedule.held_sites == []
     assert_grid_replaces_engine(district)
+
+
+def test_solve_that_runs_out_of_time_still_balances(start_district):
+    """Each round takes 1.9 s, so the search cannot finish in the first half of the timeout."""
+    battery = Storage("electricity", 800, 300, 400, efficiency=0.9)
+    district = start_district(
+        create_grid(500, import_price="tariff"),
+        create_site("works", create_load(1, "load"), battery, electricity=(2000, 300)),
+        create_site("engine", create_generator(600, 0.3, quadratic_cost=1e-4)),
+        profiles={"load": [400], "tariff": create_profile(0.1, 0.2, range(40, 80), day_count=1)},
+        parameters=MarketParameters(solve_timeout_ms=30_000),
+    )
+    district.run_until(1)
+    district.start_event(SiteSlow, "grid", "works", "engine", delay_ms=1900, duration_minutes=3)
+    district.change_forecast("works", "load", 800, range(40, 80))
+    solves = district.run_until(8)
+    assert district.list_failures() == []
+    assert solves[0].duration_s <= 30
+    assert district.schedule.prices[ELECTRICITY, 39:79] == approx(0.3 + 2e-4 * (300 - 72), abs=0.02)

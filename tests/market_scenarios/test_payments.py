@@ -3,8 +3,9 @@
 from pytest import approx
 
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
-from tests.market_scenarios.sites import create_grid, create_load, create_site
+from tests.market_scenarios.sites import IMPORT_PRICE, create_grid, create_load, create_site
 
 DAY_MINUTES = 24 * 60
 DAILY_INVOICES = MarketParameters(
@@ -68,3 +69,15 @@ def test_default_is_shared_and_reversed_by_a_late_payment(start_district):
     district.run_until(DAY_MINUTES + 80)
     assert district.bills[-1]["debtor"].account.arrears_micros == 0
     assert district.sum_lines("works", LineKind.DEFAULT) == approx(0, abs=0.01)
+
+
+def test_creditor_is_paid_out_only_what_has_been_collected(start_district):
+    district = start_invoiced_district(start_district)
+    skip_to(district, DAY_MINUTES + 20)
+    district.record_payments(debtor=get_due(district, "debtor"), works=get_due(district, "works"))
+    district.run_until(DAY_MINUTES + 35)
+    payable = district.bills[-1]["grid"].account.payable_micros / 1e6
+    assert payable == approx(IMPORT_PRICE * 400 * 24, rel=0.02)
+    district.record_payments(grid=-2 * payable)
+    district.run_until(DAY_MINUTES + 36)
+    assert Reason.NOT_PAYABLE in {reason for _, reason in district.rejection_counts}
