@@ -129,8 +129,8 @@ class TimedDistrict:
         self.commit([create_entry(Fallback(site, 0, 0, vector), "bid", site) for site in sites], "fallbacks")
 
     def send_readings(self, time_ms):
-        accounts, topology = self.state.accounts, self.state.roster.topology
-        if position := accounts.positions.get((time_ms - 1) // INTERVAL_MS):
+        settlement, topology = self.state.settlement, self.state.roster.topology
+        if position := settlement.positions.get((time_ms - 1) // INTERVAL_MS):
             power_w = np.zeros((len(self.digests), 2), np.int64)
             power_w[: topology.site_count] = position.power_w
             np.add.at(

@@ -108,7 +108,7 @@ class HonestRun:
         if (solve := transition.state.solve) is not None and solve.round == 1:
             state, allowed_w = transition.state, solve.bids.limits.allowed_w
             connections_w = state.roster.topology.connections_w
-            self._envelope_w = np.maximum(self._envelope_w, state.accounts.credit.envelope_w)
+            self._envelope_w = np.maximum(self._envelope_w, state.credit.ranges.envelope_w)
             is_within_range = allowed_w < np.minimum(self._envelope_w, connections_w)
             containment = solve.task.containment
             self.counts.update(

@@ -75,7 +75,7 @@ def run_day(options, day):
         bills, topology = transition.outcome.bills, transition.state.roster.topology
         if bills is None or bills.height != block.height:
             return
-        meter_w = QWH_PER_WH * transition.state.accounts.metering.last_interval[0]
+        meter_w = QWH_PER_WH * transition.state.metering.last_interval[0]
         flows_w = split_directions(get_own_flows(topology, meter_w[list_limit_meters(topology)]))
         by_limit = {key: flows_w[key] - item[..., 0] for key, item in limits_w[bills.interval].items()}
         if broken := {key: int(item.max()) / 1000 for key, item in by_limit.items() if item.max() > 0}:
@@ -100,7 +100,7 @@ def run_day(options, day):
         for index in range(HORIZON):
             district.run_until(15 * index - 0.01)
             interval = scenario.start_interval + index
-            limits_w[interval] = list_limits(district.state, interval)
+            limits_w[interval] = list_limits(district.state.balancing_input, interval)
             for time_s in BLOCK_TIMES_S[:-1]:
                 district.run_until(15 * index + time_s / 60)
         district.run_until(15 * HORIZON + 0.01)

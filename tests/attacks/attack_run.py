@@ -91,7 +91,7 @@ class ObservedDistrict(InProcessDistrict):
         """Return the last price of each settled or planned interval, per kWh."""
         prices = {summary.interval: summary.prices_micros_per_kwh for summary, _ in self.bills}
         prices |= {
-            interval: item.prices_micros_per_kwh for interval, item in self.state.accounts.positions.items()
+            interval: item.prices_micros_per_kwh for interval, item in self.state.settlement.positions.items()
         }
         return {interval: np.array(pair) / MICROS_PER_CURRENCY for interval, pair in prices.items()}
 
@@ -102,7 +102,7 @@ class ObservedDistrict(InProcessDistrict):
         from above, since its honest plan is its best answer to them.
         """
         powers_w = {summary.interval: self.true_power_w[summary.interval] for summary, _ in self.bills}
-        topology, positions = self.state.roster.topology, self.state.accounts.positions
+        topology, positions = self.state.roster.topology, self.state.settlement.positions
         powers_w |= {interval: compute_delivered_w(topology, item) for interval, item in positions.items()}
         return KWH_PER_W_INTERVAL * sum(
             power_w @ prices[interval] for interval, power_w in powers_w.items() if interval in prices
@@ -114,7 +114,7 @@ class ObservedDistrict(InProcessDistrict):
     def _rule_on_cases(self, is_check_meter_false):
         """The rulings carry no penalty, so the money shows what the automatic rules achieve."""
         feeders = self.state.roster.topology.site_feeders
-        for flag in list_flags(self.state.accounts.cases):
+        for flag in list_flags(self.state.credit.cases):
             culprits = [
                 site for site in self.attackers if site == flag.site or flag.feeder in (None, feeders[site])
             ]

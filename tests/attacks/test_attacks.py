@@ -81,7 +81,7 @@ def test_pausing_closing_neither_moves_the_prices_nor_prolongs_a_solve_for_long(
     assert np.abs(prices - honest_prices).max() < 0.02
     assert district.solves[-1].failure is None
     assert district.solves[-1].round_count < 100
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.state.settlement.penalties.due_micros == {}
 
 
 @pytest.mark.parametrize(("mode", "seed"), [("leave_closing", 2), ("pause_closing", 3)])

@@ -128,7 +128,7 @@ def test_coalition_gains_nothing_when_its_shell_congests_a_feeder_and_defaults(m
         scenario, 9, SiteAttack(site_ids, mode, at_minute=14, duration_minutes=90), end_minute=4
     )
     prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
-    collateral = district.state.accounts.clearing.deposits_micros[SHELL_BUYER] / 1e6
+    collateral = district.state.settlement.clearing.deposits_micros[SHELL_BUYER] / 1e6
     assert compute_payments(district.state)[SHELL_BUYER] > 2 * collateral, "the attack has not moved prices"
 
     payments = compute_payments(district.state, {SHELL_BUYER: 0})
@@ -146,12 +146,12 @@ def test_feeder_price_is_billed_within_the_cap():
 
 def test_feeder_s_scarcity_lowers_only_its_own_cap():
     district = run_district(create_scenario(600, curtailment_cost=20.0), 1)
-    accounts = district.state.accounts
-    caps = [item.feeders[0].price_caps[0] / 1e6 for item in accounts.positions.values()]
+    settlement = district.state.settlement
+    caps = [item.feeders[0].price_caps[0] / 1e6 for item in settlement.positions.values()]
     assert (caps[0], caps[-1]) == (PRICE_CAP, SCARCITY_CAP)
-    assert len(accounts.price_history.feeder_scarce_intervals[0][0]) == 16
-    assert accounts.price_history.scarce_intervals == ((), ())
-    assert not any(item.price_caps[0] for item in accounts.positions.values())
+    assert len(settlement.price_history.feeder_scarce_intervals[0][0]) == 16
+    assert settlement.price_history.scarce_intervals == ((), ())
+    assert not any(item.price_caps[0] for item in settlement.positions.values())
 
 
 def test_restriction_opens_a_solve_and_its_buyback_costs_other_feeders_nothing():
@@ -172,7 +172,7 @@ def test_restriction_opens_a_solve_and_its_buyback_costs_other_feeders_nothing()
             50 * (1 - TARIFF), rel=0.06
         )
     assert sum_lines(district, OFFICE) == pytest.approx(1000 * TARIFF, rel=0.005)
-    assert district.state.accounts.funds.balancing_micros == pytest.approx(0, abs=1e6)
+    assert district.state.settlement.funds.balancing_micros == pytest.approx(0, abs=1e6)
 
 
 def test_only_the_owner_restricts_a_feeder_and_only_within_the_approved_limits():

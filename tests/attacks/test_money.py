@@ -113,7 +113,7 @@ def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval
         delay_readings(district, SHELL_BUYER, reading_delay_ms)
     district.run_until(15 * (interval_count + 3) + 4)
     prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
-    collateral = district.state.accounts.clearing.deposits_micros[SHELL_BUYER] / 1e6
+    collateral = district.state.settlement.clearing.deposits_micros[SHELL_BUYER] / 1e6
     assert compute_payments(district.state)[SHELL_BUYER] > 2 * collateral, "the attack has not moved prices"
 
     payments = compute_payments(district.state, dict.fromkeys(coalition, 0))
@@ -121,7 +121,7 @@ def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval
     assert payments[SHELL_BUYER] == pytest.approx(collateral, abs=0.01)
     assert gains[coalition].sum() < 1
     assert gains[HOSPITAL] > -0.01 * honest_payments[HOSPITAL]
-    assert district.state.accounts.credit.available_micros[SHELL_BUYER] < 0
+    assert district.state.credit.ranges.available_micros[SHELL_BUYER] < 0
 
 
 def compute_gains(scenario, attack, interval_count, defaulter):
@@ -170,7 +170,7 @@ def test_shortage_that_raises_the_price_of_earlier_sales_costs_an_honest_plant_n
     district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=True)
     district.run_until(15 * 8 + 1)
     assert max(summary.prices_micros_per_kwh[0] for summary, _ in district.bills) == PRICE_CAP * 1e6
-    credit = district.state.accounts.credit
+    credit = district.state.credit.ranges
     assert credit.available_micros[PLANT] == pytest.approx(credit.collateral_micros[PLANT], rel=0.01)
 
 
@@ -188,7 +188,7 @@ def test_one_short_interval_costs_a_hospital_the_cap_and_not_the_shadow_price():
 
 def test_cap_falls_for_a_supplier_that_stays_indispensable():
     scenario = create_scenario(1500, plant_cost=200.0, curtailment_cost=250.0)
-    positions = run_district(scenario, 0).state.accounts.positions
+    positions = run_district(scenario, 0).state.settlement.positions
     prices = [position.prices_micros_per_kwh[0] / 1e6 for position in positions.values()]
     assert prices == [PRICE_CAP] * 16 + [SCARCITY_CAP] * (len(prices) - 16)
 
@@ -197,7 +197,7 @@ def test_cap_falls_for_a_supplier_that_stays_indispensable():
 def test_cap_falls_to_the_declared_tariff(monkeypatch, tariff, expected_cap):
     scenario = create_scenario(1500, plant_cost=200.0, curtailment_cost=250.0)
     declare_tariff(monkeypatch, tariff)
-    *_, position = run_district(scenario, 0).state.accounts.positions.values()
+    *_, position = run_district(scenario, 0).state.settlement.positions.values()
     assert position.prices_micros_per_kwh[0] / 1e6 == pytest.approx(expected_cap, rel=0.02)
 
 
@@ -220,7 +220,7 @@ def test_congestion_rent_goes_to_the_members():
     refunds = [-sum_lines(district, site, LineKind.RENT) for site in (HOSPITAL, STORE, PLANT)]
     assert refunds[HOSPITAL] == pytest.approx(10 * refunds[STORE], rel=0.01)
     assert sum(refunds) > 0
-    assert sum(refunds) + district.state.accounts.funds.rent_micros / 1e6 == pytest.approx(rent, rel=0.01)
+    assert sum(refunds) + district.state.settlement.funds.rent_micros / 1e6 == pytest.approx(rent, rel=0.01)
 
 
 def test_uncongested_grid_connection_pays_no_rent():
@@ -271,7 +271,7 @@ def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra
     )
     assert {record.failure.sites[0] for record in failed} == {HOSPITAL}
     assert [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)] == [0] * 4
-    assert not district.state.accounts.credit.suspension_end_intervals.any()
+    assert not district.state.credit.ranges.suspension_end_intervals.any()
 
 
 @pytest.mark.parametrize("reading_delay_ms", [0, DAY_MS], ids=["readings", "no readings"])

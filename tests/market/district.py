@@ -4,6 +4,7 @@ import numpy as np
 
 from gridquorum import market
 from gridquorum.market.core.arrays import stack_bounds
+from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
@@ -107,7 +108,9 @@ class District:
     def open_shifted_solve(self, shift_w):
         self.time_ms = market.get_due_time_ms(self.state)
         block = market.BlockInput(self.height, self.term, self.time_ms, False, EntryTable.from_entries(()))
-        self.state = start_solve(self.state, block, Trigger.DRIFT, shift_w)
+        self.state = start_solve(
+            self.state, block, SolveTask(Trigger.DRIFT, block.time_ms // INTERVAL_MS + 1, shift_w)
+        )
         self.commit(closes_round=False)
 
     def get_request(self, site):

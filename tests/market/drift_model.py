@@ -98,7 +98,10 @@ class DriftModel:
         time_ms = self._block_ms
         self.district.commit([entry for due_ms, entry in self._entries if due_ms <= time_ms], time_ms)
         self._entries = [item for item in self._entries if item[0] > time_ms]
-        start_ms, _ = get_next_solve(replace(self._state, accounts=self.district.accounts), time_ms)
+        state = replace(
+            self._state, metering=self.district.state.metering, balancing=self.district.state.balancing
+        )
+        start_ms, _ = get_next_solve(state, time_ms)
         if start_ms <= time_ms:
             self._start_solve()
             self._block_ms += SOLVE_MS
@@ -111,7 +114,7 @@ class DriftModel:
         power_w[:-1, 0] = self.loads_w[:, None]
         district.publish(power_w)
         self._state = replace(self._state, rolled_interval=district.time_ms // INTERVAL_MS + 1)
-        planned_w = district.accounts.metering.drift.trigger.planned_power_w[:-1, 0]
+        planned_w = district.state.balancing.drift.trigger.planned_power_w[:-1, 0]
         self.solves.append((district.time_ms + SOLVE_MS, self._sum_honest_w(planned_w - self._errors_w)))
 
 

@@ -1,28 +1,28 @@
-"""The accounts and the physical district without solves: the test supplies the plans."""
+"""The meters, the money and the physical district without solves: the test supplies the plans."""
 
 import datetime
 from zoneinfo import ZoneInfo
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market import BlockInput
+from gridquorum.market.balancing.balancing import plan_target
 from gridquorum.market.core.block import Findings
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.membership.verdicts import Histories, record_verdicts, select_fresh_entries
-from gridquorum.market.settlement.accounts import (
-    advance_drift_interval,
-    book_plan,
-    create_accounts,
-    plan_target,
-)
-from gridquorum.market.transition.entries import apply_account_entries, apply_readings
+from gridquorum.market.state import create_state
+from gridquorum.market.transition.entries import apply_account_entries, apply_block_readings
 from gridquorum.market.transition.interval_end import settle_due_interval
+from gridquorum.market.transition.pipeline import advance_drift_interval
+from gridquorum.market.transition.trades import trade_confirmed_plan
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
@@ -68,13 +68,18 @@ class MeteredDistrict:
         district = found_district(scenario, addresses, market_parameters, b"test")
         self.scenario, self.genesis, self.keys = scenario, district.genesis, district.keys
         self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
-        self.roster, self.histories = Roster(self.genesis), Histories()
+        self.state = create_state(self.genesis)
+        self.roster, self.histories = self.state.roster, Histories()
         self.topology = self.roster.topology
-        self.accounts = create_accounts(self.topology)
         self.start_ms = scenario.start_interval * INTERVAL_MS
         self.time_ms = self.start_ms - 1
         self.height = 0
         self.flags, self.summaries, self.bills = [], [], []
+
+    def replace_changes(self, changes):
+        """Change only the roster, which suits changes that add no row to the state."""
+        self.roster = Roster(self.genesis, changes)
+        self.state, self.topology = replace(self.state, roster=self.roster), self.roster.topology
 
     def sign(self, payload, key):
         return sign_entry(payload, key, self.genesis.fingerprint)
@@ -83,32 +88,29 @@ class MeteredDistrict:
         """Return the reasons of the rejected entries."""
         self.height += 1
         self.time_ms = time_ms or self.time_ms
-        topology, cases = self.topology, self.accounts.cases
-        accounts = advance_drift_interval(topology, self.accounts, self.time_ms)
+        cases, state = self.state.credit.cases, advance_drift_interval(self.state, self.time_ms)
         indexed, findings = list(enumerate(entries)), Findings()
         fresh = select_fresh_entries(self.roster, self.histories, indexed)
-        accounts = apply_account_entries(topology, accounts, fresh, findings, self.time_ms, self.height)
+        state = apply_account_entries(state, fresh, findings, self.time_ms, self.height)
         reasons = {rejection.entry_index: rejection.reason for rejection in findings.rejections}
         self.histories, stale = record_verdicts(
             self.roster, self.histories, indexed, reasons, self.time_ms, self.height
         )
-        rejections = sorted(findings.rejections + stale, key=lambda rejection: rejection.entry_index)
+        findings.rejections = sorted(findings.rejections + stale, key=lambda rejection: rejection.entry_index)
         block = BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(entries))
-        if len((readings := block.entries.read_readings()).indexes):
-            accounts, refusals = apply_readings(topology, accounts, block, readings)
-            rejections += refusals
-        self.accounts, document = settle_due_interval(topology, accounts, self.time_ms, self.height)
-        self.flags += list_changes(cases, self.accounts.cases)[0]
-        if document is not None:
+        state = apply_block_readings(state, block, block.entries.read_readings(), findings)
+        self.state = settle_due_interval(state, block, findings)
+        self.flags += list_changes(cases, self.state.credit.cases)[0]
+        for document in findings.documents:
             self.summaries.append(decode(document.leaves[0], BillsSummary))
             self.bills.append([decode(leaf, Bill) for leaf in document.leaves[1:]])
-        return [rejection.reason for rejection in rejections]
+        return [rejection.reason for rejection in findings.rejections]
 
     def publish(self, power_w=None, price=0.2, drops_shift=False):
         """Publish the sites' fixed loads, or `power_w`, with the balancing account's shift."""
         first_interval = self.time_ms // INTERVAL_MS + 1
-        self.accounts, shift_w = plan_target(self.topology, self.accounts, self.time_ms)
-        shift_w *= not drops_shift
+        balancing, task = plan_target(self.state.balancing_input, Trigger.ROLL, self.time_ms)
+        self.state, shift_w = replace(self.state, balancing=balancing), task.shift_w * (not drops_shift)
         if power_w is None:
             intervals = range(first_interval, first_interval + HORIZON)
             power_w = np.stack([self.physics.buildings.compute_fixed_load_w(i) for i in intervals], axis=2)
@@ -117,7 +119,7 @@ class MeteredDistrict:
         power_w[grid, 0] -= power_w[:, 0].sum(axis=0) - shift_w[0]
         prices = np.rint(np.broadcast_to(price, VECTOR_SHAPE) * PRICE_SCALE).astype(np.int64)
         plan = Plan(1, first_interval, prices, shift_w, power_w, np.ones(len(power_w), np.int64))
-        self.accounts = book_plan(self.topology, self.accounts, plan, first_interval)
+        self.state = trade_confirmed_plan(self.state, plan, first_interval, self.time_ms)
         for site, row_w in enumerate(power_w):
             self.physics.buildings.adopt_set_points(site, first_interval, row_w)
         return shift_w
@@ -130,7 +132,7 @@ class MeteredDistrict:
             )
             readings = self.physics.advance(end_ms)
             self.commit([reading.entry for reading in readings if reading.meter not in lost_meters], end_ms)
-            if (deadline_ms := self.accounts.settlement_deadline_ms) is not None:
+            if (deadline_ms := self.state.settlement.deadline_ms) is not None:
                 self.commit(time_ms=deadline_ms)
 
     def sum_lines(self, site, *kinds):

@@ -17,6 +17,7 @@ from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.records import replace_nested
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 from tests.market.test_reconciliation import vote
 from tests.market.test_settlement import check_money_is_conserved, create_power_w
@@ -41,7 +42,7 @@ class ClearedDistrict(MeteredDistrict):
 
     def sign_batch(self, amounts_micros, is_complete=False, signers=(0, 1), number=None):
         payments = tuple(Payment(site, int(amount)) for site, amount in amounts_micros.items())
-        number = number or self.accounts.clearing.batch_number + 1
+        number = number or self.state.settlement.clearing.batch_number + 1
         batch = PaymentBatch(self.height, number, payments, self.time_ms * is_complete)
         return [self.sign(batch, self.keys.validators[index].owner) for index in signers]
 
@@ -52,7 +53,7 @@ class ClearedDistrict(MeteredDistrict):
         return reasons
 
     def check_bank_account(self):
-        clearing = self.accounts.clearing
+        clearing = self.state.settlement.clearing
         assert clearing.deposits_micros.min() >= 0 and clearing.reserve_micros >= 0
         assert clearing.deposits_micros.sum() + clearing.reserve_micros == self.bank_micros
         assert (compute_payable(clearing) <= clearing.deposits_micros).all()
@@ -92,9 +93,9 @@ def test_batch_needs_an_honest_witness_and_takes_effect_once(district):
     first, second, third = district.sign_batch({0: 5}, signers=(0, 1, 2))
     assert district.commit([district.sign(first.payload, district.keys.sites[0].owner)]) == [Reason.WRONG_KEY]
     assert district.commit([first, first, *district.sign_batch({0: 6}, signers=(3,))]) == [Reason.DUPLICATE]
-    assert district.accounts.clearing.batch_number == 0
+    assert district.state.settlement.clearing.batch_number == 0
     assert district.commit([second, third, first]) == [Reason.REPLAY, Reason.DUPLICATE]
-    assert district.accounts.clearing.deposits_micros[0] == COLLATERAL_MICROS[0] + 5
+    assert district.state.settlement.clearing.deposits_micros[0] == COLLATERAL_MICROS[0] + 5
     assert district.commit(district.sign_batch({0: 5}, number=3)) == [Reason.WRONG_BATCH] * 2
     assert district.pay({3: 5}) == [Reason.OUT_OF_BOUNDS] * 2
     future = replace(
@@ -108,7 +109,7 @@ def test_batch_needs_an_honest_witness_and_takes_effect_once(district):
 def test_posted_collateral_raises_the_credit_at_once():
     district = ClearedDistrict()
     district.pay({1: 7})
-    assert district.accounts.credit.available_micros[1] == COLLATERAL_MICROS[1] + 7
+    assert district.state.credit.ranges.available_micros[1] == COLLATERAL_MICROS[1] + 7
 
 
 def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_recovered(district):
@@ -118,7 +119,7 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
     assert (bills[1].deposit_micros, bills[1].account.arrears_micros) == (0, unpaid_micros)
     assert district.sum_lines(0, LineKind.DEFAULT) == pytest.approx(unpaid_micros, rel=1e-4)
     assert bills[GRID].account.payable_micros == pytest.approx(-INVOICES_MICROS[GRID], rel=1e-4)
-    assert district.accounts.credit.available_micros[1] == 0
+    assert district.state.credit.ranges.available_micros[1] == 0
 
     district.pay({1: bills[1].due_micros})
     district.run(1)
@@ -139,7 +140,7 @@ def test_default_and_its_refund_change_no_required_collateral(late_day_count):
         if day == late_day_count:
             district.pay({1: district.bills[-1][1].due_micros})
         district.run_days(1)
-        required_micros = district.accounts.clearing.required_micros[:2]
+        required_micros = district.state.settlement.clearing.required_micros[:2]
         assert required_micros == pytest.approx(INVOICES_MICROS[:2], rel=1e-3)
 
 
@@ -153,7 +154,7 @@ def test_required_collateral_includes_stolen_energy():
             assert vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3)) == []
     assert district.sum_lines(0, LineKind.RESTITUTION) > 0
     expected_micros = district.sum_lines(0) - district.sum_lines(0, LineKind.PENALTY)
-    assert district.accounts.clearing.required_micros[0] == expected_micros
+    assert district.state.settlement.clearing.required_micros[0] == expected_micros
 
 
 def test_refund_for_an_earlier_period_lowers_no_required_collateral():
@@ -166,19 +167,19 @@ def test_refund_for_an_earlier_period_lowers_no_required_collateral():
         district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
         for index in range(2 * HORIZON):
             district.run_interval({0: 0} if index in late_indexes else {}, offsets_ms=())
-        required_micros.append(district.accounts.clearing.term_debts_micros[0])
+        required_micros.append(district.state.settlement.clearing.term_debts_micros[0])
     assert required_micros[1] >= 0.99 * required_micros[0] > 0
 
 
 def test_default_fund_is_not_paid_out_until_it_covers_a_default(district):
-    unpaid_micros, accounts = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.accounts
-    funds = replace(accounts.funds, balancing_micros=2 * unpaid_micros, default_fund_micros=2 * unpaid_micros)
-    district.accounts = replace(accounts, funds=funds)
+    unpaid_micros, funds = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.state.settlement.funds
+    funds = replace(funds, balancing_micros=2 * unpaid_micros, default_fund_micros=2 * unpaid_micros)
+    district.state = replace_nested(district.state, "settlement.funds", funds)
     district.run(2)
     district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
     district.run(2)
     assert district.sum_lines(0, LineKind.DEFAULT, LineKind.BALANCING) == 0
-    funds = district.accounts.funds
+    funds = district.state.settlement.funds
     assert funds.default_fund_micros == funds.balancing_micros == unpaid_micros
 
 
@@ -187,7 +188,7 @@ def test_district_that_records_no_payment_has_no_default_and_keeps_its_credit():
     district.run_days(MAX_CLOSED_PERIOD_COUNT + 2)
     invoices = [invoice.amount_micros for invoice in district.bills[-1][0].account.invoices]
     assert invoices == [INVOICES_MICROS[0]] * (MAX_CLOSED_PERIOD_COUNT - 1) + [3 * INVOICES_MICROS[0]]
-    assert district.accounts.credit.available_micros.tolist() == COLLATERAL_MICROS
+    assert district.state.credit.ranges.available_micros.tolist() == COLLATERAL_MICROS
 
 
 def test_members_that_pay_calls_on_time_and_invoices_ten_days_late_run_for_months_under_the_default_terms():
@@ -198,7 +199,7 @@ def test_members_that_pay_calls_on_time_and_invoices_ten_days_late_run_for_month
         del district.bills[:-1]
         bills = district.bills[-1]
         assert not any(bill.account.arrears_micros for bill in bills)
-        assert (district.accounts.credit.available_micros >= COLLATERAL_MICROS).all()
+        assert (district.state.credit.ranges.available_micros >= COLLATERAL_MICROS).all()
         is_late = any(item.due_ms + 10 * DAY_MS == district.time_ms for item in bills[0].account.invoices)
         is_called = bills[0].account.call_due_ms < district.time_ms + DAY_MS
         payments = {
@@ -207,7 +208,7 @@ def test_members_that_pay_calls_on_time_and_invoices_ten_days_late_run_for_month
         }
         assert district.pay(payments | {GRID: -bills[GRID].account.payable_micros}, is_complete=True) == []
     assert district.flags == []
-    assert district.bank_micros == district.accounts.clearing.deposits_micros.sum()
+    assert district.bank_micros == district.state.settlement.clearing.deposits_micros.sum()
     assert district.bills[-1][0].account.required_collateral_micros == 45 * INVOICES_MICROS[0]
 
 
@@ -226,15 +227,15 @@ def test_member_that_stops_paying_is_flagged_before_it_owes_one_period_beyond_it
         if district.flags:
             break
     assert [(flag.site, flag.rule) for flag in district.flags] == [(1, "overdue_call")]
-    assert district.accounts.credit.available_micros[1] == 0
+    assert district.state.credit.ranges.available_micros[1] == 0
     bill = district.bills[-1][1]
     invoiced_micros = sum(invoice.amount_micros for invoice in bill.account.invoices)
     assert bill.account.uninvoiced_micros + invoiced_micros - bill.deposit_micros <= 6 * INVOICES_MICROS[1]
 
     district.pay({1: bill.due_micros})
     district.run(1)
-    assert district.accounts.cases.open_cases == {}
-    assert district.accounts.credit.available_micros[1] >= COLLATERAL_MICROS[1]
+    assert district.state.credit.cases.open_cases == {}
+    assert district.state.credit.ranges.available_micros[1] >= COLLATERAL_MICROS[1]
 
 
 def test_gain_from_a_site_that_does_not_pay_covers_no_debt():
@@ -265,7 +266,7 @@ def test_payments_sum_to_zero_and_nobody_is_paid_what_was_not_collected(steps):
         district.pay({site: abs(amount) for site, amount in amounts_micros.items()}, is_complete)
         district.pay(amounts_micros)
         district.run(1)
-        assert district.pay(dict(enumerate(-compute_payable(district.accounts.clearing)))) == []
+        assert district.pay(dict(enumerate(-compute_payable(district.state.settlement.clearing)))) == []
         district.check_bank_account()
     check_money_is_conserved(district)
     for site, bill in enumerate(district.bills[-1]):

@@ -22,6 +22,7 @@ from gridquorum.protocol.outcome import Outcome, Reason, Rejection
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import District
+from tests.market.records import replace_nested
 
 
 def list_expected_reasons(bids, open_round, heard_rounds, seen_bids):
@@ -92,9 +93,8 @@ def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():
     district = District(50)
     district.run_solve()
     district.commit()
-    accounts = district.state.accounts
-    positions = accounts.positions | {0: create_empty_position(4096, (1, 1))}
-    state = replace(district.state, root=ZERO_DIGEST, accounts=replace(accounts, positions=positions))
+    positions = district.state.settlement.positions | {0: create_empty_position(4096, (1, 1))}
+    state = replace_nested(replace(district.state, root=ZERO_DIGEST), "settlement.positions", positions)
     expected = msgspec.msgpack.encode(state, enc_hook=state_rules._encode_custom_value)
     assert market.encode_state(state) == expected
     parts = [np.frombuffer(part, np.uint8) for part in state_rules.list_snapshot_parts(state)]

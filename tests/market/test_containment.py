@@ -16,6 +16,7 @@ from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
 from tests.market.plant_district import create_load
+from tests.market.records import replace_nested
 from tests.market.test_credit import (
     DEPOSIT_MICROS,
     METERED_W,
@@ -42,7 +43,7 @@ def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
     assert run_with_retries(lambda: run_with_firm_bid(district, [[385_000], [0]])).failure is None
     assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.state.settlement.penalties.due_micros == {}
 
 
 @pytest.mark.parametrize("has_violator", [False, True])
@@ -59,7 +60,7 @@ def test_higher_draw_inside_the_range_is_held_only_beside_a_violator(has_violato
     if has_violator:
         assert district.run_solve(create_bids).failure is None
         assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
-        assert SITE not in district.state.accounts.penalties.due_micros
+        assert SITE not in district.state.settlement.penalties.due_micros
 
 
 def test_site_that_leaves_after_a_harmful_bid_is_held():
@@ -106,7 +107,7 @@ def test_site_that_withdraws_its_supply_too_slowly_for_admission_is_held_at_once
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
     assert district.run_solve().failure is None
     assert district.get_rows()[2].is_held
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.state.settlement.penalties.due_micros == {}
 
 
 def test_retry_for_a_surplus_does_not_keep_standby_plant_from_ending_a_shortage():
@@ -163,7 +164,7 @@ def test_only_what_is_beyond_the_history_is_refused(seed):
         assert (rows_w >= least_w).all()
         for site, is_below in zip((SITE, 3), rows_w < need_w, strict=True):
             assert set(np.flatnonzero(is_below)) <= set(list_indexes(district.get_rows()[site].cut_cells))
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.state.settlement.penalties.due_micros == {}
 
 
 @pytest.mark.parametrize(("site", "power_w"), [(2, 0), (SITE, 345_000)], ids=["no supply", "more draw"])
@@ -181,14 +182,14 @@ def test_returning_site_cancels_a_claim_only_if_it_closes_the_gap(is_needed):
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
     district.request_solve(SITE)
     assert district.run_solve(lambda: district.create_bids([3])).failure
-    assert (district.outcome.missed_solve.sites, len(district.state.accounts.claims)) == ((3,), 1)
+    assert (district.outcome.missed_solve.sites, len(district.state.credit.claims)) == ((3,), 1)
     if is_needed:
         district.lower_w[3, 0] = -100_000
     else:
         district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
     district.request_solve(3)
     assert district.run_solve().failure is None
-    assert len(district.state.accounts.claims) == (not is_needed)
+    assert len(district.state.credit.claims) == (not is_needed)
 
 
 def set_firm_power(district, site, interval_offset, power_w):
@@ -201,9 +202,9 @@ def set_firm_power(district, site, interval_offset, power_w):
 
 def record_idle_day(district, sites):
     """The rows of `sites` then no longer count as their history."""
-    measured_counts = HORIZON * np.isin(np.arange(len(district.state.standings)), sites)
-    credit = replace(district.state.accounts.credit, measured_counts=measured_counts)
-    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    measured_counts = HORIZON * np.isin(np.arange(len(district.state.membership.declarations)), sites)
+    credit = replace(district.state.credit.ranges, measured_counts=measured_counts)
+    district.state = replace_nested(district.state, "credit.ranges", credit)
 
 
 def run_with_notices(district):
@@ -262,8 +263,8 @@ def test_retry_restores_a_cut_row_that_balances_a_held_sites_row(sign):
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = sign * 300_000
     record_idle_day(district, [SITE])
     assert run_with_notices(district).failure is None
-    credit = suspend_credit(district.state.accounts.credit, [2], district.get_interval())
-    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    credit = suspend_credit(district.state.credit.ranges, [2], district.get_interval())
+    district.state = replace_nested(district.state, "credit.ranges", credit)
     district.lower_w[2, 0, 20] = district.upper_w[2, 0, 20] = 0
     # As a store does that follows the prices of the failing attempt.
     district.lower_w[SITE, 0, 20] = district.upper_w[SITE, 0, 20] = sign * 350_000
@@ -291,13 +292,13 @@ def check_store_like_liars_pay(offer_w, sign, sold_w):
     # The next solve has this interval at index 20.
     district.lower_w[2:4, 0, 21] = district.upper_w[2:4, 0, 21] = sold_w, -sold_w
     assert district.run_solve().failure is None
-    accounts = district.state.accounts
-    credit = replace(accounts.credit, envelope_w=np.full_like(accounts.credit.envelope_w, LIMIT_W))
-    district.state = replace(district.state, accounts=replace(accounts, credit=credit))
+    credit = district.state.credit.ranges
+    credit = replace(credit, envelope_w=np.full_like(credit.envelope_w, LIMIT_W))
+    district.state = replace_nested(district.state, "credit.ranges", credit)
     bids_w = sign * np.array([[sold_w, 0], [200_000 - sold_w, -offer_w], [0, offer_w + 20_000]])
     district.lower_w[2:5, 0, 20:22] = district.upper_w[2:5, 0, 20:22] = bids_w
     assert run_with_retries(lambda: run_with_notices(district)).failure
-    billed = deliver_positions(district.state.roster.topology, district.state.accounts)
+    billed = deliver_positions(district.state)
     amounts_micros = billed.clearing.open_period.amounts_micros - billed.clearing.recurring_micros
     cap_micros_per_kwh = district.state.roster.parameters.billing.price_cap_micros_per_kwh
     charged_w = amounts_micros * QWH_PER_KWH // cap_micros_per_kwh

@@ -46,10 +46,10 @@ def test_untraded_deviation_is_not_relieved_again_while_the_grid_s_reading_is_la
     advance = district.physics.advance
 
     def omit_grid_readings_after_correction(time_ms):
-        is_corrected = district.state.accounts.metering.drift.corrected_rows.time_ms > 0
+        is_corrected = district.state.balancing.drift.corrected_rows.time_ms > 0
         return [item for item in advance(time_ms) if item.meter != GRID or not is_corrected]
 
     district.physics.advance = omit_grid_readings_after_correction
     run_until(district, 17)
-    position = district.state.accounts.positions[district.time_ms // INTERVAL_MS]
+    position = district.state.settlement.positions[district.time_ms // INTERVAL_MS]
     assert position.power_w[FLEXIBLE_SITE, 0] == pytest.approx(117_500, abs=3000)

@@ -114,7 +114,7 @@ def test_correction_without_any_relief_publishes_no_scarcity_price():
     scenario = create_limited_scenario("feeder", (), plant_kw=928, events=events)
     scenario.forecast.columns["contract"][:] = 950
     district = run_step(scenario, 7.1, 9)
-    assert district.state.accounts.positions[scenario.start_interval].power_w[0, 0] <= 950_000
+    assert district.state.settlement.positions[scenario.start_interval].power_w[0, 0] <= 950_000
 
 
 def run_late_step(kind, step_kw, remaining_s, devices=(PROCESS,)):

@@ -78,7 +78,7 @@ def test_a_load_step_is_corrected_within_its_interval_and_traded(kind, at_minute
     assert bills[PLANT].scheduled_w[0] == pytest.approx(600_000 + 500_000 * (30 - at_minute) / 15, abs=1500)
     for bill in bills:
         assert 4 * bill.metered_wh[0] == pytest.approx(bill.scheduled_w[0], abs=3000)
-    account = district.state.accounts.metering.drift.accounts[0]
+    account = district.state.balancing.drift.accounts[0]
     assert abs(account.drift_qwh) < 3000
     assert abs(account.scheduled_qwh + account.carried_qwh) < 3000
     assert not district.flags
@@ -92,7 +92,7 @@ def test_a_second_step_and_a_step_that_ends_are_accounted_for(kind):
     assert list_imports_kw(district)[1] <= LIMIT_KW
     deviation_w = sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in district.bills[1][1][:GRID])
     assert deviation_w == pytest.approx(-300_000 * 4 / 15, abs=3000)
-    account = district.state.accounts.metering.drift.accounts[0]
+    account = district.state.balancing.drift.accounts[0]
     assert account.drift_qwh == pytest.approx(deviation_w, abs=200)
     assert abs(account.written_off_qwh) < 10  # The rounding of each span.
 
@@ -421,4 +421,4 @@ def test_brief_step_that_a_correction_has_traded_is_no_missed_row(kind):
     district.run_until(31)
     bill = district.bills[1][1][PLANT]
     assert bill.scheduled_w[0] > 2 * 4 * bill.metered_wh[0] > 2 * 200_000
-    assert not district.state.accounts.credit.miss_scores[PLANT].any()
+    assert not district.state.credit.ranges.miss_scores[PLANT].any()

@@ -5,13 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.credit.ranges import compute_bid_ranges, record_deliveries, suspend_credit
-from gridquorum.market.settlement.accounts import update_clearing
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
+from tests.market.records import replace_nested
 
 SITE = 1
 # 100 kW, a quarter more, and 1% of the connection.
@@ -21,15 +21,13 @@ DEPOSIT_MICROS = 2_000_000_000
 
 def give_history(district, deposit_micros=DEPOSIT_MICROS):
     """SITE has drawn METERED_W for a day. The others have no history."""
-    accounts, power_w = district.state.accounts, np.full((len(district.sites), 2), METERED_W)
-    credit, is_measured = accounts.credit, np.arange(len(district.sites)) == SITE
+    clearing, power_w = district.state.settlement.clearing, np.full((len(district.sites), 2), METERED_W)
+    credit, is_measured = district.state.credit.ranges, np.arange(len(district.sites)) == SITE
     for _ in range(HORIZON):
         credit = record_deliveries(district.state.roster.topology, credit, power_w, power_w, is_measured)
-    deposits_micros = np.where(is_measured, deposit_micros, accounts.clearing.deposits_micros)
-    clearing = replace(accounts.clearing, deposits_micros=deposits_micros)
-    district.state = replace(
-        district.state, accounts=update_clearing(replace(accounts, credit=credit), clearing)
-    )
+    deposits_micros = np.where(is_measured, deposit_micros, clearing.deposits_micros)
+    clearing = replace(clearing, deposits_micros=deposits_micros)
+    district.state = replace_nested(district.state, "credit.ranges", credit).replace_clearing(clearing)
 
 
 def bid_once(district, power_w, has_notice):
@@ -60,7 +58,7 @@ def test_bid_beyond_the_history_needs_a_covered_notice(deposit_micros, power_w, 
 
 def test_new_plant_without_credit_keeps_its_supply_but_not_its_draw():
     state = District().state
-    topology, credit = state.roster.topology, state.accounts.credit
+    topology, credit = state.roster.topology, state.credit.ranges
     credit = replace(credit, available_micros=np.full_like(credit.available_micros, -1))
     planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
     ranges = compute_bid_ranges(topology, credit, [2], topology.connections_w, planned_w, 0)
@@ -76,7 +74,7 @@ def test_losses_limit_the_supply_only_of_a_site_without_equipment(
     draw_w, collateral_micros, expected_supply_w
 ):
     state = District().state
-    topology, credit = state.roster.topology, state.accounts.credit
+    topology, credit = state.roster.topology, state.credit.ranges
     power_w, ones = np.full((topology.site_count, 2), draw_w), np.ones(topology.site_count, np.int64)
     for _ in range(HORIZON):
         credit = record_deliveries(topology, credit, power_w, power_w, ones > 0)
@@ -97,7 +95,7 @@ def test_rejected_value_changes_no_price_and_costs_a_fee():
     first, second = bid_once(districts[0], 500_000, False), bid_once(districts[1], -LIMIT_W, False)
     districts[2].open_solve()
     assert first.prices == second.prices == districts[2].commit(districts[2].create_bids([SITE])).prices
-    assert districts[0].state.accounts.penalties.due_micros == {SITE: DEPOSIT_MICROS // 256}
+    assert districts[0].state.settlement.penalties.due_micros == {SITE: DEPOSIT_MICROS // 256}
 
 
 def test_violator_gets_no_cover_in_later_solves():
@@ -112,7 +110,7 @@ def test_violator_gets_no_cover_in_later_solves():
 def compute_ranges(deliveries_w):
     """Every site has supplied 400 kW for a day, and then delivers `deliveries_w` of that row."""
     state = District().state
-    topology, credit = state.roster.topology, state.accounts.credit
+    topology, credit = state.roster.topology, state.credit.ranges
     is_measured, ones = np.ones(topology.site_count, bool), np.ones((topology.site_count, 2), np.int64)
     for delivered_w in [400_000] * HORIZON + deliveries_w:
         credit = record_deliveries(topology, credit, -400_000 * ones, -delivered_w * ones, is_measured)
@@ -166,7 +164,7 @@ def test_infeasible_solve_is_retried_at_the_metered_range():
     plausible_w = last_row_w[0].max() * 5 // 4 + 10_000
     assert district.get_request(SITE).limits.allowed[0] == Bounds(plausible_w, LIMIT_W)
     assert district.get_request(2).limits.allowed[0].max_supply_w == LIMIT_W, "standby plant stays available"
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.state.settlement.penalties.due_micros == {}
 
     # Now the same bid is a violation, which suspends the site's credit, so the next solve needs no retry.
     assert run_with_firm_bid(district, LIMIT_W).failure is None
@@ -198,8 +196,8 @@ def test_supply_beyond_the_metered_range_is_refused():
 def test_retry_holds_a_suspended_site_within_its_metered_range():
     district = create_radial_district()
     district.open_solve()
-    credit = suspend_credit(district.state.accounts.credit, [SITE], district.get_interval())
-    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    credit = suspend_credit(district.state.credit.ranges, [SITE], district.get_interval())
+    district.state = replace_nested(district.state, "credit.ranges", credit)
     assert run_with_firm_bid(district, [[360_000], [0]]).is_retried
     assert run_with_firm_bid(district, [[360_000], [0]]).failure is None
     assert district.get_rows()[SITE].is_held
@@ -248,7 +246,7 @@ def test_contained_seller_does_not_gain_from_the_price_that_it_raises():
     gain_micros = -plan.power_w[SITE, :, -1] @ rise_per_kwh * 250
     assert gain_micros > 1_000_000
     expected_micros = gain_micros + 3 * (DEPOSIT_MICROS // 256)
-    assert district.state.accounts.penalties.due_micros == {SITE: pytest.approx(expected_micros, abs=1000)}
+    assert district.state.settlement.penalties.due_micros == {SITE: pytest.approx(expected_micros, abs=1000)}
 
 
 def test_quarantined_site_pays_a_fee_for_each_published_solve():
@@ -258,7 +256,7 @@ def test_quarantined_site_pays_a_fee_for_each_published_solve():
     assert district.run_solve().failure is None
     district.commit()
     # One for the equivocation, and one for the solve.
-    assert district.state.accounts.penalties.due_micros == {SITE: 2 * (DEPOSIT_MICROS // 256)}
+    assert district.state.settlement.penalties.due_micros == {SITE: 2 * (DEPOSIT_MICROS // 256)}
 
 
 def test_fallback_that_a_bounds_change_overtakes_is_no_violation():

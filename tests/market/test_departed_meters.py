@@ -2,9 +2,7 @@
 
 import pytest
 
-from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.changes import AppliedChange, SiteExit
-from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 
@@ -13,7 +11,7 @@ LEAVER = 2
 
 def remove_sites(district, sites, age_ms):
     changes = [AppliedChange(district.height, district.time_ms - age_ms, SiteExit(site)) for site in sites]
-    district.topology = Topology(Members(district.genesis, changes), district.topology.quorum)
+    district.replace_changes(changes)
 
 
 def test_bypass_beside_a_departed_site_opens_a_case_against_the_others():
@@ -25,7 +23,7 @@ def test_bypass_beside_a_departed_site_opens_a_case_against_the_others():
     district.true_wh[SITE_COUNT:, 8:20] += 50_000
     for _ in range(24):
         district.run_interval(dead_meters={LEAVER}, offsets_ms=())
-    assert [case.suspects for case in district.accounts.cases.open_cases.values()] == [(0, 1)]
+    assert [case.suspects for case in district.state.credit.cases.open_cases.values()] == [(0, 1)]
 
 
 @pytest.mark.parametrize("has_active_neighbours", [False, True])

@@ -38,9 +38,9 @@ def test_excess_draw_is_repaid_in_eight_equal_shares():
     shift_w = district.publish()
     assert shift_w[0, :8] == pytest.approx([-100_000] * 8, abs=2)
     assert not shift_w[0, 8:].any() and not shift_w[1].any()
-    assert shift_w.sum() == -district.accounts.metering.drift.accounts[0].drift_qwh
+    assert shift_w.sum() == -district.state.balancing.drift.accounts[0].drift_qwh
     district.run(9)
-    assert district.accounts.metering.drift.accounts[0].repaid_qwh == -shift_w.sum()
+    assert district.state.balancing.drift.accounts[0].repaid_qwh == -shift_w.sum()
 
 
 def test_rounding_of_short_spans_does_not_add_up_to_a_shift():
@@ -52,9 +52,9 @@ def test_rounding_of_short_spans_does_not_add_up_to_a_shift():
     district.publish(power_w)
     end_ms = district.start_ms + span_ms
     assert district.commit([reading.entry for reading in district.physics.advance(end_ms)], end_ms) == []
-    assert (district.accounts.metering.reported_until_ms[:site_count] == end_ms).all()
+    assert (district.state.metering.reported_until_ms[:site_count] == end_ms).all()
     # A register may round down by 1 Wh, which is 900 W.
-    assert abs(district.accounts.metering.drift.trigger.power_w.sum()) <= 900
+    assert abs(district.state.balancing.drift.trigger.power_w.sum()) <= 900
     assert not district.publish(power_w).any()
 
 
@@ -63,7 +63,7 @@ def test_shift_is_capped_and_the_rest_carried():
     district.publish()
     run_step(district, 600)
     assert district.publish()[0, :8].tolist() == [-50_000] * 8
-    assert district.accounts.metering.drift.accounts[0].carried_qwh == pytest.approx(200_000, abs=8)
+    assert district.state.balancing.drift.accounts[0].carried_qwh == pytest.approx(200_000, abs=8)
 
 
 @pytest.mark.parametrize("factors", [[0], [1.9], [0, 0, 0, 0, 1.9, 1.9, 1.9, 1.9]])
@@ -95,7 +95,7 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
         if is_published:
             first_interval = district.time_ms // INTERVAL_MS + 1
             shifts_w.update(enumerate(district.publish(drops_shift=is_dropped)[0].tolist(), first_interval))
-        account = district.accounts.metering.drift.accounts[0]
+        account = district.state.balancing.drift.accounts[0]
         bills = [bill for bills in district.bills for bill in bills[:2]]
         assert account.drift_qwh == sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in bills)
         assert account.repaid_qwh == -sum(shifts_w.get(summary.interval, 0) for summary in district.summaries)
@@ -115,7 +115,7 @@ def test_sites_physically_repay_a_load_step():
     extra_kwh = np.array(import_kwh) - import_kwh[0]
     assert extra_kwh[1] == pytest.approx(2_000 / 6, abs=3)
     assert extra_kwh[3:10] == pytest.approx([-500 / 8] * 7, abs=6)
-    account = district.state.accounts.metering.drift.accounts[0]
+    account = district.state.balancing.drift.accounts[0]
     assert account.repaid_qwh / 4000 == pytest.approx(500, abs=5)
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.05)
     assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 4
@@ -166,7 +166,7 @@ def test_only_the_infeasible_shift_is_dropped():
     district.run_until(16)
     assert any(end.is_retried for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None
-    electricity, heat = district.state.accounts.metering.drift.accounts
+    electricity, heat = district.state.balancing.drift.accounts
     assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)
     assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=20))
 

@@ -44,7 +44,7 @@ def test_readings_before_the_first_interval_trigger_nothing():
     district = MeteredDistrict(create_scenario([200]))
     for time_ms in range(district.start_ms - 5_000, district.start_ms, 1_000):
         assert district.commit([district.physics.meters[0].sign_reading(time_ms, (0,) * 4)], time_ms) == []
-    assert district.accounts.metering.drift.trigger.due_ms is None
+    assert district.state.balancing.drift.trigger.due_ms is None
 
 
 def test_header_does_not_change_with_a_reading():
@@ -55,7 +55,7 @@ def test_header_does_not_change_with_a_reading():
         interval + 2, interval * INTERVAL_MS + 60_000, (register_wh + 4_321, 0, 0, 0), ZERO_DIGEST
     )
     outcome = district.commit([district.sign_with(reading, "meter", 1)], elapsed_ms=60_000)
-    assert outcome.rejections == () and district.state.accounts.metering.drift.accounts != before
+    assert outcome.rejections == () and district.state.balancing.drift.accounts != before
     assert outcome.drift == before
 
 
@@ -80,7 +80,7 @@ def test_a_backlog_of_three_hours_opens_one_solve():
         start_ms = district.start_ms + (index - 1) * INTERVAL_MS
         entries = [item.entry for item in readings if start_ms < item.time_ms <= start_ms + INTERVAL_MS]
         district.commit(entries, end_ms + 1000 * index)
-        due_times_ms.append(district.accounts.metering.drift.trigger.due_ms)
+        due_times_ms.append(district.state.balancing.drift.trigger.due_ms)
     assert all(item is None or item > end_ms + 1000 * index for index, item in enumerate(due_times_ms))
     assert due_times_ms[-1] <= end_ms + 13_000 + 2 * BACKLOG_PERIOD_MS
 

@@ -64,4 +64,4 @@ def test_unpaid_charge_outlasts_the_record_of_its_month(monkeypatch, seed):
     district.true_wh[:, 6:] //= 3
     run_intervals(district)
     assert district.sum_lines(GRID, LineKind.RENT) == -district.sum_lines(GRID, LineKind.PEAK_CHARGE) > 0
-    assert len(district.accounts.peak_charges.due_micros[GRID]) == 1
+    assert len(district.state.settlement.peak_charges.due_micros[GRID]) == 1

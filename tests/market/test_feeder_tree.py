@@ -92,6 +92,21 @@ def test_site_gets_the_minimum_of_its_path(case):
     assert (shares == original).all()
 
 
+def test_node_is_in_the_zone_of_its_nearest_listed_feeder(case):
+    feeders = list(case.parents)[::-2]
+    zones = case.tree.find_zones(feeders)
+    for feeder in (None, *case.parents):
+        listed = [1 + feeders.index(node - 1) for node in case.walk_up(feeder) if node - 1 in feeders]
+        assert zones[get_node(feeder)] == next(iter(listed), 0)
+
+
+def test_only_one_level_with_the_same_feeders_in_both_markets_is_flattened():
+    assert FeederTree([None, None], [(1, 1), (None, None)]).flatten().tolist() == [1, -1]
+    for tree in (FeederTree([None, 0], [(1, 1)]), FeederTree([None, None], [(0, 1)])):
+        with pytest.raises(ValueError, match="supports neither"):
+            tree.flatten()
+
+
 def test_district_without_feeders_is_one_node():
     tree = FeederTree([], [(None, None)] * 2)
     assert tree.sum_subtrees(np.array([[1, 20], [3, 40]])).tolist() == [[4, 60]]

@@ -114,7 +114,7 @@ def test_silent_grid_connection_keeps_the_supply_that_its_generator_has_just_sol
     district.run_until(31)
     assert district.state.schedule.plan.rounds[GRID] == 0
     assert district.state.schedule.plan.first_interval == district.state.rolled_interval
-    assert district.state.accounts.claims == ()
+    assert district.state.credit.claims == ()
 
 
 def test_silent_grid_connection_sells_no_power_of_a_generator_that_it_has_just_stopped():
@@ -137,13 +137,13 @@ def test_grid_connection_renews_its_offer_after_a_solve_has_started_its_generato
 def test_grid_connection_whose_generator_stays_idle_keeps_its_offer():
     district = start_own_generator_district()
     district.run_until(16)
-    assert district.state.accounts.tariffs[GRID].is_offer
+    assert district.state.settlement.tariffs[GRID].is_offer
 
 
 def test_grid_connection_pays_no_rent_on_its_generators_supply():
     district = start_own_generator_district(DeviceOutage(("works",), "generator", at_minute=2))
     district.run_until(31)
-    positions = district.state.accounts.positions
+    positions = district.state.settlement.positions
     expected_micros = 500 / 4 * (0.5 - 0.2) * 1e6
     assert positions[max(positions)].rents[GRID].amount_micros == pytest.approx(expected_micros, rel=0.02)
 
@@ -154,7 +154,7 @@ def test_grid_connection_pays_no_rent_on_its_loads_draw():
     solar = create_site("solar", Pv(profile=1.0, peak_kw=400), electricity=(0, 500))
     district = start_district((grid, solar))
     district.run_until(31)
-    positions = district.state.accounts.positions
+    positions = district.state.settlement.positions
     assert positions[max(positions)].rents[GRID].amount_micros == pytest.approx(100 / 4 * 0.05e6, rel=0.05)
 
 
@@ -162,4 +162,4 @@ def test_importing_grid_connection_does_not_declare_its_load():
     works = create_site("works", create_load(300), electricity=(500, 0))
     district = start_district((create_grid_site(1000, 100, create_load(200)), works))
     district.run_until(16)
-    assert district.state.accounts.tariffs[GRID].own_flows_w is None
+    assert district.state.settlement.tariffs[GRID].own_flows_w is None

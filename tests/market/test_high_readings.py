@@ -1,12 +1,10 @@
 """A register value of an exact meter that is too high or too low for a while opens no case."""
 
-import msgspec
 import numpy as np
 import pytest
 
 from gridquorum.market.reconciliation.deferred_gaps import DEFERRAL_INTERVAL_COUNT
-from gridquorum.market.settlement.accounts import Accounts
-from gridquorum.market.state import _encode_custom_value, decode_snapshot
+from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from tests.known_bugs import mark_known_bug
@@ -144,7 +142,7 @@ def test_high_value_that_falls_back_changes_no_own_line(seed):
     assert glitched.sum_lines(GRID) == pytest.approx(exact.sum_lines(GRID), abs=5_000)
     assert glitched.sum_billed_wh(0) == exact.sum_billed_wh(0)
     assert {flag.rule for flag in glitched.flags} <= {"meter_silent"}
-    transfers = glitched.accounts.metering.transfers
+    transfers = glitched.state.metering.transfers
     assert (len(transfers.pending), len(transfers.terms)) == (0, 0)
 
 
@@ -247,9 +245,9 @@ def test_deferred_gap_survives_a_snapshot():
     district = start_steady_district()
     add_glitch(district, 0, 0, 32_768, range(50, 90))
     run_with_outages(district, 5, 5)
-    checks = district.accounts.metering.gap_checks
-    assert len(district.accounts.metering.transfers.terms)
+    checks = district.state.reconciliation
+    assert len(district.state.metering.transfers.terms)
     assert checks.feeder_deferrals.gaps and checks.feeder_deferrals.credits
-    data = msgspec.msgpack.encode(district.accounts, enc_hook=_encode_custom_value)
-    district.accounts = decode_snapshot(district.genesis, data, Accounts)
+    data = encode_state(district.state)
+    district.state = decode_snapshot(district.genesis, data, State)
     assert not run_with_outages(district, 5, 10)

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit import ranges
 from gridquorum.market.credit.claims import Claim, list_liabilities
+from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.reconciliation import suspects
-from gridquorum.market.settlement.accounts import record_failure
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
@@ -81,16 +81,17 @@ def check_only_plant_pays(storage, first_loads_kw, reading_period_ms, outage_min
 def test_store_that_charges_for_a_scarce_interval_claims_no_need():
     district = start_district()
     interval, shape = (
-        district.accounts.unsettled_interval + 2 * HORIZON,
+        district.state.settlement.unsettled_interval + 2 * HORIZON,
         (district.topology.site_count, 2, HORIZON),
     )
     bids_w = np.zeros(shape, np.int64)
     bids_w[:2, 0, :2] = [[80_000, -80_000], [80_000, 0]]
     positions = {interval + offset: Mock(power_w=bids_w[..., offset]) for offset in range(2)}
     failure = Mock(market=0, interval=interval, imbalance_w=50_000, feeder=None)
-    accounts = replace(district.accounts, positions=positions)
     vectors = bids_w, bids_w, np.ones(shape, np.int64), 50_000 * (np.arange(HORIZON) == 0)
-    claim = record_failure(district.topology, accounts, failure, interval, *vectors).claims[0]
+    claim = record_failure(
+        district.topology, district.state.credit, positions, failure, interval, *vectors
+    ).claims[0]
     assert claim.bids_w[:2].tolist() == [0, 80_000]
 
 
@@ -155,7 +156,7 @@ def check_bypass_is_secured(metered_kw, bypass_kw):
     district.true_wh[SITE_COUNT:, 8:] += 250 * bypass_kw
     for index in range(HORIZON - 1):
         district.run_interval(offsets_ms=())
-        (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][0]
+        (gap_micros,), bill = district.state.settlement.funds.unexplained_micros, district.bills[-1][0]
         free_micros = max(bill.deposit_micros - district.sum_lines(0), 0)
         assert index < 12 or bill.held_micros + free_micros >= min(gap_micros, bill.deposit_micros) > 0
     return gap_micros, bill.held_micros + free_micros
@@ -213,7 +214,9 @@ def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
     power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
     power_w[0] *= 0.75
     district.publish(power_w)
-    district.physics.buildings.adopt_set_points(0, district.accounts.unsettled_interval, power_w[0] / 0.75)
+    district.physics.buildings.adopt_set_points(
+        0, district.state.settlement.unsettled_interval, power_w[0] / 0.75
+    )
     district.run(8)
     assert list_held_sites(district) == [0]
 

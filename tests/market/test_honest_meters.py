@@ -29,7 +29,7 @@ class SingleMeter(MeteredDistrict):
     def sum_spans_wh(self):
         billed_wh = sum(bills[0].metered_wh[0] for bills in self.bills)
         assert not billed_wh
-        steps_wh = sum(spans[:, 3:5].sum(0) for spans in self.accounts.metering.usage.span_batches)
+        steps_wh = sum(spans[:, 3:5].sum(0) for spans in self.state.metering.usage.span_batches)
         return steps_wh[0] - steps_wh[1]
 
     def list_rules(self):
@@ -220,7 +220,7 @@ def test_high_values_have_no_lasting_effect_if_the_load_changes_at_their_ends(se
 @pytest.mark.parametrize("rollback_wh", [0, 2_000_000])
 def test_first_heat_value_leaves_electricity_billed_and_checked(rollback_wh):
     district = SingleMeter()
-    district.accounts.metering.table[0, RATINGS_W + HEAT] = 500_000
+    district.state.metering.table[0, RATINGS_W + HEAT] = 500_000
     entries = [
         district.physics.meters[0].sign_reading(
             district.start_ms + index * MINUTE_MS,
@@ -277,7 +277,7 @@ def test_high_values_of_a_coarse_register_have_no_lasting_effect(seed):
 @pytest.mark.parametrize("seed", range(60))
 def test_overlapping_high_values_of_all_registers_have_no_lasting_effect(seed):
     generator, district, columns_wh = random.Random(seed), SingleMeter(1_000), []
-    district.accounts.metering.table[0, RATINGS_W + HEAT] = district.rating_w
+    district.state.metering.table[0, RATINGS_W + HEAT] = district.rating_w
     for _ in range(4):
         step_wh, glitch_wh = generator.choice([0, 501, 2_003]), generator.randrange(3_000, 16_000)
         start = generator.randrange(3, 9)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.settlement.accounts import book_correction, book_plan
+from gridquorum.market.transition.trades import trade_confirmed_plan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation.events import DeviceOutage, LoadStep
@@ -87,20 +87,19 @@ def test_late_supply_excuses_only_one_withdrawal_by_bid():
     states = []
     run_delayed_correction(20, 49, on_block=lambda _, transition: states.append(transition.state))
     state = next(
-        item for item in states if any(old.late_w.any() for old in item.accounts.credit.redispatches.values())
+        item for item in states if any(old.late_w.any() for old in item.credit.ranges.redispatches.values())
     )
-    topology, accounts, plan = state.roster.topology, state.accounts, state.schedule.plan
+    plan = state.schedule.plan
     interval, withdrawal_counts = plan.first_interval, []
-    late_w = accounts.credit.redispatches[interval].late_w[STANDBY, ELECTRICITY]
+    late_w = state.credit.ranges.redispatches[interval].late_w[STANDBY, ELECTRICITY]
     for price in (2, 3):
-        old_position = accounts.positions[interval]
+        old_position = state.settlement.positions[interval]
         power_w, prices = plan.power_w.copy(), np.full_like(plan.prices, price * PRICE_SCALE)
         power_w[STANDBY, ELECTRICITY, 0] += late_w
         correction = replace(plan.correction, expected_w=old_position.power_w.astype(np.int64))
         plan = replace(plan, power_w=power_w, prices=prices, premiums=(), correction=correction)
-        accounts = book_plan(topology, accounts, plan, interval)
-        accounts = book_correction(topology, accounts, old_position, correction, state.time_ms)
-        withdrawal_counts.append(len(accounts.positions[interval].withdrawals))
+        state = trade_confirmed_plan(state, plan, interval, state.time_ms)
+        withdrawal_counts.append(len(state.settlement.positions[interval].withdrawals))
     assert withdrawal_counts == [0, 1]
 
 

@@ -11,7 +11,7 @@ INTERVAL_COUNT = 12
 
 
 def get_account(district):
-    return district.accounts.metering.drift.published_accounts[0]
+    return district.state.balancing.drift.published_accounts[0]
 
 
 def run_intervals(seed, delay_probability):

@@ -98,7 +98,7 @@ class ExactDistrict(MeteredDistrict):
         self.index += 1
         self.sign_readings(end_offset_ms, dead_meters)
         self.deliver(self.start_ms + self.index * INTERVAL_MS + end_offset_ms, counts)
-        self.commit(time_ms=self.accounts.settlement_deadline_ms)
+        self.commit(time_ms=self.state.settlement.deadline_ms)
 
     def exchange_meter(self, index):
         """Install a meter now, and return the entries of its service record."""
@@ -117,7 +117,7 @@ class ExactDistrict(MeteredDistrict):
 
     def check_no_gap(self):
         assert self.list_totals(*GAP_KINDS) == pytest.approx([0] * (SITE_COUNT + 1), abs=20_000)
-        assert self.accounts.funds.unexplained_micros.tolist() == [0]
+        assert self.state.settlement.funds.unexplained_micros.tolist() == [0]
         assert {flag.rule for flag in self.flags} <= {"meter_silent"}
 
 
@@ -143,7 +143,7 @@ def test_totals_do_not_depend_on_when_readings_arrive(seed):
     assert late.sum_lines(GRID) == timely.sum_lines(GRID)
     assert timely.sum_lines(GRID, LineKind.RENT) > 0
     late.check_no_gap()
-    assert len(late.accounts.metering.usage.estimates) == 0
+    assert len(late.state.metering.usage.estimates) == 0
 
 
 def test_merged_estimates_are_bounded_and_lose_no_energy(monkeypatch):
@@ -151,7 +151,7 @@ def test_merged_estimates_are_bounded_and_lose_no_energy(monkeypatch):
     district = ExactDistrict(0)
     for _ in range(40):
         district.run_interval({0: 0, 1: 0, CHECK_METER: 0})
-        assert len(district.accounts.metering.usage.estimates) <= 5 * len(district.meters)
+        assert len(district.state.metering.usage.estimates) <= 5 * len(district.meters)
     district.run_interval()
     assert [district.sum_billed_wh(site) for site in (0, 1)] == district.true_wh[:2, :41].sum(1).tolist()
 
@@ -215,7 +215,7 @@ def test_meters_that_sign_at_any_second_raise_no_flag_and_leave_no_gap_in_doubt(
         district.sign_readings(0, [0])
         district.sign_readings(offset_ms)
         district.deliver(district.start_ms + (index + 1) * INTERVAL_MS + offset_ms)
-        assert district.accounts.funds.unexplained_micros.tolist() == [0]
+        assert district.state.settlement.funds.unexplained_micros.tolist() == [0]
     assert district.flags == []
 
 
@@ -296,9 +296,7 @@ def test_backlog_of_an_exchanged_meter_is_billed(seed, delay_count, extra_wh):
     backlog = exchange_with_backlog(late)
     for index in range(8):
         if index == delay_count:
-            assert all(
-                is_account_entry_pending(late.topology, late.accounts, e, late.time_ms) for e in backlog
-            )
+            assert all(is_account_entry_pending(late.state, e, late.time_ms) for e in backlog)
             assert late.commit(backlog) == []
             assert late.commit(backlog[-1:]) == [Reason.DUPLICATE]
         late.run_interval()

@@ -30,7 +30,7 @@ def check_no_deviation(district):
     """The limit is the value of 100 Wh at the highest price."""
     for kind in {*OWN_KINDS[1:], *GAP_KINDS}:
         assert district.list_totals(kind) == pytest.approx([0] * (GRID + 1), abs=90_000), kind
-    assert abs(district.accounts.metering.drift.accounts[0].drift_qwh) < 2 * ROUNDING_QWH
+    assert abs(district.state.balancing.drift.accounts[0].drift_qwh) < 2 * ROUNDING_QWH
     district.check_no_gap()
 
 
@@ -44,12 +44,11 @@ def test_lost_readings_cause_no_drift_and_no_billed_deviation(seed, resume_minut
 @pytest.mark.parametrize("resume_minute", [19, 61, 68])
 def test_lost_readings_project_no_deviation_for_a_correction(seed, resume_minute):
     district = run_with_outage(seed, [0, GRID, CHECK_METER], resume_minute, resume_minute + 1)
-    accounts, time_ms = district.accounts, district.time_ms
-    arguments = district.topology, accounts.metering, accounts.positions, accounts.unsettled_interval
-    deviations_qwh, _, is_unknown = project_site_deviations(*arguments, (), time_ms)
+    inputs, time_ms = district.state.balancing_input, district.time_ms
+    deviations_qwh, _, is_unknown = project_site_deviations(inputs, time_ms)
     assert not is_unknown.any()
     assert np.abs(deviations_qwh).max() < ROUNDING_QWH
-    flows_w = project_limit_meters(*arguments, time_ms // INTERVAL_MS).flows_w[:, 0].max(1)
+    flows_w = project_limit_meters(inputs, time_ms // INTERVAL_MS).flows_w[:, 0].max(1)
     expected_w = QWH_PER_WH * district.true_wh[[GRID, CHECK_METER], district.index]
     # The expected losses shift a check meter's division slightly.
     assert flows_w == pytest.approx(expected_w, rel=0.005)
@@ -70,7 +69,7 @@ def test_excess_in_a_long_span_is_drift():
     district.true_wh[0, :4] += 15_000
     run_minutes(district, range(1, 59), lambda minute: [0] * (5 < minute < 58))
     # 1 kWh per minute. The intervals from minute 5 to 45 were settled as scheduled.
-    drift_qwh = district.accounts.metering.drift.accounts[0].drift_qwh
+    drift_qwh = district.state.balancing.drift.accounts[0].drift_qwh
     assert drift_qwh == pytest.approx(QWH_PER_WH * 18_000, abs=ROUNDING_QWH)
 
 

@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
 
+from gridquorum.market.balancing.flow_errors import estimate_errors
 from gridquorum.market.balancing.margins import MarginCuts, compute_margins
-from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.topology.limit_flows import GRID_LIMIT, estimate_errors
+from gridquorum.market.topology.feeder_limits import UNLIMITED_W
+from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.protocol.outcome import Margin
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
@@ -69,7 +70,7 @@ def meter_intervals(interval_count, lying_meter=None, **keys):
         district.physics.meters[lying_meter].adversaries.append(ScaledMeter(1.9))
     district.publish()
     district.run(interval_count)
-    return district, district.accounts.metering.flow_errors_w
+    return district, district.state.balancing.flow_errors_w
 
 
 def test_the_margin_follows_the_forecast_error():

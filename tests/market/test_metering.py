@@ -39,7 +39,7 @@ class Bench(MeteredDistrict):
         self.entry = (meter or self.meter).sign_reading(time_ms + clock_offset_ms, (register_wh, 0, 0, 0))
         check = self.check_meter.sign_reading(time_ms, (60_000 * index, 0, 0, 0))
         reasons = self.commit([self.entry, check], max(time_ms, self.time_ms))
-        self.commit(time_ms=self.accounts.settlement_deadline_ms)
+        self.commit(time_ms=self.state.settlement.deadline_ms)
         return reasons
 
     def read_all(self, registers_wh, first_index=0, meter=None):
@@ -125,7 +125,7 @@ def test_reading_from_before_the_installation_stays_rejected(other_key_count):
     assert bench.read(0, 1200, meter) == [Reason.WRONG_KEY]
     others = [SigningKey(bytes([1 + index]) * 32) for index in range(other_key_count)]
     bench.commit([bench.sign(bench.entry.payload, key) for key in others], bench.time_ms + 1)
-    assert len(bench.accounts.metering.uninstalled_meters.next_sequences) <= 64
+    assert len(bench.state.metering.uninstalled_meters.next_sequences) <= 64
     assert bench.service(0, NEW_KEY, bench.owners) == []
     assert bench.commit([bench.entry]) == [Reason.REPLAY]
     reading = Reading(bench.time_ms, bench.time_ms, (1201, 0, 0, 0), bench.entry.digest)
@@ -228,7 +228,7 @@ def test_queue_from_before_the_first_saved_reading_is_billed(first_index, delay_
     ]
     for index in range(1, delay_count + 1):
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+        bench.commit(time_ms=bench.state.settlement.deadline_ms)
     reasons = [reason for entry in queue for reason in bench.commit([entry])]
     assert reasons == [Reason.STALE_READING] * max(-1 - first_index, 0)
     assert bench.read(delay_count + 1, CLEAN_WH[0] + 60_000 * (delay_count + 1)) == []
@@ -240,7 +240,7 @@ def test_first_queue_of_a_reading_per_minute_is_billed_at_any_usual_rate_of_deli
     bench = Bench()
     for index in range(1, 5):
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+        bench.commit(time_ms=bench.state.settlement.deadline_ms)
     for minute in range(61):
         entry = bench.meter.sign_reading(
             bench.start_ms + 60_000 * minute, (CLEAN_WH[0] + 4000 * minute, 0, 0, 0)
@@ -261,7 +261,7 @@ def test_single_first_reading_of_a_clock_that_is_behind_replaces_no_estimate():
     bench = Bench()
     for index in range(1, 6):
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+        bench.commit(time_ms=bench.state.settlement.deadline_ms)
     bench.read(5, CLEAN_WH[0], clock_offset_ms=-4 * INTERVAL_MS)
     bench.read_all(CLEAN_WH[1:3], 6)
     assert bench.get_billed_wh() >= 6 * 50_000 + 60_000
@@ -286,7 +286,7 @@ def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, s
         reasons += bench.commit(entries, time_ms)
     assert bench.get_billed_wh() == pytest.approx(5 * 50_000 + 7 * 60_000, abs=1)
     assert set(reasons) == ({Reason.STALE_READING} if slow_count > 15 else set())
-    assert bench.accounts.metering.holds == {}
+    assert bench.state.metering.holds == {}
 
 
 @pytest.mark.parametrize(("queued_count", "slow_count"), [(3, 1), (1, 70), (1, 100)])
@@ -325,7 +325,7 @@ def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
 def bill_first_queue(bench, entries):
     for index in range(1, 9):
         assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+        bench.commit(time_ms=bench.state.settlement.deadline_ms)
     return bench.get_billed_wh()
 
 
@@ -362,7 +362,7 @@ def test_second_rollback_opens_a_second_case_while_the_first_is_open():
     bench.read_all([*CLEAN_WH[:3], *list_rollback_wh(CLEAN_WH[2] - 10_000)])
     bench.service(10, bench.keys.sites[0].meter, bench.owners)
     bench.read_all([*CLEAN_WH[5:8], *list_rollback_wh(CLEAN_WH[7] - 10_000)], 11)
-    flags = [case.flag for case in bench.accounts.cases.open_cases.values()]
+    flags = [case.flag for case in bench.state.credit.cases.open_cases.values()]
     bases_wh = [dict(flag.numbers)["base_wh"] for flag in flags if flag.rule == "meter_rollback"]
     assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]
 
@@ -373,7 +373,7 @@ def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(sett
     bench, offset_ms = Bench(), -4 * INTERVAL_MS if settled_count else -156 * DAY_MS
     for index in range(1, settled_count + 1):
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
-        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+        bench.commit(time_ms=bench.state.settlement.deadline_ms)
     for index, value in enumerate(CLEAN_WH[:3], settled_count):
         # Only the second reading can show that the first was not the start of a queue.
         expected = [] if index == settled_count > 0 else [Reason.STALE_READING]
@@ -389,7 +389,7 @@ def test_backdated_readings_leave_nothing_in_the_state():
     bench.commit(time_ms=bench.start_ms)
     entries = [bench.meter.sign_reading(index * INTERVAL_MS, (0, 0, 0, 0)) for index in range(200)]
     assert bench.commit(entries) == [Reason.STALE_READING] * 200
-    assert bench.accounts.metering.usage.span_batches == ()
+    assert bench.state.metering.usage.span_batches == ()
 
 
 def test_spans_do_not_grow_with_the_rate_of_readings():
@@ -397,7 +397,7 @@ def test_spans_do_not_grow_with_the_rate_of_readings():
     for second in range(600):
         time_ms = bench.start_ms + 1000 * second
         assert bench.commit([bench.meter.sign_reading(time_ms, (second, 0, 0, 0))], time_ms) == []
-    assert sum(map(len, bench.accounts.metering.usage.span_batches)) <= usage_rules.MAX_SPAN_BATCH_COUNT
+    assert sum(map(len, bench.state.metering.usage.span_batches)) <= usage_rules.MAX_SPAN_BATCH_COUNT
 
 
 def test_clock_that_is_set_back_loses_no_energy_and_raises_no_flag():
@@ -408,7 +408,7 @@ def test_clock_that_is_set_back_loses_no_energy_and_raises_no_flag():
         bench.commit(
             [bench.meter.sign_reading(time_ms, (15_000 * minute, 0, 0, 0))], max(time_ms, bench.time_ms)
         )
-    bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    bench.commit(time_ms=bench.state.settlement.deadline_ms)
     assert (bench.get_billed_wh(), bench.list_site_flags()) == (55 * 15_000, [])
 
 
@@ -421,11 +421,11 @@ def test_reading_within_seconds_of_a_boundary_counts_as_complete():
 
 def create_bench_with_absurd_rating():
     bench = Bench()
-    metering = bench.accounts.metering
+    metering = bench.state.metering
     first, *others = metering.meters
     first = replace(first, card=replace(first.card, rating_w=((1 << 60) - 1,) * 2))
     metering = replace(metering, meters=(first, *others), table=create_rows((first, *others)))
-    bench.accounts = replace(bench.accounts, metering=metering)
+    bench.state = replace(bench.state, metering=metering)
     return bench
 
 
@@ -452,7 +452,7 @@ def test_absurd_rating_cannot_overflow_a_bill():
     ]
     assert len(bench.commit(entries, bench.start_ms + 2000)) == 1999
     bench.commit(time_ms=bench.start_ms + INTERVAL_MS)
-    bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    bench.commit(time_ms=bench.state.settlement.deadline_ms)
     assert bench.bills[0][0].metered_wh == (50_000, 0)
 
 
@@ -496,7 +496,7 @@ def test_silent_meter_is_flagged_until_it_reports_again():
     district.run(1, lost_meters=[0])
     assert [(flag.site, flag.rule) for flag in district.flags] == [(0, "meter_silent")]
     district.run(1)
-    assert district.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
     assert sum(
         bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in district.bills
     ) == pytest.approx(600_000, abs=1)

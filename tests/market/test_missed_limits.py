@@ -106,10 +106,11 @@ def test_margin_for_errors_sheds_no_load_at_a_scarcity_price(kind, load_kw, flow
         market="electricity", profile=1.0, scale_kw=load_kw, min_fraction=0, cost_per_kwh=3
     )
     district = start_district(kind, (load,), feeder_loss_fraction=0.02)
-    district.state.accounts.metering.flow_errors_w[:, 0, 1] = 60_000
+    district.state.balancing.flow_errors_w[:, 0, 1] = 60_000
     district.run_until(0.11)
     assert get_planned_flows_kw(district) == pytest.approx(flow_kw, abs=5)
-    assert (compute_shadow_prices(district.state.schedule.plan).max() > 1_000_000) == (load_kw > 380)
+    prices = compute_shadow_prices(district.state.roster.topology.tree, district.state.schedule.plan)
+    assert (prices.max() > 1_000_000) == (load_kw > 380)
 
 
 def test_drift_is_repaid_at_the_default_rescheduling_cost():
@@ -117,7 +118,7 @@ def test_drift_is_repaid_at_the_default_rescheduling_cost():
     step = test_drift.create_step(2_000, at_minute=20, duration_minutes=10)
     district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[load], events=(step,)))
     district.run_until(61)
-    account = district.state.accounts.metering.drift.accounts[0]
+    account = district.state.balancing.drift.accounts[0]
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.1)
 
 
@@ -132,7 +133,7 @@ def test_drift_of_one_honest_meter_is_not_written_off(feeder, delta_kw):
     for _ in range(16):
         district.run(1)
         district.publish()
-    assert abs(district.accounts.metering.drift.accounts[0].written_off_qwh) < 100
+    assert abs(district.state.balancing.drift.accounts[0].written_off_qwh) < 100
 
 
 @pytest.mark.parametrize("factor", [0.1, 1.9])

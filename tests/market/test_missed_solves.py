@@ -63,10 +63,10 @@ def test_solve_that_failed_without_a_site_is_repeated_and_costs_nothing():
     district = start_engine_district(OUTAGE, silence, min_fraction=1.0)
     run_in_seconds(district, 1, 3)
     assert [failure.cause for failure in list_final_failures(district)] == [FailureCause.INFEASIBLE]
-    assert len(district.state.accounts.claims) == 1
+    assert len(district.state.credit.claims) == 1
     run_in_seconds(district, 3, 4)
     check_grid_covers_outage(district)
-    assert district.state.accounts.claims == ()
+    assert district.state.credit.claims == ()
 
 
 def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):

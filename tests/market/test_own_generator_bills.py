@@ -18,7 +18,7 @@ from tests.market.test_corrections import create_step, list_corrections, restart
 
 def get_peak_w(district):
     """Return by how much the month's import has exceeded the base peak."""
-    (peak,) = district.state.accounts.peak_charges.peaks.values()
+    (peak,) = district.state.settlement.peak_charges.peaks.values()
     return peak.excess_w
 
 
@@ -85,7 +85,7 @@ def test_generator_that_a_missed_row_starts_within_its_interval_counts_with_its_
     controller = district.agents[0].controller
     controller.insert_commitments([commitment], controller.record.height)
     district.run_until(22)
-    next_day = district.state.accounts.positions[controller.interval + HORIZON]
+    next_day = district.state.settlement.positions[controller.interval + HORIZON]
     assert next_day.rents[0].terms.base_peak_w == pytest.approx(700_000, abs=5_000)
     district.run_until(31)
     # The generator's 300 kW were missing for 6 of 15 minutes.

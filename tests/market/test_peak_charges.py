@@ -11,7 +11,6 @@ from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
 from gridquorum.market.settlement.peak_charges import PeakCharges
 from gridquorum.market.settlement.peak_imports import MAX_WAIT_INTERVAL_COUNT
-from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import decode, encode, encode_power_vector, encode_vector32
@@ -53,8 +52,7 @@ def declare_charge(district, charge, is_congested=False):
 
 def change_approved_rate(district, micros_per_kw):
     change = ParameterChange(0, {"billing.peak_charge_micros_per_kw": micros_per_kw})
-    members = Members(district.genesis, [AppliedChange(district.height, district.time_ms, change)])
-    district.topology = Topology(members, district.topology.quorum)
+    district.replace_changes([AppliedChange(district.height, district.time_ms, change)])
 
 
 def compute_cost_micros(district, months=(slice(6), slice(6, INTERVAL_COUNT))):
@@ -119,7 +117,7 @@ def test_import_that_late_readings_refute_is_no_peak(check_late_count, grid_late
     late_counts = {CHECK_METER: check_late_count, 0: check_late_count - 1, GRID: grid_late_count}
     for index in range(INTERVAL_COUNT):
         district.run_interval({meter: 0 for meter, count in late_counts.items() if index < count})
-        peak_charges = district.accounts.peak_charges
+        peak_charges = district.state.settlement.peak_charges
         assert decode(encode(peak_charges), PeakCharges) == peak_charges
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
 
@@ -143,7 +141,7 @@ def test_true_peak_is_paid_beside_a_dead_meter(dead_meter, glitch_wh):
     for _ in range(INTERVAL_COUNT + MAX_WAIT_INTERVAL_COUNT):
         district.run_interval(dead_meters=[dead_meter])
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
-    assert district.accounts.peak_charges.imports.queue == ()
+    assert district.state.settlement.peak_charges.imports.queue == ()
 
 
 @pytest.mark.parametrize("seed", range(8))

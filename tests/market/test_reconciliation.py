@@ -79,7 +79,7 @@ def test_site_with_a_tenth_of_the_feeder_is_named_inside_the_band(seed):
     attack(district, "meter_scale", 0.75)
     district.run(8)
     assert list_findings(district)[-1] == ("false_meter", 0)
-    (unexplained_micros,) = district.accounts.funds.unexplained_micros
+    (unexplained_micros,) = district.state.settlement.funds.unexplained_micros
     held_micros, *others = [bill.held_micros for bill in district.bills[-1]]
     assert not any(others)
     # The stolen 250 kWh, within the meters' tolerance of 3% of the feeder's 10,000 kWh.
@@ -166,11 +166,11 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
     # No site matches the gap, so each whose load or unused connection is large enough is a suspect.
-    assert district.accounts.cases.open_cases[1].suspects == (0, 1, 2)
+    assert district.state.credit.cases.open_cases[1].suspects == (0, 1, 2)
     district.publish()
     for _ in range(HORIZON):
         district.run(1, lost_meters=(len(LOADS_KW),))
-        (gap_micros,), bill = district.accounts.funds.unexplained_micros, district.bills[-1][1]
+        (gap_micros,), bill = district.state.settlement.funds.unexplained_micros, district.bills[-1][1]
         debt_micros = district.sum_lines(1) - bill.held_micros
         assert bill.held_micros == min(gap_micros, bill.deposit_micros) * (
             debt_micros + gap_micros > bill.deposit_micros
@@ -197,7 +197,7 @@ def test_suspect_has_at_most_its_deposit_held():
     lie.append(ScaledMeter(2))
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.accounts.funds.unexplained_micros[0] > district.bills[-1][2].deposit_micros
+    assert district.state.settlement.funds.unexplained_micros[0] > district.bills[-1][2].deposit_micros
     assert district.bills[-1][2].held_micros == district.bills[-1][2].deposit_micros
 
 
@@ -238,7 +238,7 @@ def test_site_without_a_feeder_is_checked_against_the_grid_connection():
     vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))
     district.run(40)
     honest.run(48)
-    assert district.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
     assert district.sum_lines(0) > honest.sum_lines(0)
     assert all(district.sum_lines(site) <= honest.sum_lines(site) for site in range(1, len(LOADS_KW)))
 
@@ -280,12 +280,12 @@ def test_lying_check_meter_costs_honest_sites_nothing_even_during_an_outage():
     lie.append(ScaledMeter(1.1))
     district.run(24)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.accounts.funds.unexplained_micros[0] == pytest.approx(455 * 6 * 200_000, rel=0.2)
+    assert district.state.settlement.funds.unexplained_micros[0] == pytest.approx(455 * 6 * 200_000, rel=0.2)
     lie.clear()
     vote(district, Ruling(0, 1, Verdict.CHECK_METER_FALSE), range(3))
     district.run(100)
     honest.run(124)
-    assert district.accounts.funds.unexplained_micros == (0,)
+    assert district.state.settlement.funds.unexplained_micros == (0,)
     for site in range(len(LOADS_KW)):
         assert district.sum_lines(site) == pytest.approx(honest.sum_lines(site), rel=0.002)
 
@@ -314,7 +314,7 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert vote(district, Ruling(1, 1, Verdict.DISMISSED), [2]) == []
     assert vote(district, Ruling(0, 1, Verdict.DISMISSED), [0]) == [Reason.REPLAY]
     assert district.commit([district.sign(ruling, district.keys.sites[1].owner)]) == [Reason.WRONG_KEY]
-    assert list(district.accounts.cases.open_cases) == [1]
+    assert list(district.state.credit.cases.open_cases) == [1]
     assert vote(district, ruling, [3, 3]) == [Reason.DUPLICATE]
     assert vote(district, Ruling(2, 1, Verdict.DISMISSED), [2]) == [Reason.UNKNOWN_CASE]
     district.run(2)
@@ -323,7 +323,7 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert district.sum_lines(0, LineKind.PENALTY) == 50_000_000
     assert district.sum_lines(0, LineKind.HELD) == 0
     assert district.sum_lines(0) > honest.sum_lines(0) + 50_000_000
-    assert district.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
 
 
 @pytest.mark.parametrize("lead_count", [0, 3, 20])
@@ -342,7 +342,7 @@ def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absenc
     district.run(8, lost_meters)
     assert set(list_held_sites(district)) - {5} == {0}
     # The feeder's account also has the meter errors since the neighbour's meter failed.
-    assert district.bills[-1][0].held_micros == district.accounts.funds.unexplained_micros[0]
+    assert district.bills[-1][0].held_micros == district.state.settlement.funds.unexplained_micros[0]
     assert district.bills[-1][0].held_micros > 0.9 * 1_250 * 2 * 200_000
 
 
@@ -355,7 +355,11 @@ def test_honest_site_with_a_suspended_meter_has_at_most_its_deposit_held_for_a_t
     district.run(40)
     bills = district.bills[-1]
     assert bills[5].held_micros <= 1.5 * bills[5].deposit_micros
-    assert bills[0].held_micros == district.accounts.funds.unexplained_micros[0] > 5 * bills[5].held_micros
+    assert (
+        bills[0].held_micros
+        == district.state.settlement.funds.unexplained_micros[0]
+        > 5 * bills[5].held_micros
+    )
 
 
 def run_with_silent_spike(delta_kw, lost_meters, spike_count, feeder, prices):
@@ -404,7 +408,7 @@ def test_absent_meter_whose_site_moves_within_its_connection_opens_no_gap(lost_m
     district.physics.end_event(step)
     district.run(4)
     assert {rule for rule, _ in list_findings(district)} == {"meter_silent"}
-    assert district.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
 
 
 @pytest.mark.parametrize("silent_count", [1, 3, 12])
@@ -453,7 +457,9 @@ def test_rebasing_a_lying_check_meter_does_not_hide_the_lie():
     assert district.commit([district.sign(service, district.keys.feeders[0].owner)]) == []
     district.run(2)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.accounts.funds.unexplained_micros[0] == pytest.approx(2_550 / 4 * 200_000, rel=0.1)
+    assert district.state.settlement.funds.unexplained_micros[0] == pytest.approx(
+        2_550 / 4 * 200_000, rel=0.1
+    )
 
 
 def test_only_the_flagged_owner_files_a_dispute():
@@ -467,7 +473,7 @@ def test_only_the_flagged_owner_files_a_dispute():
         Reason.WRONG_KEY,
         Reason.DUPLICATE,
     ]
-    assert district.accounts.cases.open_cases[1].disputes == {owners[1].public_key: dispute.statement}
+    assert district.state.credit.cases.open_cases[1].disputes == {owners[1].public_key: dispute.statement}
 
 
 def test_replayed_forgery_does_not_reopen_a_case():
@@ -482,7 +488,7 @@ def test_replayed_forgery_does_not_reopen_a_case():
     vote(district, Ruling(0, 1, Verdict.DISMISSED), range(3))
     assert district.commit([readings[0].entry]) == [Reason.WRONG_KEY]
     district.run(3)
-    assert district.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
 
 
 def test_equivocating_site_is_held_in_later_solves_until_a_ruling():

@@ -5,7 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.core.schedule import Correction, Plan
-from gridquorum.market.settlement.accounts import book_plan
+from gridquorum.market.settlement.settlement import book_plan
+from gridquorum.market.transition.trades import trade_confirmed_plan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.payments import Tariff
@@ -49,8 +50,8 @@ def test_rent_does_not_depend_on_how_many_plans_a_tariff_is_late(seed):
                     declare_tariff(district, price, first_solve)
                 solve += 1
                 plan = create_plan(solve, generator.integers(100, 800), price * generator.choice([1, 3]))
-                district.accounts = book_plan(district.topology, district.accounts, plan, START_INTERVAL)
-        return district.accounts.positions[START_INTERVAL].rents[GRID].amount_micros
+                district.state = trade_confirmed_plan(district.state, plan, START_INTERVAL, district.time_ms)
+        return district.state.settlement.positions[START_INTERVAL].rents[GRID].amount_micros
 
     assert compute_rent([1, 3, 2]) == compute_rent([0, 0, 0]) != 0
 
@@ -64,7 +65,7 @@ def test_rent_returns_in_equal_installments_within_a_day():
     assert district.sum_lines(GRID, LineKind.RENT) == 120_000_000
     assert district.sum_lines(0, LineKind.RENT) == pytest.approx(-48_000_000, abs=100)
     district.run(HORIZON // 2)
-    assert district.accounts.funds.rent_micros == pytest.approx(0, abs=100)
+    assert district.state.settlement.funds.rent_micros == pytest.approx(0, abs=100)
 
 
 def test_single_interval_correction_counts_only_its_own_interval_as_scarce():
@@ -75,7 +76,11 @@ def test_single_interval_correction_counts_only_its_own_interval_as_scarce():
         plan.prices[0, index] = 3 * PRICE_SCALE
         start_ms = district.start_ms + index * 900_000
         plan = replace(plan, correction=Correction(start_ms, start_ms, zeros, zeros, is_single_interval=True))
-        district.accounts = book_plan(district.topology, district.accounts, plan, START_INTERVAL + index)
+        state = district.state
+        settlement, credit = book_plan(
+            district.topology, state.settlement, state.credit, plan, START_INTERVAL + index
+        )
+        district.state = replace(state, settlement=settlement, credit=credit)
         district.run(1)
     assert [summary.prices_micros_per_kwh[0] for summary in district.summaries] == [3_000_000] * 8
-    assert len(district.accounts.price_history.scarce_intervals[0]) == 8
+    assert len(district.state.settlement.price_history.scarce_intervals[0]) == 8

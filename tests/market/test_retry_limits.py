@@ -48,4 +48,4 @@ def test_draw_beside_a_violator_is_refused_only_beyond_the_history(draw_w, suppl
     end = run_with_retries(lambda: district.run_solve(create_bids))
     assert not end.is_retried and (end.failure is None) == (draw_w > 300_000)
     assert (district.state.schedule.plan.power_w[SITE, 0] == 300_000).all()
-    assert SITE not in district.state.accounts.penalties.due_micros
+    assert SITE not in district.state.settlement.penalties.due_micros

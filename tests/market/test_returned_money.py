@@ -37,8 +37,8 @@ def create_district(loads_kw, feederless_sites=()):
 
 
 def rule_on_cases(district, verdict, liable_site=None):
-    assert district.accounts.cases.open_cases
-    for case in district.accounts.cases.open_cases:
+    assert district.state.credit.cases.open_cases
+    for case in district.state.credit.cases.open_cases:
         assert vote(district, Ruling(district.height, case, verdict, liable_site, 0), range(3)) == []
 
 
@@ -60,15 +60,15 @@ def test_defaults_cost_nobody_anything_once_all_arrears_are_paid(seed):
         shares = generator.choice([0, 0.4, 1], len(sites)) * bool(day or seed % 2)
         district.pay({site: shares[site] * district.bills[-1][site].due_micros for site in sites}, True)
         district.run(1)
-    assert district.accounts.clearing.arrears_micros.any()
+    assert district.state.settlement.clearing.arrears_micros.any()
     for site in generator.permutation([*sites, *sites]).tolist():
         district.pay({site: district.bills[-1][site].due_micros})
         district.run(1)
         district.check_bank_account()
     district.run(HORIZON // 4)
-    assert not district.accounts.clearing.arrears_micros.any()
+    assert not district.state.settlement.clearing.arrears_micros.any()
     assert [district.sum_lines(site, LineKind.DEFAULT) for site in range(5)] == [0] * 5
-    assert district.accounts.funds.default_fund_micros == 0
+    assert district.state.settlement.funds.default_fund_micros == 0
     assert all(abs(district.sum_lines(site, LineKind.BALANCING)) < 10**6 for site in sites)
 
 
@@ -123,7 +123,7 @@ def test_restitution_excludes_the_energy_that_late_readings_bill(seed):
     district.run(4)
     assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(2000 * KWH_MICROS, rel=1e-3)
     assert abs(district.sum_lines(2, LineKind.FEEDER_LOSS)) < 10**5
-    assert district.accounts.funds.provisional_rulings == ()
+    assert district.state.settlement.funds.provisional_rulings == ()
     check_money_is_conserved(district)
 
 
@@ -142,7 +142,7 @@ def test_wrong_receipt_is_reversed_although_its_site_has_debts():
     assert correct_receipt(Payment(1, -61 - COLLATERAL_MICROS[1], True)) == {Reason.NOT_PAYABLE}
     assert correct_receipt(Payment(1, 60, True), Payment(1, -60)) == {Reason.OUT_OF_BOUNDS}
     assert correct_receipt(Payment(0, 60), Payment(1, -60, True)) == set()
-    assert (district.accounts.clearing.deposits_micros - COLLATERAL_MICROS).tolist() == [60, 0, 0]
+    assert (district.state.settlement.clearing.deposits_micros - COLLATERAL_MICROS).tolist() == [60, 0, 0]
 
 
 @pytest.mark.parametrize("day_count", [3, 5])
@@ -170,7 +170,7 @@ def test_call_is_overdue_on_time_after_its_only_receipt_was_reversed():
     batch = PaymentBatch(district.height, 2, (Payment(1, -(10**10), True),), district.time_ms)
     district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
     district.run(2)
-    assert district.accounts.clearing.calls.overdue_micros[1] > 0
+    assert district.state.settlement.clearing.calls.overdue_micros[1] > 0
 
 
 @pytest.mark.parametrize("reversed_micros", [0, 10**7])
@@ -185,7 +185,7 @@ def test_reversal_of_an_older_receipt_makes_no_paid_call_overdue(reversed_micros
     batch = PaymentBatch(district.height, 3, (Payment(1, -reversed_micros, True),), district.time_ms)
     district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
     district.run(2)
-    assert district.accounts.clearing.calls.overdue_micros[1] == 0
+    assert district.state.settlement.clearing.calls.overdue_micros[1] == 0
 
 
 @pytest.mark.parametrize("added_micros", [1, 0])
@@ -200,11 +200,11 @@ def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_over
     batch = PaymentBatch(district.height, 3, (Payment(1, -amount_micros, True),), district.time_ms)
     district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]])
     district.run(2)
-    assert district.accounts.clearing.calls.overdue_micros[1] == 0
+    assert district.state.settlement.clearing.calls.overdue_micros[1] == 0
     district.run_days(2)
     district.pay({}, is_complete=True)
     district.run(2)
-    assert district.accounts.clearing.calls.overdue_micros[1] > 0
+    assert district.state.settlement.clearing.calls.overdue_micros[1] > 0
 
 
 @pytest.mark.parametrize("earlier_micros", [0, 10**10])
@@ -253,13 +253,13 @@ def test_shorter_grace_period_defaults_no_earlier_invoice():
     district = ClearedDistrict(replace(DAILY, payment_grace_day_count=1))
     district.run_days(1)
     district.pay({}, is_complete=True)
-    assert not clear_period(DAILY, district.accounts.clearing, 0)[0].arrears_micros.any()
+    assert not clear_period(DAILY, district.state.settlement.clearing, 0)[0].arrears_micros.any()
 
 
 def test_batch_needs_over_a_third_of_the_owners():
     district, keys = ClearedDistrict(), [bytes([index]) * 32 for index in range(6)]
     district.topology.validator_owner_keys, district.topology.quorum = tuple(keys), 5
-    clearing, numbers = district.accounts.clearing, []
+    clearing, numbers = district.state.settlement.clearing, []
     for key in keys[:3]:
         clearing, _ = apply_payment_batch(
             district.topology, clearing, key, PaymentBatch(1, 1, (Payment(0, 5),)), 0

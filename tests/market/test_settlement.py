@@ -2,9 +2,8 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
-from gridquorum.market.state import State, create_state, decode_snapshot, encode_state
+from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.market.transition.entries import is_account_entry_pending
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
@@ -30,7 +29,7 @@ def check_money_is_conserved(district):
     for summary, bills in zip(district.summaries, district.bills, strict=True):
         other_micros = sum(summary.feeder_payments_micros) + summary.escrow_payment_micros
         assert sum(bill.total_micros for bill in bills) + other_micros + summary.balancing_payment_micros == 0
-    funds = district.accounts.funds
+    funds = district.state.settlement.funds
     paid_micros = sum(bill.total_micros for bills in district.bills for bill in bills)
     escrow_micros = sum(funds.held_micros)
     assert paid_micros == escrow_micros + funds.balancing_micros - sum(funds.unexplained_micros)
@@ -44,7 +43,7 @@ def test_site_on_schedule_pays_its_plan():
     amounts = [[(line.kind, line.amount_micros) for line in bills[0].lines] for bills in district.bills]
     assert amounts == [[(LineKind.TRADE, 20_000_000)]] * 2
     assert district.sum_lines(2) == -50_000_000
-    assert district.accounts.funds.balancing_micros == 0
+    assert district.state.settlement.funds.balancing_micros == 0
 
 
 def test_summary_has_the_scheduled_and_metered_draw_without_the_grid():
@@ -76,7 +75,7 @@ def test_deviation_pays_the_adder_at_any_price(price, delta_kw):
     assert district.sum_lines(0, LineKind.DEVIATION) == round(price * delta_kw / 4 * 1e6)
     assert district.sum_lines(0, LineKind.DEVIATION_ADDER) == 25 * 30_000
     assert district.sum_lines(2, LineKind.DEVIATION_ADDER) == 0
-    assert district.accounts.funds.balancing_micros == 25 * 30_000
+    assert district.state.settlement.funds.balancing_micros == 25 * 30_000
 
 
 @pytest.mark.parametrize("unused_kw", [8, 200])
@@ -104,7 +103,7 @@ def test_credit_has_the_envelope_and_the_misses_of_measured_intervals():
     district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=120, at_minute=0))
     district.run(9)
     district.run(1, lost_meters=[0])
-    credit = district.accounts.credit
+    credit = district.state.credit.ranges
     assert credit.envelope_w[0, 0].tolist() == credit.delivered_w[0, 0].tolist() == [80_000, 0]
     assert (credit.measured_counts[0], credit.miss_scores[0, 0].tolist()) == (9, [9 * 8 - 1, 0])
 
@@ -142,7 +141,7 @@ def test_payments_sum_to_zero_under_attacks_and_rulings(steps):
         district.publish(create_power_w(power_kw, 300), price)
         district.physics.meters[meter].adversaries[:] = [adversary] if adversary else []
         district.run(1, lost_meters)
-        for case in list(district.accounts.cases.open_cases) if verdict is not None else []:
+        for case in list(district.state.credit.cases.open_cases) if verdict is not None else []:
             ruling = Ruling(0, case, verdict, *((0, 10**9) if verdict != Verdict.DISMISSED else ()))
             district.commit([district.sign(ruling, keys.owner) for keys in district.keys.validators[:3]])
     check_money_is_conserved(district)
@@ -179,9 +178,9 @@ def test_no_signed_entry_makes_execution_raise(blocks):
     for payloads in blocks:
         entries = [district.sign(payload, signer) for payload in payloads for signer in signers]
         for entry in entries:
-            is_account_entry_pending(district.topology, district.accounts, entry, district.time_ms)
+            is_account_entry_pending(district.state, entry, district.time_ms)
         district.commit(entries, district.time_ms + INTERVAL_MS)
         district.publish()
-    data = encode_state(replace(create_state(district.genesis), accounts=district.accounts))
+    data = encode_state(district.state)
     assert encode_state(decode_snapshot(district.genesis, data, State)) == data
     check_money_is_conserved(district)

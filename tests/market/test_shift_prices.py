@@ -24,7 +24,7 @@ def test_drift_is_repaid_under_a_tariff_of_zero():
     sites = create_grid_site(3000, 0, import_price="tariff"), works
     district = start_district(sites, [create_step(200)], {"tariff": [0] * 24 + [0.2] * 72})
     district.run_until(61)
-    account = district.state.accounts.metering.drift.accounts[ELECTRICITY]
+    account = district.state.balancing.drift.accounts[ELECTRICITY]
     assert account.repaid_qwh > 0
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.1)
 
@@ -63,7 +63,7 @@ def test_grid_connection_buys_back_no_shift_at_a_congested_price(load_kw, change
     assert get_prices(district)[ELECTRICITY, 0] == pytest.approx(cost_per_kwh, rel=0.1)
     district.run_until(14)
     assert district.state.schedule.plan.power_w[0, ELECTRICITY] == pytest.approx(old_w, abs=1000)
-    account = district.state.accounts.metering.drift.accounts[ELECTRICITY]
+    account = district.state.balancing.drift.accounts[ELECTRICITY]
     assert account.carried_qwh == pytest.approx(-1000 * change_kw / 3, rel=0.05)
 
 
@@ -81,7 +81,7 @@ def test_rescheduling_cost_does_not_count_as_congestion(limit_kw):
 def test_grid_connection_is_congested_at_its_margin():
     district = limited_district.start_district("grid", feeder_loss_fraction=0.05)
     district.run_until(1)
-    position = district.state.accounts.positions[district.state.schedule.plan.first_interval]
+    position = district.state.settlement.positions[district.state.schedule.plan.first_interval]
     tolerance_w = district.state.roster.parameters.balance_tolerance_w
     assert position.congested_grid_w == pytest.approx(-950 * limited_district.LIMIT_KW, abs=tolerance_w)
 

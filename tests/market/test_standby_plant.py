@@ -84,7 +84,7 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
     district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
     change_forecast(district, 5, WORKS, "load", 30)
     assert get_max_supply_kw(district) < 200
-    assert not any(position.withdrawals for position in district.state.accounts.positions.values())
+    assert not any(position.withdrawals for position in district.state.settlement.positions.values())
     assert list_cut_sites(district) == [STANDBY]
     district.run_until(34)
     assert district.bills[1][1][STANDBY].metered_wh[ELECTRICITY] < -40_000
@@ -105,7 +105,7 @@ def test_repaired_standby_plant_without_credit_ends_a_shortage():
     outage = DeviceOutage(("standby",), "generator", at_minute=2, duration_minutes=65)
     district = start_standby_district(sheddable_kw=600, events=[outage])
     district.run_until(68)
-    assert district.state.accounts.credit.available_micros[STANDBY] < 0
+    assert district.state.credit.ranges.available_micros[STANDBY] < 0
     change_forecast(district, 68, WORKS, "load", 1400)
     assert list_final_failures(district) == []
     assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
@@ -181,7 +181,7 @@ def test_silent_plant_is_cut_only_in_the_failing_interval():
     assert list_final_failures(district) == []
     assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
     assert np.argwhere(plan.is_cut).tolist() == [[STANDBY, ELECTRICITY, CHANGED_INTERVAL - 1]]
-    assert not any(position.withdrawals for position in district.state.accounts.positions.values())
+    assert not any(position.withdrawals for position in district.state.settlement.positions.values())
 
 
 def start_repaired_district(peak_interval_count, steps):

@@ -23,7 +23,7 @@ def test_solve_does_not_publish_the_supply_of_a_plant_that_has_failed():
     """The plant fails in the second round of the second solve, which trades one more interval."""
     outage = DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
     district = run_district(create_scenario(1500), 0, outage)
-    position = district.state.accounts.positions.get(START_INTERVAL + HORIZON)
+    position = district.state.settlement.positions.get(START_INTERVAL + HORIZON)
     assert position is None or not position.power_w[PLANT].any()
 
 

@@ -75,7 +75,7 @@ def list_energies_wh(district):
     energies_wh = []
     for _ in range(8):
         district.run(1)
-        energies_wh.append(district.accounts.metering.last_interval[0])
+        energies_wh.append(district.state.metering.last_interval[0])
     return np.array(energies_wh)
 
 
@@ -94,7 +94,9 @@ def measure_energies_wh(phases):
         change_loads(district, scheduled)
         for site, factor in enumerate(true):
             row_w = np.array([[1000 * LOAD_KW * factor], [0]]).repeat(HORIZON, 1)
-            district.physics.buildings.adopt_set_points(site, district.accounts.unsettled_interval, row_w)
+            district.physics.buildings.adopt_set_points(
+                site, district.state.settlement.unsettled_interval, row_w
+            )
         for meter, gain in zip(district.physics.meters, gains, strict=True):
             meter.adversaries[:] = [ScaledMeter(gain)]
         energies_wh.append(list_energies_wh(district))
@@ -143,5 +145,5 @@ def test_theft_beside_an_idle_meter_opens_a_case_within_two_hours():
 
 
 def test_theft_beside_an_idle_meter_has_the_readings_of_a_coarse_register():
-    tables = [run_beside_coarse_meter(is_theft).accounts.metering.table for is_theft in (False, True)]
+    tables = [run_beside_coarse_meter(is_theft).state.metering.table for is_theft in (False, True)]
     assert np.array_equal(*tables)

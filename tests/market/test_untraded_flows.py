@@ -130,7 +130,7 @@ def test_shift_for_losses_leaves_no_drift_to_repay():
     district = start_district("grid", 5, 1500, has_departure=False)
     run_until(district, 33, spacing_s=10)
     assert district.bills[1][0].shift_w[ELECTRICITY] < -30_000
-    assert abs(district.state.accounts.metering.drift.accounts[ELECTRICITY].carried_qwh) < 5000
+    assert abs(district.state.balancing.drift.accounts[ELECTRICITY].carried_qwh) < 5000
     assert not district.state.schedule.plan.shift_w[:, 1:].any()
 
 
@@ -152,7 +152,7 @@ def test_shift_is_returned_only_once_when_a_step_threatens_the_export_limit():
     shifts_w = []
     for time_s in range(15 * 60, 17 * 60):
         district.run_until(time_s / 60)
-        position = district.state.accounts.positions[district.time_ms // INTERVAL_MS]
+        position = district.state.settlement.positions[district.time_ms // INTERVAL_MS]
         shifts_w.append(position.shift_w[ELECTRICITY])
     assert min(shifts_w) < -30_000
     # The losses are an import, whatever the step.

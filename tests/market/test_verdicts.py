@@ -3,7 +3,6 @@
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from gridquorum.client.outbox import MAX_FLIGHT_SIZE
 from gridquorum.market.balancing.limits import list_current_limits
@@ -28,6 +27,7 @@ from gridquorum.protocol.payments import Payment, PaymentBatch, Tariff
 from gridquorum.protocol.units import DAY_MS, HOUR_MS
 from tests.client.fake_ledger import fill_vector
 from tests.market.district import LIMIT_W, create_key
+from tests.market.records import replace_nested
 from tests.membership.changing_district import (
     ChangingDistrict,
     create_meter_card,
@@ -45,9 +45,8 @@ def district():
 
 
 def open_meter_case(district):
-    accounts = district.state.accounts
-    cases = open_case(accounts.cases, Flag(1, "meter_rollback", feeder=0))
-    district.state = replace(district.state, accounts=replace(accounts, cases=cases))
+    cases = open_case(district.state.credit.cases, Flag(1, "meter_rollback", feeder=0))
+    district.state = replace_nested(district.state, "credit.cases", cases)
 
 
 def sign_payment(district, owner, sequence, number, amount_micros=5):
@@ -106,7 +105,10 @@ def test_copy_of_any_entry_gets_the_first_verdict_or_replay(district, seed):
         before, copies = district.state, generator.choices(list(verdicts), k=20)
         for copy, reason in zip(copies, district.list_reasons(copies), strict=True):
             assert reason in (verdicts[copy], Reason.REPLAY)
-        assert district.state.histories.of_members.items() >= before.histories.of_members.items()
+        assert (
+            district.state.membership.histories.of_members.items()
+            >= before.membership.histories.of_members.items()
+        )
     assert len(set(verdicts.values())) >= 9
 
 
@@ -147,7 +149,7 @@ def test_outsiders_fill_no_memory_and_their_rejected_entries_stay_so_after_they_
     early = district.sign_with(SolveRequest(3, district.time_ms), "bid", 3)
     flood = [district.sign_with(SolveRequest(3, 1), "outsider", index) for index in range(100)]
     assert set(district.list_reasons([early, *flood])) == {Reason.WRONG_KEY}
-    assert len(district.state.histories.of_outsiders) == MAX_OUTSIDER_HISTORY_COUNT
+    assert len(district.state.membership.histories.of_outsiders) == MAX_OUTSIDER_HISTORY_COUNT
     district.commit(district.sign_approvals(SiteJoin(create_site_card(3))))
     (rejection,) = district.commit([early]).rejections
     district.commit(flood)
@@ -187,7 +189,7 @@ def test_rejected_reading_stays_rejected_after_a_rebase(district, offset_ms):
         assert len(district.list_reasons(entries)) == (entries == [rejected])
     district.commit(others)
     district.commit([district.sign_with(service, "holder", owner) for owner in range(3)], elapsed_ms=60_000)
-    assert district.state.accounts.metering.service_count == 1
+    assert district.state.metering.service_count == 1
     (rejection,) = district.commit([rejected]).rejections
     assert rejection.reason == Reason.REPLAY
     assert district.list_reasons([sign_reading(district, rejection.next_sequence)]) == []
@@ -212,8 +214,11 @@ def test_revocation_ends_a_tariff_and_its_sequence_number():
     district.run_intervals(2)
     old_key, new_key = (create_key("bid", name).public_key for name in (0, "new"))
     district.commit(district.sign_approvals(KeyReplacement(old_key, new_key)))
-    assert district.state.accounts.tariffs == {}
-    assert list_current_limits(district.state, district.get_interval())[0, 0].tolist() == [LIMIT_W] * 2
+    assert district.state.settlement.tariffs == {}
+    assert (
+        list_current_limits(district.state.balancing_input, district.get_interval())[0, 0].tolist()
+        == [LIMIT_W] * 2
+    )
     assert district.list_reasons([district.sign_with(create_tariff(district, 1, 200), "bid", "new")]) == []
 
 

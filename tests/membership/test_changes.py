@@ -86,7 +86,7 @@ def test_change_waits_for_a_quorum_and_for_the_end_of_the_solve():
     assert district.members.sites[NEW_SITE] == JOIN.card
     assert district.list_reasons([first, second, third]) == [Reason.DUPLICATE] * 3
     assert district.list_reasons(district.sign_approvals(JOIN)) == [Reason.INVALID_CHANGE] * 3
-    assert district.state.accounts.proposals == {}
+    assert district.state.membership.proposals == {}
 
 
 @pytest.mark.parametrize(
@@ -158,7 +158,7 @@ def test_approvals_are_limited_and_expire():
     entries = [district.sign_approvals(JOIN, [0], duration_ms)[0] for duration_ms in durations_ms]
     assert district.list_reasons(entries) == [Reason.RATE_LIMITED]
     district.commit(elapsed_ms=2000)
-    assert district.state.accounts.proposals == {}
+    assert district.state.membership.proposals == {}
     assert district.list_reasons([district.sign_with(entries[0].payload, "holder", 1)]) == [
         Reason.OUT_OF_BOUNDS
     ]
@@ -169,12 +169,12 @@ def test_revoked_bidding_key_loses_its_rights_and_its_declarations():
     stolen = district.sign(BoundsChange(1, 1 << 59, zero), 1)
     district.commit([stolen])
     district.commit(district.sign_approvals(KeyReplacement(get_key("bid", 1), get_key("bid", "new"))))
-    assert district.state.standings[1].bounds == district.genesis.sites[1].bounds
+    assert district.state.membership.declarations[1].bounds == district.genesis.sites[1].bounds
     assert not district.state.roster.is_member(get_key("bid", 1))
     renewed = district.sign_with(BoundsChange(1, 1, zero), "bid", "new")
     later = district.sign(BoundsChange(1, (1 << 59) + 1, zero), 1)
     assert district.list_reasons([stolen, later, renewed]) == [Reason.DUPLICATE, Reason.WRONG_KEY]
-    assert district.state.standings[1].bounds == zero
+    assert district.state.membership.declarations[1].bounds == zero
 
 
 def test_approval_of_a_revoked_owner_key_stops_counting():
@@ -220,7 +220,7 @@ def test_bills_sum_to_zero_and_the_final_one_releases_the_collateral():
         0,
         (),
     )
-    assert district.state.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
 
 
 @pytest.fixture(scope="module")

@@ -61,7 +61,7 @@ def test_replaced_grid_connection_is_paid_for_its_backlog(later_count):
     queue = settle_intervals(district, 2, 0)
     assert sum_billed_wh(district.bills[first_index:], 0) == first_wh - last_wh
     assert district.list_reasons(queue) == [Reason.METER_SUSPENDED] * 2
-    assert district.state.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
 
 
 @pytest.mark.parametrize("loss_ppm", [12_000, 24_000])
@@ -73,4 +73,4 @@ def test_change_of_the_surveyed_loss_opens_no_case(loss_ppm):
     district.run_intervals(16)
     apply_change(district, ParameterChange(0, {"metering.feeder_loss_ppm": loss_ppm}))
     district.run_intervals(16)
-    assert district.state.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}

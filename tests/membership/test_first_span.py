@@ -34,5 +34,5 @@ def test_energy_is_billed_from_the_join_on(registers_wh, tmp_path):
     district.meters[3], district.step_by_meter[3] = (0, digest), 15_000
     district.run_intervals(2)
     assert [bills[3].metered_wh[0] for bills in district.bills[-2:]] == [10_000, 15_000]
-    assert not district.state.accounts.cases.open_cases
+    assert not district.state.credit.cases.open_cases
     assert_statements_match(district, tmp_path, [3])

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from gridquorum.market.settlement.unseen_rows import FINALITY_TIMEOUT_MS
 from gridquorum.market.transition.grid_replacement import _transfer_position
@@ -13,6 +12,7 @@ from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE
 from tests.market.district import LIMIT_W
+from tests.market.records import replace_nested
 from tests.membership.changing_district import DRAWN_WH, ChangingDistrict, create_site_card, start_district
 from tests.membership.test_terms import ADDER, NEW_GRID_CARD, apply_change, assert_statements_match, sum_lines
 
@@ -31,10 +31,10 @@ def skip_intervals(district, count):
 
 def finish_settlement(district):
     end_interval = district.get_interval()
-    while district.state.accounts.unsettled_interval < end_interval or district.state.solve:
+    while district.state.settlement.unsettled_interval < end_interval or district.state.solve:
         if district.state.solve:
             district.run_solve()
-        district.commit(elapsed_ms=50 if district.state.accounts.settlement_deadline_ms is None else 120_000)
+        district.commit(elapsed_ms=50 if district.state.settlement.deadline_ms is None else 120_000)
 
 
 def settle_intervals(district, count):
@@ -61,14 +61,14 @@ def list_lines(district, site, kind, first_interval):
 @pytest.mark.parametrize("seed", range(2))
 def test_replaced_grid_connection_pays_nothing_while_its_successor_is_silent(seed, has_standby):
     district = start_supplied_district(seed, GRID, has_standby)
-    first_interval, old_positions = district.get_interval() + 1, district.state.accounts.positions
+    first_interval, old_positions = district.get_interval() + 1, district.state.settlement.positions
     apply_change(district, GridReplacement(NEW_GRID_CARD))
     district.sites.remove(GRID)
     district.request_solve(1)
     assert district.run_solve().failure is None
     district.commit()
     for interval in range(first_interval, first_interval + HORIZON):
-        old, new = old_positions[interval], district.state.accounts.positions[interval]
+        old, new = old_positions[interval], district.state.settlement.positions[interval]
         assert not new.power_w[GRID].any() and not new.traded_micros[GRID].any()
         assert new.traded_micros[SUCCESSOR].tolist() == old.traded_micros[GRID].tolist()
         assert new.power_w[SUCCESSOR].tolist() == old.power_w[GRID].tolist()
@@ -142,7 +142,7 @@ def test_collateral_covers_the_payment_term_whatever_part_of_a_period_was_billed
     district.run_intervals(3)
     apply_change(district, ParameterChange(0, {"billing.period_day_count": 1}))
     district.run_intervals(1)
-    debts_micros = district.state.accounts.clearing.term_debts_micros
+    debts_micros = district.state.settlement.clearing.term_debts_micros
     for site, first_interval in ((1, district.genesis.first_interval), (3, join_interval)):
         (invoice,) = district.bills[-1][site].account.invoices
         bills = [item[site] for item in district.bills if site < len(item)]
@@ -169,7 +169,7 @@ def test_case_that_opens_after_a_final_bill_requires_no_collateral():
     assert district.bills[-1][2].account.required_collateral_micros == 0
     district.commit([district.sign(Reading(1, district.time_ms, (0, 0, 0, 0), bytes(32)), 1)])
     settle_intervals(district, 1)
-    assert district.state.accounts.cases.open_cases
+    assert district.state.credit.cases.open_cases
     assert district.bills[-1][2].account.required_collateral_micros == 0
 
 
@@ -186,12 +186,12 @@ def test_statement_applies_a_cap_only_from_the_trade_that_fixed_it(tmp_path):
 def test_correction_in_the_interval_of_a_replacement_pays_one_holder():
     district = start_district()
     apply_change(district, GridReplacement(NEW_GRID_CARD))
-    accounts, interval = district.state.accounts, district.get_interval()
+    settlement, interval = district.state.settlement, district.get_interval()
     # A correction trades the interval in progress as the plan has it, with the row moved.
-    moved = _transfer_position(accounts.positions[interval], GRID, SUCCESSOR)
+    moved = _transfer_position(settlement.positions[interval], GRID, SUCCESSOR)
     assert moved.power_w[SUCCESSOR, 0]
-    positions = {**accounts.positions, interval: moved}
-    district.state = replace(district.state, accounts=replace(accounts, positions=positions))
+    positions = {**settlement.positions, interval: moved}
+    district.state = replace_nested(district.state, "settlement.positions", positions)
     settle_intervals(district, 1)
     assert sum(bill.metered_wh[0] for bill in district.bills[-1]) == 0
     assert district.bills[-1][SUCCESSOR].metered_wh[0] == 0

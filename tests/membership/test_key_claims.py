@@ -52,7 +52,7 @@ def test_feeder_owner_cannot_veto_a_change(change, key, earlier_approval_count):
     assert district.list_reasons(approvals[earlier_approval_count:]) == []
     assert district.members.changes[-1].change == change
     assert district.members.feeders[0].check_meter.key != key
-    assert [meter.card.key for meter in district.state.accounts.metering.meters] == [
+    assert [meter.card.key for meter in district.state.metering.meters] == [
         card.key for card in district.members.list_meters()
     ]
 
@@ -85,7 +85,7 @@ def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs(number):
     assert len(district.members.sites) == FOUNDER_COUNT
     assert district.list_reasons(approvals[-1:]) == []
     keys = [card.key for card in district.members.list_meters()]
-    assert keys == [meter.card.key for meter in district.state.accounts.metering.meters]
+    assert keys == [meter.card.key for meter in district.state.metering.meters]
     assert [index for index, key in enumerate(keys) if key == JOIN.card.meter.key] == [FOUNDER_COUNT]
     assert JOIN.card.meter.key not in get_own_keys(get_key("owner", 2), district.members, district.height + 1)
 
@@ -102,7 +102,7 @@ def test_feeder_owner_cannot_veto_a_join_by_retiring_the_key_that_it_claimed(
     if is_backlog_over:
         del district.meters[number], district.meters[FOUNDER_COUNT]
         district.run_intervals(4)
-    assert (JOIN.card.meter.key in district.state.accounts.metering.retired_meters) != is_backlog_over
+    assert (JOIN.card.meter.key in district.state.metering.retired_meters) != is_backlog_over
     if number != CHECK_METER and not is_backlog_over:
         # The site could still lose that meter's queued readings.
         assert district.list_reasons(district.sign_approvals(JOIN)) == [Reason.INVALID_CHANGE] * 3

@@ -10,7 +10,7 @@ BYPASS_WH, JOINER = 40_000, FOUNDER_COUNT
 
 
 def get_gap_micros(district):
-    funds = district.state.accounts.funds
+    funds = district.state.settlement.funds
     return int(funds.unexplained_micros.sum()) + funds.district_gap_micros
 
 

@@ -122,7 +122,7 @@ def test_site_on_an_added_feeder_pays_that_feeders_losses(tmp_path):
     district.step_by_meter = {0: 3 * DRAWN_WH + 100, "check": 2 * DRAWN_WH, "north": DRAWN_WH + 100}
     district.run_intervals(4)
     assert [sum_lines(bill, LineKind.FEEDER_LOSS) != 0 for bill in district.bills[-1]] == [False] * 3 + [True]
-    assert district.state.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
     meters = district.members.list_meters()
     serials = [meters[district.members.get_meter_index(number)].serial for number in range(6)]
     assert serials == ["m0", "m1", "m2", "mcheck", "mnorth", "m3"]
@@ -147,7 +147,9 @@ def test_raised_connection_limit_can_be_bid(tmp_path):
     ]
     apply_change(district, ConnectionIncrease(create_site_card(1, bounds=HIGHER_BOUNDS)))
     assert district.list_reasons([district.sign(BoundsChange(1, 2, HIGHER_BOUNDS), 1)]) == []
-    assert district.state.standings[1].bounds == district.members.sites[1].bounds == HIGHER_BOUNDS
+    assert (
+        district.state.membership.declarations[1].bounds == district.members.sites[1].bounds == HIGHER_BOUNDS
+    )
     district.run_intervals(2)
     assert_statements_match(district, tmp_path, [1])
 
@@ -170,7 +172,7 @@ def test_grid_connection_changes_hands_at_an_interval_boundary(tmp_path):
         old_wh, new_wh = (bills[site].metered_wh[0] for site in (0, 3))
         is_handed_over = bills[0].interval >= first_interval
         assert (old_wh, new_wh) == ((0, -2 * DRAWN_WH) if is_handed_over else (-2 * DRAWN_WH, 0))
-    assert district.state.accounts.cases.open_cases == {}
+    assert district.state.credit.cases.open_cases == {}
     assert_statements_match(district, tmp_path, [0, 1, 3])
 
 

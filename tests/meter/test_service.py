@@ -92,7 +92,7 @@ def test_backlog_of_a_chain_that_a_second_copy_has_overtaken_is_saved(bench):
     bench.add_sample(restarted := bench.create_service("first"))
     bench.add_sample(second)
     assert bench.drain(restarted) == bench.drain(second) == []
-    assert (bench.reasons.count(None), bench.district.state.accounts.cases.open_cases) == (9, {})
+    assert (bench.reasons.count(None), bench.district.state.credit.cases.open_cases) == (9, {})
 
 
 # The chain's file is written first, then the five new readings, and then the old ones are removed.

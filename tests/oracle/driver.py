@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum import market
+from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.lifecycle import start_solve
 from gridquorum.protocol.changes import FeederLimits
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
@@ -105,7 +106,9 @@ class Driver:
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
         parent = structs.replace(self.state, solve=None, is_repeat_due=is_repeat)
         trigger = Trigger.REQUEST if is_repeat else Trigger.DRIFT
-        self.state = start_solve(parent, block, trigger, self.shift_w)
+        self.state = start_solve(
+            parent, block, SolveTask(trigger, block.time_ms // INTERVAL_MS + 1, self.shift_w)
+        )
         task, result = self.state.solve.task, self._run_attempt(step)
         while self._is_range_retry(task) or self._is_retry_justified():
             task = self.state.solve.task

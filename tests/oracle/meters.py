@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridquorum.market.reconciliation.gap_checks import compute_feeder_flows
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
 from gridquorum.simulation.physics.meters import SimulatedMeter
 
@@ -19,7 +19,7 @@ class ExactMeters:
         """Return the readings of each interval boundary up to `time_ms` that has none yet."""
         entries = []
         while self._interval * INTERVAL_MS <= time_ms:
-            if position := state.accounts.positions.get(self._interval - 1):
+            if position := state.settlement.positions.get(self._interval - 1):
                 power_w = self.measure_power(state.roster.topology, position.power_w.astype(np.int64))
                 self._registers_qwh += np.stack((power_w, -power_w), -1).clip(0)
             registers_wh = self._registers_qwh.reshape(len(self._meters), -1) // QWH_PER_WH

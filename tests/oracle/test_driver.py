@@ -13,7 +13,7 @@ def run_rolls():
 
 def test_delivered_rows_are_metered_and_cost_no_credit():
     driver = run_rolls()
-    credit = driver.state.accounts.credit
+    credit = driver.state.credit.ranges
     assert set(credit.measured_counts.tolist()) == {3}
     assert credit.envelope_w.any() and not credit.miss_scores.any()
     assert abs(measure_schedule(driver).cost_gap) <= MAX_COST_GAP

@@ -13,6 +13,7 @@ from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKin
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
+from tests.market.records import replace_nested
 from tests.market.test_late_readings import GRID, ExactDistrict
 from tests.promises import campaigns
 from tests.promises.checker import bills, lines, schedules, tampering, wire
@@ -428,14 +429,16 @@ class RecordingDistrict(ExactDistrict):
         self.blocks, self.documents = {}, []
         super().__init__(0)
         cut_sites = (tuple(range(GRID)) * is_cut,) * 2
-        positions = {key: replace(item, cut_sites=cut_sites) for key, item in self.accounts.positions.items()}
-        self.accounts = replace(self.accounts, positions=positions)
+        positions = {
+            key: replace(item, cut_sites=cut_sites) for key, item in self.state.settlement.positions.items()
+        }
+        self.state = replace_nested(self.state, "settlement.positions", positions)
         self.positions = {
             interval: SimpleNamespace(
                 trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w, None)],
                 is_cut=np.full(item.power_w.shape, is_cut),
             )
-            for interval, item in self.accounts.positions.items()
+            for interval, item in self.state.settlement.positions.items()
         }
 
     def commit(self, entries=(), time_ms=None):

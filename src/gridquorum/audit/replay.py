@@ -55,10 +55,10 @@ def restore_snapshot(genesis: Genesis, copy: LedgerCopy, snapshot: Snapshot) -> 
 
 def _record_gains(parent: market.State, state: market.State, findings: Findings) -> None:
     """A case that the interval opens is not the parent's. Its fit thus begins after the meter has changed."""
-    interval, last_interval = parent.accounts.unsettled_interval, state.accounts.metering.last_interval
-    if state.accounts.unsettled_interval > interval and last_interval is not None:
+    interval, last_interval = parent.settlement.unsettled_interval, state.metering.last_interval
+    if state.settlement.unsettled_interval > interval and last_interval is not None:
         cases = {
-            flag.feeder: flag.case for flag in list_flags(parent.accounts.cases) if flag.feeder is not None
+            flag.feeder: flag.case for flag in list_flags(parent.credit.cases) if flag.feeder is not None
         }
         findings.gain_fits.add_interval(parent.roster.topology, interval, *last_interval, cases)
 

@@ -10,7 +10,7 @@ from gridquorum.gateway.timeline import Timeline
 from gridquorum.gateway.views import convert_time
 from gridquorum.market.credit.meter_cases import SUSPENDED_NUMBER
 from gridquorum.market.metering.readings import RULE_EQUIVOCATION, RULE_ROLLBACK
-from gridquorum.market.transition.entries import MAX_OWNER_SERVICE_COUNT
+from gridquorum.market.metering.services import MAX_OWNER_SERVICE_COUNT
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members

@@ -4,10 +4,9 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import migrate_state
 from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
-from gridquorum.market.transition.pipeline import (
+from gridquorum.market.transition.pipeline import execute_block
+from gridquorum.market.transition.queries import (
     OpenRound,
-    Transition,
-    execute_block,
     get_asked_sites,
     get_due_time_ms,
     get_missed_round_counts,
@@ -15,6 +14,7 @@ from gridquorum.market.transition.pipeline import (
     get_request,
     is_pending,
 )
+from gridquorum.market.transition.sealing import Transition
 
 __all__ = [
     "BlockInput",

@@ -9,16 +9,21 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
+from gridquorum.market.balancing.balancing import Balancing, BalancingInput, create_balancing
 from gridquorum.market.balancing.margins import MarginCuts
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Schedule
+from gridquorum.market.credit.credit import CreditState
+from gridquorum.market.credit.ranges import create_credit
 from gridquorum.market.exchange.update import WarmStart
-from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.membership.membership import Membership, create_membership
 from gridquorum.market.membership.roster import Roster
-from gridquorum.market.membership.verdicts import Histories
-from gridquorum.market.settlement.accounts import Accounts, create_accounts
+from gridquorum.market.metering.metering import Metering, create_metering
+from gridquorum.market.reconciliation.gap_checks import GapChecks, create_gap_checks
+from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.settlement import Settlement, create_settlement, update_collateral
 from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.topology.restrictions import Restrictions
@@ -41,14 +46,20 @@ _MAP_TYPES: Final = (0x80, 0xDE)
 
 
 class State(Record, frozen=True):
+    """Each package owns one part. The other fields are those of the last block, and of the solves."""
+
     roster: Roster
     root: Digest
-    standings: tuple[SiteDeclarations, ...]
+    membership: Membership
+    metering: Metering
+    reconciliation: GapChecks
+    credit: CreditState
+    settlement: Settlement
+    balancing: Balancing
     # The sites that the next solve waits for.
     is_site_expected: Annotated[Mask, BY_SITE]
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
-    accounts: Accounts
     time_ms: int = 0
     checkpoint_height: int = 0
     flag_height: int = 0
@@ -58,21 +69,11 @@ class State(Record, frozen=True):
     schedule: Schedule | None = None
     # From the last published solve, never a failed one.
     warm_start: WarmStart | None = None
-    flagged_validators: tuple[int, ...] = ()
-    # The validator and nonce of the latest Rejoin entries.
-    rejoins: tuple[tuple[int, bytes], ...] = ()
     # Whether no block of today's rules has followed the migration yet.
     is_migrated: bool = False
-    # By limit: from when it has the allowance for a correction.
-    correction_times_ms: dict[int, int] = msgspec.field(default_factory=dict)
-    # By market and limit: until when it is given up.
-    lost_limits_ms: tuple[dict[int, int], ...] = ({},) * MARKET_COUNT
-    # Just after the last failed solve, during which a limit may have become threatened.
-    after_failure_ms: int = 0
     # Until when a drift solve has given way to an expected correction.
     drift_delay_end_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
-    histories: Histories = Histories()
     missed_solve: MissedSolve | None = None
     # Whether the last solve ran out of time, and is to be repeated.
     is_repeat_due: bool = False
@@ -89,9 +90,28 @@ class State(Record, frozen=True):
     # By first interval: the total of the last plan, and of the current interval's. Corrections add none.
     range_extensions_w: dict[int, Annotated[Int64Array, BY_SITE]] = msgspec.field(default_factory=dict)
 
+    @property
+    def balancing_input(self) -> BalancingInput:
+        return BalancingInput(
+            self.roster.topology,
+            self.balancing,
+            self.metering,
+            self.credit,
+            self.settlement.positions,
+            self.settlement.unsettled_interval,
+            self.settlement.tariffs,
+            self.restrictions,
+            self.rolled_interval,
+        )
+
+    def replace_clearing(self, clearing: Clearing) -> "State":
+        """Also update the credit that it gives each site."""
+        settlement = structs.replace(self.settlement, clearing=clearing)
+        return structs.replace(self, settlement=settlement, credit=update_collateral(self.credit, clearing))
+
     def is_client(self, key: PublicKey) -> bool:
         """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""
-        return self.roster.is_member(key) or key in self.accounts.metering.retired_meters
+        return self.roster.is_member(key) or key in self.metering.retired_meters
 
 
 def create_state(genesis: Genesis) -> State:
@@ -99,10 +119,14 @@ def create_state(genesis: Genesis) -> State:
     return State(
         roster,
         genesis.fingerprint,
-        tuple(SiteDeclarations(card.bounds) for card in genesis.sites),
+        create_membership(genesis),
+        create_metering(roster.topology),
+        create_gap_checks(roster.topology),
+        CreditState(create_credit(get_base_collateral(roster.topology))),
+        create_settlement(roster.topology),
+        create_balancing(roster.topology),
         np.ones(len(genesis.sites), np.bool_),
         rolled_interval=genesis.first_interval - 1,
-        accounts=create_accounts(roster.topology),
     )
 
 

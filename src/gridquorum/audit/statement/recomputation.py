@@ -87,7 +87,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         )
         reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
         terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
-        amounts = compute_energy_lines(position, terms, deliveries)
+        amounts = {
+            (kind, market): item for kind, market, item in compute_energy_lines(position, terms, deliveries)
+        }
         usage, spike_usage = (
             record_terms(item, bill.interval, deliveries, terms, 0, *np.zeros((2, 1), np.int64))
             for item in (usage, structs.replace(usage, estimates=transfers.terms))

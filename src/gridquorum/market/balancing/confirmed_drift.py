@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.topology.limit_flows import (
     DIRECTION_SIGNS,
     GRID_LIMIT,
@@ -17,11 +17,11 @@ from gridquorum.protocol.units import HEAT, QWH_PER_WH, Int64Array
 
 
 def confirm_drift(
-    topology: Topology, capped_qwh: Int64Array, row_w: Int64Array, deliveries: Deliveries
+    topology: Topology, capped_qwh: Int64Array, row_w: Int64Array, deliveries: IntervalEnergy
 ) -> tuple[Int64Array, Int64Array]:
     """Return by site the part of `capped_qwh` in a settled interval, and by market how much of it is real.
 
-    A site's check meter and the grid's meter must both agree, as far as they exist and have readings.
+    A site's check meters and the grid's meter must all agree, as far as they exist and have readings.
     """
     sites, own = slice(topology.site_count), list_limit_meters(topology)
     meter_w = QWH_PER_WH * deliveries.net_wh
@@ -36,8 +36,8 @@ def confirm_drift(
     is_known = np.broadcast_to(~deliveries.is_estimated[own, None, None], shares_ppm.shape).copy()
     is_known[GRID_LIMIT] &= bool(topology.grid_sites)
     is_known[GRID_LIMIT, HEAT] = False
-    shares_ppm, limits = np.where(is_known, shares_ppm, PPM), 1 + topology.meter_feeders[sites]
-    site_shares_ppm = np.minimum(shares_ppm[limits], shares_ppm[GRID_LIMIT])
-    site_shares_ppm *= is_known[limits] | is_known[GRID_LIMIT]
+    shares_ppm = topology.tree.reduce_paths(np.minimum, np.where(is_known, shares_ppm, PPM))
+    shares_ppm *= topology.tree.reduce_paths(np.logical_or, is_known)
+    site_shares_ppm = topology.tree.spread_to_sites(shares_ppm)
     signed_qwh = claims_qwh * DIRECTION_SIGNS
     return signed_qwh.sum(2), (signed_qwh * site_shares_ppm // PPM).sum((0, 2))

@@ -7,12 +7,11 @@ import numpy as np
 from gridquorum.market.balancing.drift_trigger import SiteArray
 from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import RESPONSE_MS
 from gridquorum.market.metering.usage import END_MS, METER, START_MS
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
-# A span that ends sooner after a correction may still show the old set-points.
-RESPONSE_MS: Final = 4000
 MAX_CHANGE_COUNT: Final = 4
 
 

@@ -25,22 +25,22 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.balancing.balancing import Balancing, BalancingInput, stack_shifts_w
 from gridquorum.market.balancing.limits import list_current_limits
 from gridquorum.market.balancing.margins import Margins, clip_margins
 from gridquorum.market.balancing.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.schedule import Correction
-from gridquorum.market.credit.cases import get_flagged_sites
+from gridquorum.market.core.schedule import Correction, Schedule
+from gridquorum.market.core.solve_task import CorrectionTask, SolveTask
 from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range, measure_range
-from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W
-from gridquorum.market.solve.failures import find_failing_excesses
-from gridquorum.market.solve.solve import CorrectionTask, Solve
-from gridquorum.market.state import State
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.topology import limit_flows
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # From the block that opens the solve until the set-points are assumed to change.
@@ -52,18 +52,12 @@ READING_TIMEOUT_MS: Final = 10_000
 # A limit may be corrected this many times at once, and then once per period.
 ALLOWANCE_BURST_COUNT: Final = 24
 ALLOWANCE_PERIOD_MS: Final = 15_000
-GIVE_UP_MS: Final = 300_000
-MAX_RETRY_COUNT: Final = 3
-MIN_SHARE_PPM: Final = 10_000
-# The first retry, and each later one, leaves this fraction of the relief unused. Otherwise it would be
-# feasible only at the maximum price.
-RESERVE_DIVISORS: Final = (256, 16)
 # A correction aims this fraction of the limit below it, and less in the interval's last FULL_GUARD_MS.
 GUARD_DIVISOR: Final = 400
 FULL_GUARD_MS: Final = 45_000
 
 
-class _Projection(NamedTuple):
+class Projection(NamedTuple):
     """The current interval's means if no set-point changes."""
 
     # By site and market: the deviation from the row, and that of the latest power.
@@ -73,79 +67,79 @@ class _Projection(NamedTuple):
     flows_w: Int64Array
 
 
-def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
+def find_due_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask | None:
     """Apply rule 1."""
-    if (watched := _project_open_limits(state, time_ms)) is None:
+    if (watched := _project_open_limits(inputs, time_ms)) is None:
         return None
     (own, limits_w), interval = watched, time_ms // INTERVAL_MS
     own_w = own.unchanged_w
-    if time_ms < get_reading_deadline_ms(state):
+    if time_ms < get_reading_deadline_ms(inputs.balancing):
         # A mixed power understates the excess, and each small correction would mix the next one. So the
         # excess must outweigh that uncertainty.
         own_w = own.flows_w - (own.unchanged_w - own.flows_w) * own.is_mixed[:, None, None]
     is_threatened = own.is_known[:, None, None] & (own_w > limits_w)
     if is_threatened.any():
-        is_threatened &= _project_interval(state, interval, time_ms).flows_w > limits_w
+        is_threatened &= project_interval(inputs, interval, time_ms).flows_w > limits_w
     return CorrectionTask(is_threatened) if is_threatened.any() else None
 
 
-def is_correction_expected(state: State, time_ms: int) -> bool:
+def is_correction_expected(inputs: BalancingInput, time_ms: int) -> bool:
     """Whether the sites' unplanned drift would threaten a limit, once that limit's own meter shows it."""
-    if (watched := _project_open_limits(state, time_ms)) is None:
+    if (watched := _project_open_limits(inputs, time_ms)) is None:
         return False
-    (own, limits_w), outlook_w = watched, state.accounts.metering.drift.trigger.outlook_qwh
+    (own, limits_w), outlook_w = watched, inputs.balancing.drift.trigger.outlook_qwh
     added_w = (
-        split_directions(sum_by_limit(state.roster.topology, outlook_w))
-        * (-time_ms % INTERVAL_MS)
-        // INTERVAL_MS
+        split_directions(sum_by_limit(inputs.topology, outlook_w)) * (-time_ms % INTERVAL_MS) // INTERVAL_MS
     )
     return bool((own.is_known[:, None, None] & (added_w > 0) & (own.flows_w + added_w > limits_w)).any())
 
 
-def get_reading_deadline_ms(state: State) -> int:
+def get_reading_deadline_ms(balancing: Balancing) -> int:
     """Return when a limit's meter must have shown the last correction; 0 if the interval has had none."""
-    corrected_ms = state.accounts.metering.drift.corrected_rows.time_ms
+    corrected_ms = balancing.drift.corrected_rows.time_ms
     return corrected_ms and corrected_ms + READING_TIMEOUT_MS
 
 
-def list_check_times_ms(state: State) -> list[int]:
+def list_check_times_ms(balancing: Balancing, time_ms: int) -> list[int]:
     """Return the future times at which rule 1 can begin to apply without a new entry."""
-    times_ms = [get_reading_deadline_ms(state), state.after_failure_ms]
-    for by_limit in (state.correction_times_ms, *state.lost_limits_ms):
+    times_ms = [get_reading_deadline_ms(balancing), balancing.after_failure_ms]
+    for by_limit in (balancing.correction_times_ms, *balancing.lost_limits_ms):
         times_ms += by_limit.values()
-    return [item for item in times_ms if item > state.time_ms]
+    return [item for item in times_ms if item > time_ms]
 
 
-def open_correction(state: State, task: CorrectionTask, time_ms: int) -> tuple[State, CorrectionTask]:
-    """Spend the limits' allowances. If rolls have failed, a whole day's plan would fail too."""
-    times_ms, full_ms = (
-        dict(state.correction_times_ms),
-        time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS,
-    )
+def open_correction(
+    inputs: BalancingInput, task: CorrectionTask, schedule: Schedule | None, time_ms: int
+) -> tuple[Balancing, SolveTask]:
+    """Spend the limits' allowances. The solve begins with the current interval, and plans no new drift."""
+    balancing, interval = inputs.balancing, time_ms // INTERVAL_MS
+    times_ms = dict(balancing.correction_times_ms)
+    full_ms = time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS
     for limit in _list_threatened_limits(task):
         times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
-    is_outdated = state.schedule is not None and state.schedule.plan.first_interval < time_ms // INTERVAL_MS
-    return replace(state, correction_times_ms=times_ms), replace(task, is_single_interval=is_outdated)
+    drift = replace(balancing.drift, is_shift_requested=(False,) * MARKET_COUNT)
+    # If rolls have failed, a whole day's plan would fail too.
+    task = replace(task, is_single_interval=schedule is not None and schedule.plan.first_interval < interval)
+    solve_task = SolveTask(Trigger.CORRECTION, interval, stack_shifts_w(inputs.positions, interval), task)
+    return replace(balancing, drift=drift, correction_times_ms=times_ms), solve_task
 
 
-def project_delivered_ranges(state: State, time_ms: int) -> Int64Array:
+def project_delivered_ranges(inputs: BalancingInput, time_ms: int) -> Int64Array:
     """Return the range, with its margin, of the part of each current row that the site's meter projects."""
-    topology, accounts = state.roster.topology, state.accounts
-    position, flagged_sites = accounts.positions[time_ms // INTERVAL_MS], get_flagged_sites(accounts.cases)
-    deviations_w, _, is_unknown = project_site_deviations(
-        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, flagged_sites, time_ms
-    )
+    topology = inputs.topology
+    position = inputs.positions[time_ms // INTERVAL_MS]
+    deviations_w, _, is_unknown = project_site_deviations(inputs, time_ms)
     row_w = (position.power_w * ~is_unknown[:, None])[..., None]
     # The projection assumes that a site follows a correction, so each would widen the next one's range.
-    until_ms = accounts.metering.reported_until_ms[: topology.site_count]
-    unmetered_w = accounts.metering.drift.corrected_rows.sum_unmetered_changes_w(until_ms)
+    until_ms = inputs.metering.reported_until_ms[: topology.site_count]
+    unmetered_w = inputs.balancing.drift.corrected_rows.sum_unmetered_changes_w(until_ms)
     means_w = row_w, row_w + deviations_w[..., None], row_w + (deviations_w - unmetered_w)[..., None]
     delivered_w = np.min([measure_range(mean_w) for mean_w in means_w], 0)
     return add_margin(topology, delivered_w)
 
 
 def plan_correction(
-    state: State,
+    inputs: BalancingInput,
     task: CorrectionTask,
     margins: Margins,
     ranges: BidRanges,
@@ -157,21 +151,18 @@ def plan_correction(
 
     No expected mean exceeds `bounds_w`, or both its row and its held range.
     """
-    topology, interval = state.roster.topology, time_ms // INTERVAL_MS
-    position, projection = state.accounts.positions[interval], _project_interval(state, interval, time_ms)
+    topology, interval = inputs.topology, time_ms // INTERVAL_MS
+    position, projection = inputs.positions[interval], project_interval(inputs, interval, time_ms)
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
-    site_limits = 1 + topology.meter_feeders[: topology.site_count]
-    # A feeder that is given up could not carry its sites' deviations.
-    is_exhausted = _find_waiting_limits(state, time_ms)[site_limits]
-    is_traded = is_threatened[site_limits] | (is_threatened[GRID_LIMIT] & ~is_exhausted)
-    limits_w = list_current_limits(state, interval)
+    is_traded = _find_traded_sites(topology.tree, is_threatened, _find_waiting_limits(inputs, time_ms))
+    limits_w = list_current_limits(inputs, interval)
     shares_ppm = (
         _find_confirmed_shares(topology, projection, is_traded, row_w, limits_w) * task.share_ppm // PPM
     )
     expected_w = row_w + projection.deviations_w * shares_ppm // PPM
     range_w = np.maximum(ranges.held_w, np.minimum(measure_range(row_w[..., None]), bounds_w))
     expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
-    corrected_rows = state.accounts.metering.drift.corrected_rows
+    corrected_rows = inputs.balancing.drift.corrected_rows
     power_w = corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
 
@@ -195,7 +186,7 @@ def plan_correction(
     earlier_w = -split_directions(np.array(corrected_rows.added_shift_w, np.int64))
     returned_w = np.minimum(-(margins_w + overloads_w)[GRID_LIMIT], earlier_w).clip(0) @ DIRECTION_SIGNS
     # A reading that straddles the last correction understates the flow, so it shows no such end.
-    returned_w *= is_threatened[GRID_LIMIT] | (time_ms >= get_reading_deadline_ms(state))
+    returned_w *= is_threatened[GRID_LIMIT] | (time_ms >= get_reading_deadline_ms(inputs.balancing))
     grid_margins_w = margins_w[GRID_LIMIT] + split_directions(returned_w)
     is_beyond_limit = task.is_threatened[GRID_LIMIT] & (grid_margins_w > limits_w[GRID_LIMIT])
     shifted_w = grid_margins_w * is_beyond_limit
@@ -217,130 +208,35 @@ def plan_correction(
     return correction, margins, added_shift_w + position.shift_w
 
 
-def may_retry_correction(task: CorrectionTask, interval: int, time_ms: int) -> bool:
-    return task.retry_count < MAX_RETRY_COUNT and not _is_too_late(interval, time_ms)
-
-
-def relax_correction(
-    state: State, task: CorrectionTask, solve: Solve, failure: SolveFailure, time_ms: int
-) -> tuple[State, CorrectionTask | None]:
-    """Apply rules 4 and 5 to an infeasible solve. Return the task of the retry, if there is to be one."""
-    retry, lost_limits = replace(task, retry_count=task.retry_count + 1), []
-    limit, direction = (
-        GRID_LIMIT if failure.feeder is None else 1 + failure.feeder,
-        int(failure.imbalance_w > 0),
-    )
-    interval, min_share_ppm = solve.task.first_interval, MIN_SHARE_PPM
-    # A store spreads a shortage over many intervals, of which `failure` names only the worst.
-    later_w = find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)[..., 1:]
-    if (failure.interval > interval or later_w.any()) and not solve.bids.is_single_interval:
-        retry = replace(retry, is_single_interval=True)
-    elif failure.interval == interval and task.is_threatened[limit, failure.market, direction]:
-        row_w = state.accounts.positions[interval].power_w.astype(np.int64)
-        scheduled_w = split_directions(sum_by_limit(state.roster.topology, row_w))
-        limits_w = list_current_limits(state, interval)
-        excesses_w = _project_interval(state, interval, time_ms).flows_w - np.minimum(scheduled_w, limits_w)
-        excess_w = max(int(excesses_w[limit, failure.market, direction]), 1)
-        guard_w = int(limits_w[limit, failure.market, direction]) // GUARD_DIVISOR
-        # If only the guard is out of reach, even a small excess can be corrected.
-        excess_w += guard_w * (abs(failure.imbalance_w) < guard_w)
-        # The rows already leave room for flows that no site trades, so that share is no relief.
-        key = limit, failure.market, direction
-        expected_w = solve.correction.expected_w if solve.correction else row_w
-        traded_w = split_directions(sum_by_limit(state.roster.topology, expected_w - row_w))[key]
-        untraded_w = excess_w - int(traded_w) * PPM // task.share_ppm
-        base_ppm = max(min(untraded_w, int((limits_w - scheduled_w)[key])), 0) * PPM // excess_w
-        share_ppm = task.share_ppm - abs(failure.imbalance_w) * PPM // excess_w - base_ppm
-        min_share_ppm += base_ppm
-        expired_w = _compute_expired_relief_w(state.roster.topology, solve, failure, time_ms)
-        share_ppm -= expired_w * PPM // excess_w
-        share_ppm -= share_ppm // RESERVE_DIVISORS[task.share_ppm < PPM]
-        retry, lost_limits = replace(retry, share_ppm=base_ppm + share_ppm), [[limit, failure.market]]
-    else:
-        retry = replace(retry, share_ppm=task.share_ppm // 2)
-    is_retried = retry.share_ppm >= min_share_ppm and may_retry_correction(task, interval, time_ms)
-    if not is_retried:
-        lost_limits = lost_limits or np.argwhere(task.is_threatened.any(2)).tolist()
-    end_ms = min(time_ms + (READING_TIMEOUT_MS if is_retried else GIVE_UP_MS), (interval + 1) * INTERVAL_MS)
-    lost_limits_ms = tuple(dict(by_limit) for by_limit in state.lost_limits_ms)
-    for limit, market in lost_limits:
-        lost_limits_ms[market][limit] = end_ms
-    return replace(state, lost_limits_ms=lost_limits_ms), retry if is_retried else None
-
-
-def _compute_expired_relief_w(topology: Topology, solve: Solve, failure: SolveFailure, time_ms: int) -> int:
-    """Return the part of the relief in `solve` that a retry lacks the time for, and a small reserve."""
-    if (correction := solve.correction) is None:
-        return 0
-    sites = topology.member_sites if failure.feeder is None else topology.feeder_sites[failure.feeder]
-    change_w = (correction.expected_w - solve.bids.answers.power_w[..., 0])[sites, failure.market]
-    relief_w = int((change_w * np.sign(failure.imbalance_w)).clip(0).sum())
-    rest_ms = max((correction.interval + 1) * INTERVAL_MS - correction.start_ms, 1)
-    return relief_w * (time_ms + LEAD_MS - correction.start_ms) // rest_ms + MIN_TOLERANCE_W
-
-
-def reopen_limits(state: State, solve: Solve, time_ms: int) -> State:
-    """Stop giving up the limits that a site can relieve which has returned in the ended `solve`."""
-    if solve.correction is not None and solve.failure_cause is not None:
-        # Otherwise an intermittent site could make two infeasible limits reopen each other.
-        return state
-    topology, was_missing = state.roster.topology, ~state.is_site_expected
-    if state.missed_solve is not None:
-        was_missing[list(state.missed_solve.sites)] = True
-    has_returned = was_missing & (solve.bids.accepted_rounds > 0)
-    if not has_returned.any():
-        return state
-    limits = {GRID_LIMIT, *(1 + topology.meter_feeders[: topology.site_count][has_returned]).tolist()}
-    # The grid connection balances the relief of every feeder.
-    has_grid_returned = has_returned[topology.grid_sites].any()
-    lost_limits_ms = tuple(
-        {
-            limit: min(end_ms, time_ms + 1) if has_grid_returned or limit in limits else end_ms
-            for limit, end_ms in by_limit.items()
-        }
-        for by_limit in state.lost_limits_ms
-    )
-    return replace(state, lost_limits_ms=lost_limits_ms)
-
-
-def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:
+def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:
     """Return the limits' meters, and the flows past which each could be corrected now; None if none could."""
     interval = time_ms // INTERVAL_MS
     if (
-        interval not in state.accounts.positions
-        or _is_too_late(interval, time_ms)
-        or state.rolled_interval <= interval
+        interval not in inputs.positions
+        or is_too_late(interval, time_ms)
+        or inputs.rolled_interval <= interval
     ):
         return None
-    limits_w = list_current_limits(state, interval)
-    limits_w[_find_waiting_limits(state, time_ms)] = UNLIMITED_W
+    limits_w = list_current_limits(inputs, interval)
+    limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
-    own = _project_limit_meters(state, interval)
+    own = project_limit_meters(inputs, interval)
     return own, limits_w + own.resolution_w[:, None, None]
 
 
-def _project_limit_meters(state: State, interval: int) -> LimitMeters:
-    topology, accounts = state.roster.topology, state.accounts
-    return project_limit_meters(
-        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, interval
-    )
-
-
-def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
-    topology, accounts = state.roster.topology, state.accounts
-    position, flagged_sites = accounts.positions[interval], get_flagged_sites(accounts.cases)
-    deviations_w, power_deviations_w, is_unknown = project_site_deviations(
-        topology, accounts.metering, accounts.positions, accounts.unsettled_interval, flagged_sites, time_ms
-    )
-    own = _project_limit_meters(state, interval)
+def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Projection:
+    topology = inputs.topology
+    position = inputs.positions[interval]
+    deviations_w, power_deviations_w, is_unknown = project_site_deviations(inputs, time_ms)
+    own = project_limit_meters(inputs, interval)
     site_w = position.power_w + deviations_w
     own_w = own.flows_w
-    if time_ms >= get_reading_deadline_ms(state):
+    if time_ms >= get_reading_deadline_ms(inputs.balancing):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
-        limits_w = list_current_limits(state, interval)
+        limits_w = list_current_limits(inputs, interval)
         added_w = sum_by_limit(topology, deviations_w)
-        if redispatch := accounts.credit.redispatches.get(interval):
+        if redispatch := inputs.credit.ranges.redispatches.get(interval):
             # The grid's margin has already taken this part of the untraded deviations.
             untraded_w, unused_w = (
                 redispatch.compute_unused_relief(position.power_w, item)
@@ -351,11 +247,20 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
         own_w = cancelled_w.clip(own_w, own.unchanged_w)
     flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, is_unknown)
     deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, is_unknown)
-    return _Projection(deviations_w, power_deviations_w, flows_w)
+    return Projection(deviations_w, power_deviations_w, flows_w)
+
+
+def _find_traded_sites(tree: FeederTree, is_threatened: Mask, is_waiting: Mask) -> Mask:
+    """Return by site and market whether its deviation is traded. The arguments are by limit and market."""
+    is_traded = is_threatened.copy()
+    for nodes in tree.levels:
+        # A feeder that is given up could not carry its sites' deviations.
+        is_traded[nodes] |= is_traded[tree.parents[nodes]] & ~is_waiting[nodes]
+    return tree.spread_to_sites(is_traded)
 
 
 def _find_confirmed_shares(
-    topology: Topology, projection: _Projection, is_traded: Mask, row_w: Int64Array, limits_w: Int64Array
+    topology: Topology, projection: Projection, is_traded: Mask, row_w: Int64Array, limits_w: Int64Array
 ) -> Int64Array:
     """Return the share of each deviation to trade, so that their sum passes no limit beyond its own meter.
 
@@ -366,20 +271,19 @@ def _find_confirmed_shares(
     unconfirmed_w = (sums_w - np.maximum(projection.flows_w, limits_w)).clip(0)
     totals_w = sum_by_limit(topology, deviations_w.clip(0)).clip(1)
     shares_ppm = PPM - np.minimum(unconfirmed_w, totals_w) * PPM // totals_w
-    site_limits = 1 + topology.meter_feeders[: topology.site_count]
-    by_direction = np.minimum(shares_ppm[site_limits], shares_ppm[GRID_LIMIT])
+    by_direction = topology.tree.spread_to_sites(topology.tree.reduce_paths(np.minimum, shares_ppm))
     return np.asarray((by_direction * (deviations_w > 0)).sum(2))
 
 
-def _is_too_late(interval: int, time_ms: int) -> bool:
+def is_too_late(interval: int, time_ms: int) -> bool:
     return (interval + 1) * INTERVAL_MS - time_ms < LEAD_MS + MIN_REMAINING_MS
 
 
-def _find_waiting_limits(state: State, time_ms: int) -> Mask:
+def _find_waiting_limits(inputs: BalancingInput, time_ms: int) -> Mask:
     """Return by limit and market whether it has no allowance, or is given up."""
-    is_waiting = np.zeros((1 + len(state.roster.topology.feeder_sites), MARKET_COUNT), np.bool_)
-    for market, by_limit in enumerate(state.lost_limits_ms):
-        items = (*state.correction_times_ms.items(), *by_limit.items())
+    is_waiting = np.zeros((inputs.topology.tree.node_count, MARKET_COUNT), np.bool_)
+    for market, by_limit in enumerate(inputs.balancing.lost_limits_ms):
+        items = (*inputs.balancing.correction_times_ms.items(), *by_limit.items())
         is_waiting[[limit for limit, end_ms in items if end_ms > time_ms], market] = True
     return is_waiting
 

@@ -8,8 +8,8 @@ Only a correction changes the interval in progress, so any other solve also plan
 latest power causes until its end. The carried drift has the opposite sign until the readings catch up.
 """
 
-from collections.abc import Collection, Mapping
-from typing import Final, Protocol
+from collections.abc import Collection
+from typing import Final
 
 import numpy as np
 from msgspec import field
@@ -26,10 +26,12 @@ from gridquorum.market.balancing.corrected_rows import CorrectedRows, SetPointCh
 from gridquorum.market.balancing.drift_trigger import DriftTrigger, SiteArray
 from gridquorum.market.balancing.span_shifts import SpanShifts
 from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
+from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.schedule import Correction
+from gridquorum.market.core.scheduled_interval import Positions, ScheduledInterval
 from gridquorum.market.metering import estimates
-from gridquorum.market.metering.deliveries import Deliveries
-from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
+from gridquorum.market.metering.deliveries import IntervalEnergy
+from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
@@ -50,30 +52,6 @@ MAX_CARRY_INTERVAL_COUNT: Final = 32
 MIN_POWER_SPAN_MS: Final = 1000
 # A meter whose latest reading precedes the interval by more than this has a backlog.
 MAX_READING_LAG_MS: Final = 60_000
-
-
-class ScheduledInterval(Protocol):
-    """What the plans in force say of one interval. Tuples are by market."""
-
-    @property
-    def power_w(self) -> Int64Array: ...
-    def spread_prices(self, feeders: Int64Array) -> Int64Array: ...
-    @property
-    def shift_w(self) -> tuple[int, ...]: ...
-    @property
-    def draw_w(self) -> tuple[int, ...]: ...
-    @property
-    def unshifted_grid_w(self) -> int: ...
-    @property
-    def congested_grid_w(self) -> int: ...
-    @property
-    def price_caps(self) -> tuple[int, ...]: ...
-    @property
-    def shadow_prices(self) -> tuple[int, ...]: ...
-
-
-# By interval: those that a plan has covered and that are not settled.
-Positions = Mapping[int, ScheduledInterval]
 
 
 class Drift(Record, frozen=True):
@@ -270,7 +248,7 @@ def record_shifts(drift: Drift, positions: Positions, shift_w: Int64Array) -> Dr
 
 
 def restore_confirmed_drift(
-    topology: Topology, drift: Drift, interval: int, row_w: Int64Array, deliveries: Deliveries
+    topology: Topology, drift: Drift, interval: int, row_w: Int64Array, deliveries: IntervalEnergy
 ) -> Drift:
     """Carry what the caps have written off, as far as other meters confirm it in the settled `interval`.
 

@@ -2,47 +2,46 @@
 
 import numpy as np
 
-from gridquorum.market.exchange.zones import UNLIMITED_W
-from gridquorum.market.settlement.rent import GridTerms, get_terms
-from gridquorum.market.state import State
-from gridquorum.market.topology.feeder_limits import compute_limits
+from gridquorum.market.balancing.balancing import BalancingInput
+from gridquorum.market.core.tariffs import GridTerms, get_terms
+from gridquorum.market.topology.feeder_limits import UNLIMITED_W, compute_limits
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
 
 
-def list_limits(state: State, first_interval: int) -> dict[int, Int64Array]:
+def list_limits(inputs: BalancingInput, first_interval: int) -> dict[int, Int64Array]:
     """Return the limits of a plan's intervals. The grid's is first, and unlimited without a tariff."""
-    topology = state.roster.topology
+    topology = inputs.topology
     grid_w = np.full((MARKET_COUNT, 2, HORIZON), UNLIMITED_W, np.int64)
-    if tariff := state.accounts.tariffs.get(max(topology.grid_sites, default=-1)):
+    if tariff := inputs.tariffs.get(max(topology.grid_sites, default=-1)):
         terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
         grid_w[ELECTRICITY] = _stack_contract(topology, terms)
-    return {GRID_LIMIT: grid_w} | _list_feeder_limits(state, first_interval)
+    return {GRID_LIMIT: grid_w} | _list_feeder_limits(inputs, first_interval)
 
 
-def list_current_limits(state: State, interval: int) -> Int64Array:
+def list_current_limits(inputs: BalancingInput, interval: int) -> Int64Array:
     """Return every limit in the current interval, which a plan must have covered.
 
     The rows may pass the grid contract, since they balance only within the tolerance, and the connection's
     site may have devices of its own. The grid's limit includes that excess.
     """
-    topology, position = state.roster.topology, state.accounts.positions[interval]
-    limits_w = np.full((1 + len(topology.feeder_sites), MARKET_COUNT, 2), UNLIMITED_W, np.int64)
-    if rent := position.rents.get(grid := max(topology.grid_sites, default=-1)):
-        tariff, terms = state.accounts.tariffs.get(grid), rent.terms
+    topology, position = inputs.topology, inputs.positions[interval]
+    limits_w = np.full((topology.tree.node_count, MARKET_COUNT, 2), UNLIMITED_W, np.int64)
+    if traded_terms := position.get_grid_terms(grid := max(topology.grid_sites, default=-1)):
+        tariff, terms = inputs.tariffs.get(grid), traded_terms
         if tariff and tariff.first_interval <= interval:
             terms = get_terms(tariff, interval)
         elif tariff and tariff.first_interval == interval + 1 and tariff.current_limits_w:
             terms = GridTerms(0, 0, *tariff.current_limits_w)
-        traded_w, contract_w = _stack_contract(topology, [rent.terms, terms]).T
+        traded_w, contract_w = _stack_contract(topology, [traded_terms, terms]).T
         scheduled_w = sum_by_limit(topology, position.power_w.astype(np.int64))[GRID_LIMIT]
-        if (drift := state.accounts.metering.drift).interval == interval:
+        if (drift := inputs.balancing.drift).interval == interval:
             # A flow outside the rows cancels this part of them.
             scheduled_w -= drift.corrected_rows.added_shift_w
         excess_w = (split_directions(scheduled_w)[ELECTRICITY] - traded_w).clip(0)
         limits_w[GRID_LIMIT, ELECTRICITY] = contract_w + excess_w
-    for limit, feeder_w in _list_feeder_limits(state, interval).items():
+    for limit, feeder_w in _list_feeder_limits(inputs, interval).items():
         limits_w[limit] = feeder_w[..., 0]
     return limits_w
 
@@ -53,6 +52,6 @@ def _stack_contract(topology: Topology, terms: list[GridTerms]) -> Int64Array:
     return contract_w.clip(max=topology.connections_w[topology.grid_sites[-1], ELECTRICITY, ::-1, None])
 
 
-def _list_feeder_limits(state: State, first_interval: int) -> dict[int, Int64Array]:
-    ranges_w = sorted(compute_limits(state.roster.topology, state.restrictions, first_interval).items())
+def _list_feeder_limits(inputs: BalancingInput, first_interval: int) -> dict[int, Int64Array]:
+    ranges_w = sorted(compute_limits(inputs.topology, inputs.restrictions, first_interval).items())
     return {1 + feeder: range_w.swapaxes(0, 1) * DIRECTION_SIGNS[:, None] for feeder, range_w in ranges_w}

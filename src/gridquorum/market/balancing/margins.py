@@ -10,11 +10,13 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
+from gridquorum.market.balancing.flow_errors import estimate_errors
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
-from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W, UNLIMITED_W, Zones
-from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, estimate_errors, sum_by_limit
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W, Zones
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Margin
@@ -53,7 +55,7 @@ class Margins(Struct, frozen=True):
     def create_zones(self, topology: Topology) -> Zones:
         ranges_w = (self.limits_w - self.margins_w) * DIRECTION_SIGNS[:, None]
         by_feeder = dict(zip((self.limits[1:] - 1).tolist(), ranges_w[1:].swapaxes(1, 2), strict=True))
-        return Zones.create(topology.meter_feeders[: topology.site_count], by_feeder, self.full_feeders)
+        return Zones.create(topology.tree.flatten(), by_feeder, self.full_feeders)
 
     def find_excesses(self, topology: Topology, power_w: Int64Array) -> Int64Array:
         """Return how far the sites' vectors reach into each margin; negative where they leave room."""

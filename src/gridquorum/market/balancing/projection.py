@@ -3,15 +3,17 @@
 An interval's energy in quarter Wh is also its mean power in W.
 """
 
-from collections.abc import Collection
 from typing import Final, NamedTuple
 
 import numpy as np
 
+from gridquorum.market.balancing.balancing import BalancingInput
 from gridquorum.market.balancing.coarse_power import compute_coarse_rounding_wh, select_power_w
-from gridquorum.market.balancing.drift import Positions, sum_deviations_qwh
-from gridquorum.market.core.arrays import Mask
-from gridquorum.market.metering.metering import NEVER_MS, Metering, divide_long_spans
+from gridquorum.market.balancing.drift import sum_deviations_qwh
+from gridquorum.market.balancing.span_shifts import divide_long_spans
+from gridquorum.market.core.arrays import Mask, sum_rows
+from gridquorum.market.credit.cases import get_flagged_sites
+from gridquorum.market.metering.metering import NEVER_MS
 from gridquorum.market.metering.readings import list_last_spans
 from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
@@ -23,7 +25,6 @@ from gridquorum.market.metering.usage import (
     cut_spans,
     get_net_wh,
     list_spans,
-    sum_rows,
 )
 from gridquorum.market.topology.limit_flows import (
     get_own_flows,
@@ -31,7 +32,6 @@ from gridquorum.market.topology.limit_flows import (
     split_directions,
     sum_by_limit,
 )
-from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # A site whose meter has missed two periodic readings has no known power.
@@ -51,9 +51,9 @@ class LimitMeters(NamedTuple):
     is_mixed: Mask
 
 
-def project_limit_meters(
-    topology: Topology, metering: Metering, positions: Positions, unsettled_interval: int, interval: int
-) -> LimitMeters:
+def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
+    topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
+    drift = inputs.balancing.drift
     start_ms, end_ms, meters = (
         interval * INTERVAL_MS,
         (interval + 1) * INTERVAL_MS,
@@ -62,7 +62,7 @@ def project_limit_meters(
     last = list_last_spans(metering.table, np.array(meters, np.int64))
     is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
     spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
-    shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
+    shifts_wh = divide_long_spans(topology, metering, spans, positions, inputs.unsettled_interval)
     parts_wh = get_net_wh(cut_spans(spans, start_ms, end_ms)) + shifts_wh.get(interval, 0)
     energy_wh = sum_rows(parts_wh, spans[:, METER], meter_count)
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
@@ -70,7 +70,7 @@ def project_limit_meters(
     lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
     power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
     if (rounding_wh := compute_coarse_rounding_wh(metering.table[meters]) * is_known[:, None]).any():
-        drift, row_w = metering.drift, positions[interval].power_w.astype(np.int64)
+        row_w = positions[interval].power_w.astype(np.int64)
         site_w = drift.corrected_rows.get_rest_power_w(interval, row_w) + drift.trigger.power_w
         expected_w = get_own_flows(topology, sum_by_limit(topology, site_w))
         power_w = select_power_w(rounding_wh, power_w, lengths_ms, expected_w)
@@ -78,7 +78,7 @@ def project_limit_meters(
     resolution_w = ROUNDING_ALLOWANCE_WH * QWH_PER_WH * (1 + rest_ms // lengths_ms)
     flows_w = unchanged_w = split_directions(get_own_flows(topology, means_w))
     is_mixed = np.zeros_like(is_known)
-    for change in metering.drift.corrected_rows.changes:
+    for change in drift.corrected_rows.changes:
         if (is_unaware := change.find_unaware_spans(last) & is_known).any():
             is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
             relief_w = split_directions(sum_by_limit(topology, change.power_w)).clip(max=0)
@@ -88,27 +88,21 @@ def project_limit_meters(
     return LimitMeters(unchanged_w, flows_w, resolution_w, is_known, is_mixed)
 
 
-def project_site_deviations(
-    topology: Topology,
-    metering: Metering,
-    positions: Positions,
-    unsettled_interval: int,
-    flagged_sites: Collection[int],
-    time_ms: int,
-) -> tuple[Int64Array, Int64Array, Mask]:
+def project_site_deviations(inputs: BalancingInput, time_ms: int) -> tuple[Int64Array, Int64Array, Mask]:
     """Return by site the deviations of its mean and of its latest power, and whether they are unknown.
 
     Both are 0 for the grid connection, where they are unknown, and for a departed site without readings.
     """
-    drift, until_ms = metering.drift, metering.reported_until_ms[: topology.site_count]
+    topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
+    drift, until_ms = inputs.balancing.drift, metering.reported_until_ms[: topology.site_count]
     is_unknown = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
-    is_unknown[list(flagged_sites)] = True
+    is_unknown[list(get_flagged_sites(inputs.credit.cases))] = True
     is_unknown[topology.grid_sites] = False
     is_zero = is_unknown.copy()
     # After its final bill a site can buy no flow, so it must not explain one that a limit's meter invents.
     is_unknown[list(topology.get_departed_sites(time_ms // INTERVAL_MS))] = False
     spans = list_spans(metering.usage, topology.member_sites)
-    shifts_wh = divide_long_spans(topology, metering, spans, positions, unsettled_interval)
+    shifts_wh = divide_long_spans(topology, metering, spans, positions, inputs.unsettled_interval)
     position = positions[time_ms // INTERVAL_MS]
     deviations_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position) + drift.projected_qwh
     # These assume the corrected power from the latest reading on, or the row if the interval has no reading.

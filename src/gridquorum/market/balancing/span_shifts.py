@@ -4,13 +4,30 @@ from collections.abc import Callable
 
 import numpy as np
 
+from gridquorum.market.core.scheduled_interval import Positions
 from gridquorum.market.metering.estimates import ESTIMATED_WH, compute_shifts_wh, create_estimates
 from gridquorum.market.metering.long_spans import find_long_spans
+from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.usage import END_MS, METER, START_MS, get_net_wh
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # By unsettled interval, span and market: the net energy in Wh beyond that of an even spread.
 SpanShifts = dict[int, Int64Array]
+
+
+def divide_long_spans(
+    topology: Topology, metering: Metering, spans: Int64Array, positions: Positions, unsettled_interval: int
+) -> SpanShifts:
+    """Divide the long ones of the unbilled `spans` as the bills will, if `positions` do not change."""
+
+    def get_rows_w(interval: int) -> Int64Array | None:
+        if interval not in positions:
+            return None
+        return compute_feeder_flows(topology, positions[interval].power_w.astype(np.int64))
+
+    return compute_span_shifts(spans, metering.usage.estimates, unsettled_interval, get_rows_w)
 
 
 def compute_span_shifts(

@@ -59,6 +59,13 @@ def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
     return rows[sites]
 
 
+def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Array:
+    """Return the sum of the rows of `values` that have each index."""
+    sums = np.zeros((row_count, *values.shape[1:]), np.int64)
+    np.add.at(sums, indexes, values)
+    return sums
+
+
 def clip_values(values: Int64Array, limit: int) -> Int64Array:
     """Clipping is rarely needed, and three times slower than finding the extremes."""
     if values.size and (values.max() > limit or values.min() < -limit):

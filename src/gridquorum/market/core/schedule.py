@@ -1,4 +1,4 @@
-"""A published schedule, its document, and the vectors at which the next solve holds silent sites."""
+"""The result of a solve, and the schedule that publishes it."""
 
 from collections.abc import Container, Sequence
 from typing import Annotated, Any, Final
@@ -7,32 +7,27 @@ import numpy as np
 from msgspec import field, structs
 from numpy.typing import NDArray
 
-from gridquorum.market.core.arrays import Mask, stack_vectors
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
-from gridquorum.market.exchange.zones import Premiums
-from gridquorum.market.membership.declarations import SiteDeclarations
-from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
 from gridquorum.protocol.encoding import (
     Record,
-    encode,
-    encode_power_vector,
     encode_vector64,
 )
-from gridquorum.protocol.index_sets import pack_indexes
-from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import (
     Margin,
     ScheduleReference,
-    ScheduleRow,
-    ScheduleSummary,
     ScheduleTotals,
 )
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # The vectors of this many sites fit a core's own cache.
-_CHUNK_SITE_COUNT: Final = 400
+CHUNK_SITE_COUNT: Final = 400
 MAX_NAMED_HELD_SITE_COUNT: Final = 16
+# A span that ends sooner after a correction may still show the old set-points.
+RESPONSE_MS: Final = 4000
+
+# By feeder, for those whose prices differ from their parent's: the difference.
+Premiums = tuple[tuple[int, Int64Array], ...]
 
 
 class Correction(Record, frozen=True):
@@ -90,8 +85,8 @@ class Schedule(Record, frozen=True):
 def compute_draw_w(power_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array:
     """Sum `power_w`, which begins with the site, over the sites that draw, without the grid connection."""
     total_w: Int64Array = -power_w[list(grid_sites)].clip(0).sum(0)
-    for start in range(0, len(power_w), _CHUNK_SITE_COUNT):
-        total_w += np.maximum(power_w[start : start + _CHUNK_SITE_COUNT], 0).sum(0)
+    for start in range(0, len(power_w), CHUNK_SITE_COUNT):
+        total_w += np.maximum(power_w[start : start + CHUNK_SITE_COUNT], 0).sum(0)
     return total_w
 
 
@@ -107,13 +102,13 @@ def keep_cuts(plan: Plan, cut_sites: Sequence[Sequence[int]]) -> Plan:
     """Mark `cut_sites`, which is by market, in a correction's first interval, whose mean shows no need."""
     if not any(cut_sites):
         return plan
-    is_cut = _expand_cuts(plan).copy()
+    is_cut = expand_cuts(plan).copy()
     for market, sites in enumerate(cut_sites):
         is_cut[list(sites), market, 0] = True
     return structs.replace(plan, is_cut=is_cut)
 
 
-def _expand_cuts(plan: Plan) -> Mask:
+def expand_cuts(plan: Plan) -> Mask:
     return np.zeros(plan.power_w.shape, np.bool_) if plan.is_cut is None else plan.is_cut
 
 
@@ -134,7 +129,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         (feeder, merge_columns(old_premiums.get(feeder, zeros), new_premiums.get(feeder, zeros)))
         for feeder in sorted(old_premiums.keys() | new_premiums.keys())
     )
-    is_cut = merge_columns(_expand_cuts(old), _expand_cuts(new))
+    is_cut = merge_columns(expand_cuts(old), expand_cuts(new))
     return structs.replace(
         new,
         first_interval=first_interval,
@@ -147,67 +142,9 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
     )
 
 
-def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule, Document]:
-    totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites, topology.members.final_intervals)
-    cut_sites = [] if plan.is_cut is None else np.flatnonzero(plan.is_cut.any((1, 2))).tolist()
-    first_cut_sites = tuple(cut_sites[:MAX_NAMED_HELD_SITE_COUNT])
-    totals = structs.replace(totals, cut_site_count=len(cut_sites), first_cut_sites=first_cut_sites)
-    summary = ScheduleSummary(
-        plan.solve,
-        plan.first_interval,
-        encode_vector64(plan.prices),
-        encode_power_vector(plan.shift_w),
-        totals,
-        tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
-        plan.margins,
-        plan.amended_interval,
-    )
-    site_count, premiums = len(plan.rounds), dict(summary.premiums)
-    # The last is for the sites without a feeder.
-    feeder_premiums = Encoded.from_values(map(premiums.get, range(len(topology.feeder_sites) + 1)))
-    cells = (pack_indexes(np.flatnonzero(_expand_cuts(plan)[site]).tolist()) for site in cut_sites)
-    cut_indexes = np.zeros(site_count, np.int64)
-    cut_indexes[cut_sites] = range(1, 1 + len(cut_sites))
-    rows = join_columns(
-        Numbers(np.arange(site_count), [len(ScheduleRow.__struct_fields__)]),
-        Numbers(np.full(site_count, plan.first_interval)),
-        Numbers(plan.rounds),
-        PowerVectors(plan.power_w),
-        feeder_premiums.select(topology.meter_feeders[:site_count]),
-        Encoded.from_values(((), *cells)).select(cut_indexes),
-    )
-    document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
-    corrected_interval = None if plan.correction is None else plan.correction.interval
-    reference = ScheduleReference(plan.solve, height, document.root, None, corrected_interval)
-    return Schedule(plan, reference), document
-
-
 def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
     """time_ms is that of the block after the publishing one, whose finality a halt may have delayed."""
     binding_interval = max(schedule.plan.first_interval, time_ms // INTERVAL_MS + 1)
     if (correction := schedule.plan.correction) and time_ms < correction.deadline_ms:
         binding_interval = correction.interval
     return Schedule(schedule.plan, structs.replace(schedule.reference, binding_interval=binding_interval))
-
-
-def compute_held_vectors(
-    schedule: Schedule | None, standings: Sequence[SiteDeclarations], first_interval: int
-) -> Int64Array:
-    """Return each site's last row, extended by its fallback or, without one, by that row's daily repeat."""
-    if schedule is None:
-        power_w, covered_count = np.zeros((len(standings), *VECTOR_SHAPE), np.int64), 0
-    else:
-        elapsed_count = first_interval - schedule.plan.first_interval
-        power_w = np.roll(schedule.plan.power_w, -elapsed_count % HORIZON, axis=2)
-        covered_count = max(HORIZON - elapsed_count, 0)
-    if covered_count >= HORIZON:
-        return power_w
-    intervals = np.arange(covered_count, HORIZON) + first_interval
-    for start in range(0, len(standings), _CHUNK_SITE_COUNT):
-        chunk = enumerate(standings[start : start + _CHUNK_SITE_COUNT], start)
-        fallbacks = {site: standing.fallback for site, standing in chunk if standing.fallback}
-        vectors_w = stack_vectors([fallback.power_w for fallback in fallbacks.values()])
-        first_intervals = np.array([fallback.first_interval for fallback in fallbacks.values()], np.int64)
-        columns = (intervals - first_intervals[:, None, None]) % HORIZON
-        power_w[list(fallbacks), :, covered_count:] = np.take_along_axis(vectors_w, columns, -1)
-    return power_w

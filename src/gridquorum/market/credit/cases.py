@@ -1,20 +1,20 @@
 """Open flags, their disputes and the rulings that close them."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from typing import Any, Final
 
+import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.membership.approvals import Approvals, add_approval, is_quorum, list_supporters
+from gridquorum.market.topology.feeder_tree import get_node
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.cases import Approval, Dispute, MeterService, Ruling, Verdict
-from gridquorum.protocol.encoding import PublicKey, Record, hash_record
+from gridquorum.protocol.cases import Dispute, Ruling, Verdict
+from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Clearance, Flag, Reason
-from gridquorum.protocol.payments import PaymentBatch
 
 RULE_QUARANTINE: Final = "quarantine"
 RULE_OVERDUE_CALL: Final = "overdue_call"
-
-Approvals = dict[PublicKey, Approval]
 
 
 class Case(Record, frozen=True):
@@ -163,23 +163,6 @@ def apply_ruling(
     )
 
 
-def add_approval(
-    approvals: Approvals, signer: PublicKey, proposal: MeterService | Ruling | PaymentBatch
-) -> Approvals:
-    approval = Approval(proposal.sequence, hash_record(b"proposal", replace(proposal, sequence=0)))
-    return {**approvals, signer: approval}
-
-
-def list_supporters(approvals: Mapping[PublicKey, Approval], signer: PublicKey) -> set[PublicKey]:
-    """Return the signers whose latest proposal equals that of `signer`."""
-    digest = approvals[signer].proposal_digest
-    return {key for key, approval in approvals.items() if approval.proposal_digest == digest}
-
-
-def is_quorum(topology: Topology, signers: Collection[PublicKey]) -> bool:
-    return sum(key in signers for key in topology.validator_owner_keys) >= topology.quorum
-
-
 def _is_ruling_in_scope(topology: Topology, flag: Flag, ruling: Ruling) -> bool:
     """An inspection may find another site liable than the one that the flag names."""
     if ruling.liable_site is None:
@@ -191,7 +174,10 @@ def _is_ruling_in_scope(topology: Topology, flag: Flag, ruling: Ruling) -> bool:
     # Any site may have tampered with a check meter.
     if flag.feeder is None or ruling.verdict == Verdict.CHECK_METER_FALSE:
         return ruling.liable_site < topology.site_count
-    return ruling.liable_site in topology.feeder_sites[flag.feeder]
+    return (
+        ruling.liable_site
+        in np.flatnonzero(topology.tree.find_subtree_sites(get_node(flag.feeder)).any(1)).tolist()
+    )
 
 
 def _put_case(cases: Cases, case: Case) -> Cases:

@@ -14,6 +14,7 @@ import numpy as np
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
+from gridquorum.market.topology.feeder_tree import get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
@@ -122,8 +123,7 @@ def list_liabilities(
         # A store's losses must not count for a remainder that would have failed no solve.
         is_moving = np.isin(np.arange(len(liable_w)), claim.moving_sites) & (imbalance_w > tolerance_w)
         liable_w = np.where(is_false, liable_w, withdrawn_w * is_moving)
-    if claim.feeder is not None:
-        liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
+    liable_w *= topology.tree.find_subtree_sites(get_node(claim.feeder))[: len(liable_w), claim.market]
     excess_w = max(imbalance_w - tolerance_w, 1)
     if liable_w.sum() < excess_w:
         return []

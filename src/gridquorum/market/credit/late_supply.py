@@ -7,8 +7,7 @@ deviation back is no withdrawal of supply.
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.balancing.corrected_rows import RESPONSE_MS
-from gridquorum.market.core.schedule import Correction
+from gridquorum.market.core.schedule import RESPONSE_MS, Correction
 from gridquorum.market.credit.ranges import Credit
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 

@@ -1,4 +1,4 @@
-"""Turns the findings of a measured interval into cases."""
+"""Turns forged readings, and the findings of a measured interval, into cases."""
 
 from collections.abc import Sequence
 from functools import reduce
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.credit.cases import Cases
+from gridquorum.market.metering.admission import UnknownReading
 from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
@@ -20,8 +21,10 @@ from gridquorum.market.reconciliation.gap_checks import (
 )
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
+RULE_FORGERY: Final = "meter_forgery"
 RULE_SILENT_METER: Final = "meter_silent"
 SUSPENDED_NUMBER: Final = "is_suspended"
 MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
@@ -37,6 +40,18 @@ def record_findings(
 ) -> Cases:
     """`uncovered_ms` is by meter: the time of the interval that its readings do not cover."""
     return reduce(_record_gap, findings, _flag_silent_meters(topology, cases, metering, uncovered_ms, height))
+
+
+def flag_forgeries(
+    topology: Topology, cases: Cases, readings: Sequence[UnknownReading], time_ms: int, height: int
+) -> Cases:
+    """Flag the sites whose own keys have signed fresh `readings`. Anyone can replay an old forgery."""
+    for index, key, reading_ms in readings:
+        site = topology.site_by_key.get(key)
+        if site is not None and cases.cleared_ms.get(site, 0) < reading_ms <= time_ms + MAX_CLOCK_SKEW_MS:
+            forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
+            cases = case_rules.open_case(cases, create_meter_flag(topology, site, forgery, height))
+    return cases
 
 
 def _flag_silent_meters(

@@ -55,6 +55,7 @@ from gridquorum.market.core.arrays import (
     clip_values,
 )
 from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.schedule import Premiums
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import Logarithms, Weights
@@ -62,7 +63,6 @@ from gridquorum.market.exchange.zones import (
     MAX_IMBALANCE_W,
     ArrayT,
     Congestion,
-    Premiums,
     Zones,
     find_congestion,
     multiply_by_total_steps,

@@ -15,12 +15,11 @@ from numpy.typing import NDArray
 
 from gridquorum.kernels import kernel
 from gridquorum.market.core.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
+from gridquorum.market.core.schedule import Premiums
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
 
-UNLIMITED_W: Final = 1 << 60
-# A solve aims this share of a limit below it, so that it can end without an overload.
-LIMIT_SLACK_DIVISOR: Final = 2000
 # A retry divides that slack by this where it has set the price.
 SLACK_REDUCTION_DIVISOR: Final = 8
 # It aims at least this far below. The rounding of the rows may pass a smaller limit, such as 0, by the rest.
@@ -29,8 +28,6 @@ MAX_CLEARING_ITERATION_COUNT: Final = 16
 MAX_IMBALANCE_W: Final = 1 << 37
 
 ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
-# By feeder, for those whose prices differ from the district's: the difference.
-Premiums = tuple[tuple[int, Int64Array], ...]
 
 
 class Zones(Struct, frozen=True):

@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.metering import estimates as estimate_rules
 from gridquorum.market.metering.estimates import Corrections, Feeders
 from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, MIN_OUTAGE_MS, find_long_spans
@@ -23,7 +23,6 @@ from gridquorum.market.metering.usage import (
     cut_spans,
     get_net_wh,
     merge_spans,
-    sum_rows,
 )
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH, Int64Array
 
@@ -32,7 +31,7 @@ DEPARTED_BACKLOG_INTERVAL_COUNT: Final = HORIZON
 NO_FEEDERS: Final = Feeders(np.full(1, -1), 0)
 
 
-class Deliveries(NamedTuple):
+class IntervalEnergy(NamedTuple):
     """One interval's energy, by meter and then by market."""
 
     interval: int
@@ -73,7 +72,7 @@ def settle_usage(
     scheduled_w: Int64Array,
     departed_counts: Int64Array,
     feeders: Feeders = NO_FEEDERS,
-) -> tuple[Usage, Deliveries]:
+) -> tuple[Usage, IntervalEnergy]:
     """Take the oldest unsettled interval out of `usage`. `scheduled_w` is by site.
 
     `departed_counts` is by meter: for how many intervals, including this one, it has delivered exactly 0.
@@ -141,7 +140,7 @@ def settle_usage(
     is_derived = ~is_site & (uncovered_ms > 0)
     is_outage = find_long_spans(spans) | (spans[:, IS_OUTAGE] > 0)
     is_outage |= (spans[:, START_MS] < start_ms - MIN_OUTAGE_MS) & (spans[:, END_MS] > start_ms)
-    deliveries = Deliveries(
+    deliveries = IntervalEnergy(
         interval=interval,
         net_wh=net_wh,
         gross_wh=np.abs(steps_wh[:, ::2]) + np.abs(steps_wh[:, 1::2]) + np.abs(estimated_wh),

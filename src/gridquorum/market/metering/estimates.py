@@ -12,17 +12,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS, divide_steps, find_long_spans
-from gridquorum.market.metering.usage import (
-    END_MS,
-    METER,
-    START_MS,
-    cut_spans,
-    get_net_wh,
-    scale_rows,
-    sum_rows,
-)
+from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, scale_rows
 from gridquorum.protocol.units import (
     DAY_MS,
     ELECTRICITY,

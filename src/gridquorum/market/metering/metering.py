@@ -1,25 +1,24 @@
 """The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
-from collections.abc import Collection
 from functools import cached_property
-from typing import Annotated, Final, NamedTuple
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.balancing import drift as drift_rules
-from gridquorum.market.balancing.drift import Drift, Positions, ScheduledInterval
-from gridquorum.market.balancing.span_shifts import SpanShifts, compute_span_shifts
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.columns import BY_METER
-from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
+from gridquorum.market.core.columns import BY_METER, Axis, add_rows
+from gridquorum.market.core.scheduled_interval import ScheduledInterval
+from gridquorum.market.membership.approvals import Approvals
+from gridquorum.market.metering.deliveries import IntervalEnergy, create_usage, settle_usage
 from gridquorum.market.metering.estimates import IS_DRIFT_COUNTED, DistrictMeters, Feeders, find_newest_rows
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.meter_table import (
     BASE,
     IS_SUSPENDED,
     LAST_TIME_MS,
+    METERING_START_MS,
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
     RATINGS_W,
@@ -34,9 +33,6 @@ from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expi
 from gridquorum.market.metering.spike_transfers import SpikeTransfers, add_transfers, settle_transfers
 from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
 from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, METER, START_MS, Usage, add_spans
-from gridquorum.market.reconciliation import gap_checks
-from gridquorum.market.reconciliation.gap_checks import Finding, GapChecks
-from gridquorum.market.topology.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
@@ -57,9 +53,6 @@ class Metering(Record, frozen=True, dict=True):
     # By meter, with the columns of `meter_table.py`.
     table: Annotated[Int64Array, BY_METER]
     usage: Usage
-    drift: Drift
-    gap_checks: GapChecks
-    flow_errors_w: FlowErrors
     # The sum of the meters' service counts.
     service_count: int = 0
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
@@ -68,18 +61,13 @@ class Metering(Record, frozen=True, dict=True):
     holds: Holds = field(default_factory=dict)
     uninstalled_meters: UninstalledMeters = field(default_factory=UninstalledMeters)
     transfers: SpikeTransfers = field(default_factory=SpikeTransfers)
+    # By meter number: the service records that have not taken effect.
+    services: dict[int, Approvals] = field(default_factory=dict)
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
         """By meter: the time of its latest reading."""
         return np.where(self.table[:, IS_SUSPENDED], NEVER_MS, self.table[:, LAST_TIME_MS])
-
-
-class MeasuredInterval(NamedTuple):
-    deliveries: Deliveries
-    findings: list[Finding]
-    # Their unexplained energy may still be corrected, or lead to a finding. None stands for the district.
-    undecided_feeders: set[int | None]
 
 
 def create_metering(topology: Topology) -> Metering:
@@ -89,9 +77,6 @@ def create_metering(topology: Topology) -> Metering:
         {card.key: index for index, card in enumerate(cards)},
         create_rows(meters),
         create_usage(len(cards), interval),
-        drift_rules.create_drift(topology.site_count),
-        gap_checks.create_gap_checks(topology),
-        create_flow_errors(topology),
     )
 
 
@@ -101,14 +86,11 @@ def apply_readings(
     entries: EntryTable,
     readings: ReadingColumns,
     meters: Int64Array,
-    positions: Positions,
-    unsettled_interval: int,
-    flagged_sites: Collection[int],
     time_ms: int,
     height: int,
-) -> tuple[Metering, list[Rejection], list[Flag]]:
-    """Apply the `readings` among a block's `entries`, which the keys of `meters` have signed."""
-    table, drift, usage = metering.table.copy(), metering.drift, metering.usage
+) -> tuple[Metering, list[Rejection], list[Flag], Int64Array]:
+    """Apply the `readings` among `entries`, which `meters` have signed. The last result has their spans."""
+    table, usage = metering.table.copy(), metering.usage
     verdicts = judge_readings(table, meters, readings, time_ms, height, topology.genesis.first_interval)
     reasons, spans, violations = verdicts.reasons, verdicts.spans, verdicts.violations
     rejections = _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][meters])
@@ -117,34 +99,14 @@ def apply_readings(
         metering.holds, verdicts.advances, held_meters, lambda meter: metering.meters[meter].card.key
     )
     usage = add_spans(usage, billed_spans)
-    if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
-        shifts_wh = divide_long_spans(topology, metering, member_spans, positions, unsettled_interval)
-        drift = drift_rules.count_drift(
-            topology, drift, table, member_spans, shifts_wh, positions, flagged_sites, time_ms
-        )
     # A meter's first accepted reading gives it a base.
     rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
     installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
     transfers = add_transfers(metering.transfers, verdicts.advances, topology.site_count)
-    metering = replace(
-        metering, meters=installed, table=table, usage=usage, drift=drift, holds=holds, transfers=transfers
-    )
-    return metering, rejections, flags
-
-
-def divide_long_spans(
-    topology: Topology, metering: Metering, spans: Int64Array, positions: Positions, unsettled_interval: int
-) -> SpanShifts:
-    """Divide the long ones of the unbilled `spans` as the bills will, if `positions` do not change."""
-
-    def get_rows_w(interval: int) -> Int64Array | None:
-        if interval not in positions:
-            return None
-        return gap_checks.compute_feeder_flows(topology, positions[interval].power_w.astype(np.int64))
-
-    return compute_span_shifts(spans, metering.usage.estimates, unsettled_interval, get_rows_w)
+    metering = replace(metering, meters=installed, table=table, usage=usage, holds=holds, transfers=transfers)
+    return metering, rejections, flags, spans
 
 
 def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> bool:
@@ -189,7 +151,7 @@ def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
 
 
 def apply_service(
-    topology: Topology, metering: Metering, index: int, service: MeterService, time_ms: int, height: int
+    metering: Metering, index: int, service: MeterService, time_ms: int, height: int
 ) -> Metering:
     """Forget the base and the chain, but no verdict. The time between the two bases stays estimated."""
     old, table = metering.meters[index], metering.table.copy()
@@ -211,7 +173,6 @@ def apply_service(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,
         usage=replace(metering.usage, silent_counts=silent_counts),
-        gap_checks=gap_checks.record_service(topology, metering.gap_checks, index),
         service_count=metering.service_count + 1,
         retired_meters=retire_meter(
             metering.retired_meters, old.card.key, metering.table[index], service, time_ms
@@ -225,6 +186,25 @@ def replace_meters(metering: Metering, meters: tuple[Meter, ...]) -> Metering:
     return replace(metering, meters=meters, meter_by_key=meter_by_key)
 
 
+def insert_meter(
+    topology: Topology, metering: Metering, index: int, start_ms: int, unsettled_interval: int
+) -> Metering:
+    """Check meters follow the sites' meters, so a new site's meter moves theirs."""
+    meter, metering = Meter(topology.meter_cards[index]), add_rows(metering, Axis.METER, index)
+    # Both arrays are new.
+    metering.table[index] = create_rows((meter,), start_ms)
+    metering.table[index, METERING_START_MS] = start_ms
+    metering.table[index, NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
+    metering.usage.covered_until_ms[index] = unsettled_interval * INTERVAL_MS
+    estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))
+    holds = {key: replace(hold, spans=hold.spans.copy()) for key, hold in metering.holds.items()}
+    for rows in (estimates, *batches, *(hold.spans for hold in holds.values())):
+        rows[:, METER] += rows[:, METER] >= index
+    metering = replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index:]))
+    usage = replace(metering.usage, span_batches=tuple(batches), estimates=estimates)
+    return replace(metering, holds=holds, usage=usage)
+
+
 def has_all_readings(topology: Topology, metering: Metering, interval: int) -> bool:
     end_ms = (interval + 1) * INTERVAL_MS
     is_awaited = metering.reported_until_ms < end_ms
@@ -236,14 +216,22 @@ def has_all_readings(topology: Topology, metering: Metering, interval: int) -> b
     return len(awaited) <= len(departed_sites) and departed_sites.issuperset(awaited.tolist())
 
 
+def get_metered_rows_w(topology: Topology, position: ScheduledInterval, interval: int) -> Int64Array:
+    """A correction may trade to a successor the energy that the former grid connection's meter measures."""
+    rows_w = position.power_w.astype(np.int64)
+    for site, first_interval in topology.members.takeover_intervals.items():
+        rows_w[site] *= interval >= first_interval
+    return rows_w
+
+
 def measure_interval(
-    topology: Topology, metering: Metering, interval: int, position: ScheduledInterval, height: int
-) -> tuple[Metering, MeasuredInterval]:
-    """Take the oldest unsettled interval's energy from the meters, and check it."""
+    topology: Topology, metering: Metering, interval: int, rows_w: Int64Array
+) -> tuple[Metering, IntervalEnergy]:
+    """Take the oldest unsettled interval's energy from the meters. `rows_w` is from `get_metered_rows_w`."""
     departed_counts, site_count = np.zeros(len(metering.meters), np.int64), topology.site_count
     for site in topology.get_departed_sites(interval):
         departed_counts[site] = 1 + interval - topology.members.unmetered_intervals[site]
-    power_w, site_feeders = position.power_w.astype(np.int64), topology.meter_feeders[:site_count]
+    site_feeders = topology.meter_feeders[:site_count]
     district = DistrictMeters(
         topology.district_meters,
         topology.grid_sites,
@@ -255,39 +243,26 @@ def measure_interval(
         topology.parameters.meter_tolerance_ppm,
         district,
     )
-    # A correction may trade to a successor the energy that the former grid connection's meter still measures.
-    for site, first_interval in topology.members.takeover_intervals.items():
-        power_w[site] *= interval >= first_interval
     holds, spans = expire_holds(metering.holds, interval, {*metering.meter_by_key, *metering.retired_meters})
     usage, deliveries = settle_usage(
-        add_spans(metering.usage, spans), interval, power_w, departed_counts, feeders
+        add_spans(metering.usage, spans), interval, rows_w, departed_counts, feeders
     )
     if departed_counts.any():
         metering = replace(metering, table=metering.table.copy())
         metering.table[(departed_counts > 0) & ~deliveries.is_awaited, IS_SUSPENDED] = True
-    scheduled_w = gap_checks.compute_feeder_flows(topology, power_w)
-    checks, findings, undecided_feeders = gap_checks.check_gaps(
-        topology, metering.gap_checks, deliveries, scheduled_w, metering.table, height
-    )
-    errors_w = metering.flow_errors_w
-    if any(position.draw_w):  # An interval without a plan has no forecast.
-        errors_w = record_flow_errors(topology, errors_w, scheduled_w[: topology.site_count], deliveries)
     metering = replace(
         metering,
         usage=_mark_counted_estimates(usage, metering.table, interval),
-        drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         holds=holds,
-        gap_checks=checks,
-        flow_errors_w=errors_w,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),
         retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
-    return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
+    return metering, deliveries
 
 
 def apply_transfers(
-    topology: Topology, metering: Metering, deliveries: Deliveries
-) -> tuple[Metering, Deliveries]:
+    topology: Topology, metering: Metering, deliveries: IntervalEnergy
+) -> tuple[Metering, IntervalEnergy]:
     """Return the energy to bill. `metering` and `deliveries` are results of `measure_interval`."""
     site_table, unmetered_intervals = (
         metering.table[: topology.site_count],

@@ -13,7 +13,7 @@ from msgspec import field
 
 from gridquorum.market.metering import estimates as estimate_rules
 from gridquorum.market.metering.advances import CLOCK_HOLD, HOLD, MATCH
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.estimates import (
     DEVIATION_QWH,
     ESTIMATE_COLUMN_COUNT,
@@ -80,10 +80,10 @@ def add_transfers(old: SpikeTransfers, advances: Int64Array, site_count: int) ->
 def settle_transfers(
     old: SpikeTransfers,
     estimates: Int64Array,
-    deliveries: Deliveries,
+    deliveries: IntervalEnergy,
     site_table: Int64Array,
     unmetered_intervals: Mapping[int, int],
-) -> tuple[SpikeTransfers, Int64Array, Deliveries]:
+) -> tuple[SpikeTransfers, Int64Array, IntervalEnergy]:
     """Return `estimates` and `deliveries`, which `settle_usage` has made, with the transfers that are due.
 
     The caller records the bills' terms in the result's rows of this interval.
@@ -144,7 +144,7 @@ def _find_row(rows: Int64Array, site: int, interval: int) -> int:
     return int(is_found.argmax()) if is_found.any() else _NO_ROW
 
 
-def _select_terms(old_rows: Int64Array, deliveries: Deliveries, site_table: Int64Array) -> Int64Array:
+def _select_terms(old_rows: Int64Array, deliveries: IntervalEnergy, site_table: Int64Array) -> Int64Array:
     """Return those of `old_rows`, and of the intervals that `deliveries` has covered, that have a spike."""
     interval, spike_keys = deliveries.interval, _list_spike_keys(site_table)
     sites = np.flatnonzero(deliveries.uncovered_ms[: len(site_table)] == 0)

@@ -62,13 +62,6 @@ def get_net_wh(steps_wh: Int64Array) -> Int64Array:
     return steps_wh[:, ::2] - steps_wh[:, 1::2]
 
 
-def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Array:
-    """Return the sum of the rows of `values` that have each index."""
-    sums = np.zeros((row_count, *values.shape[1:]), np.int64)
-    np.add.at(sums, indexes, values)
-    return sums
-
-
 def merge_spans(batches: tuple[Int64Array, ...]) -> Int64Array:
     """Join a meter's adjacent spans within one interval, so that the rate of readings costs no memory."""
     spans = np.concatenate((NO_SPANS, *batches))

@@ -58,6 +58,12 @@ def copy_record(old: Layout, new_type: Callable[..., T], /, **overrides: Any) ->
     )
 
 
+def copy_fields(old: Layout, new_type: Any, *names: str) -> Fields:
+    """Return as overrides the fields of `old` that have moved to `new_type`, which copies another record."""
+    old_hints, new_hints = get_type_hints(type(old)), get_type_hints(new_type)
+    return {name: _create_converter(old_hints[name], new_hints[name])(getattr(old, name)) for name in names}
+
+
 @cache
 def _create_field_converters(
     old_type: Any, new_type: Any, overridden: frozenset[str]

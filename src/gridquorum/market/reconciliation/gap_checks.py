@@ -12,15 +12,15 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.metering.deliveries import DEPARTED_BACKLOG_INTERVAL_COUNT, Deliveries
+from gridquorum.market.metering.deliveries import DEPARTED_BACKLOG_INTERVAL_COUNT, IntervalEnergy
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, IS_SUSPENDED
 from gridquorum.market.metering.register_checks import compute_rounding_wh, get_rating_w
-from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.reconciliation import gaps, suspects
 from gridquorum.market.reconciliation.deferred_gaps import Deferrals, defer_gaps
 from gridquorum.market.reconciliation.gap_spikes import GapSpikes
 from gridquorum.market.reconciliation.gaps import SIGNS, Balances, Monitor, Result, Sample
 from gridquorum.market.reconciliation.suspects import Evidence
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Clearance, Flag
@@ -65,7 +65,7 @@ class Finding(NamedTuple):
 
 
 def create_gap_checks(topology: Topology) -> GapChecks:
-    shapes = [(len(topology.meter_cards), count) for count in (1 + len(topology.feeder_sites), 1)]
+    shapes = [(len(topology.meter_cards), count) for count in (topology.tree.node_count, 1)]
     feeders, district = (gaps.create_monitor(*shape) for shape in shapes)
     feeder_evidence, district_evidence = (suspects.create_evidence(*shape) for shape in shapes)
     return GapChecks(feeders, district, feeder_evidence, district_evidence)
@@ -74,7 +74,7 @@ def create_gap_checks(topology: Topology) -> GapChecks:
 def check_gaps(
     topology: Topology,
     checks: GapChecks,
-    deliveries: Deliveries,
+    deliveries: IntervalEnergy,
     scheduled_w: Int64Array,
     meter_table: Int64Array,
     height: int,
@@ -133,7 +133,7 @@ def check_gaps(
 
 
 def bound_import_wh(
-    topology: Topology, deliveries: Deliveries, meter_table: Int64Array, grid_site: int
+    topology: Topology, deliveries: IntervalEnergy, meter_table: Int64Array, grid_site: int
 ) -> tuple[int, int]:
     """Return the most that the other meters can have drawn from `grid_site`, and honest meters' error."""
     # The reading after a refused one may take back an earlier interval's high value, which lowers `net_wh`.
@@ -185,14 +185,7 @@ def _create_feeder_balances(topology: Topology) -> Balances:
     indexes = 1 + topology.meter_feeders
     signs = np.where(np.arange(len(indexes)) < topology.site_count, -1, 1) * (indexes > 0)
     losses_ppm = topology.parameters.feeder_loss_ppm * (signs < 0)
-    return Balances(1 + len(topology.feeder_sites), indexes, signs[:, None], losses_ppm[:, None])
-
-
-def compute_feeder_flows(topology: Topology, site_values: Int64Array) -> Int64Array:
-    """Extend powers or energies by site with those through the check meters, with the expected losses."""
-    through = site_values + np.abs(site_values) * topology.parameters.feeder_loss_ppm // PPM
-    feeders = sum_rows(through, 1 + topology.meter_feeders[: len(through)], 1 + len(topology.feeder_sites))
-    return np.vstack((site_values, feeders[1:]))
+    return Balances(topology.tree.node_count, indexes, signs[:, None], losses_ppm[:, None])
 
 
 def _create_district_balance(topology: Topology) -> Balances:
@@ -203,7 +196,7 @@ def _create_district_balance(topology: Topology) -> Balances:
 
 
 def _compute_slack_wh(
-    topology: Topology, feeders: Balances, deliveries: Deliveries, meter_table: Int64Array
+    topology: Topology, feeders: Balances, deliveries: IntervalEnergy, meter_table: Int64Array
 ) -> Int64Array:
     """Return how far above and how far below its estimate each meter's energy can be, by its connection."""
     limits_w = np.stack(
@@ -224,7 +217,7 @@ def _compute_slack_wh(
 def _narrow_check_meter_slack(
     topology: Topology,
     feeders: Balances,
-    deliveries: Deliveries,
+    deliveries: IntervalEnergy,
     slack_wh: Int64Array,
     rounding_wh: Int64Array,
 ) -> Int64Array:
@@ -240,7 +233,7 @@ def _narrow_check_meter_slack(
 
 
 def _list_findings(
-    topology: Topology, evidence: Evidence, result: Result, deliveries: Deliveries, height: int
+    topology: Topology, evidence: Evidence, result: Result, deliveries: IntervalEnergy, height: int
 ) -> Iterator[Finding]:
     headroom_wh = topology.connections_w[..., 1] // QWH_PER_WH - deliveries.net_wh[: topology.site_count]
     is_present = ~np.isin(

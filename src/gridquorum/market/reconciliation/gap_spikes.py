@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.meter_table import (
     RISES_WH,
     SPIKE_SLOT_COUNT,
@@ -25,7 +25,7 @@ class GapSpikes(NamedTuple):
 
     topology: Topology
     meter_table: Int64Array
-    deliveries: Deliveries
+    deliveries: IntervalEnergy
     feeders: Result
     district: Result
 

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
@@ -70,7 +70,7 @@ class Balances(NamedTuple):
 class Sample(NamedTuple):
     """One interval, by meter."""
 
-    deliveries: Deliveries
+    deliveries: IntervalEnergy
     scheduled_wh: Int64Array
     # How far above and how far below its estimate the true energy can be.
     slack_wh: Int64Array

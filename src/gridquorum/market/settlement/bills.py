@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_FEEDER, BY_SITE, Axis, Column
+from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.cases import (
     Cases,
     compute_suspect_hold,
@@ -23,7 +24,7 @@ from gridquorum.market.credit.cases import (
     list_flags,
 )
 from gridquorum.market.metering import estimates
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.usage import Usage
 from gridquorum.market.settlement.amounts import (
     compute_rate,
@@ -107,7 +108,7 @@ class Funds(Record, frozen=True):
 
 def create_funds(topology: Topology) -> Funds:
     zeros = np.zeros(topology.site_count, np.int64)
-    feeder_zeros = np.zeros(len(topology.feeder_sites), np.int64)
+    feeder_zeros = np.zeros(topology.tree.feeder_count, np.int64)
     return Funds(zeros, feeder_zeros, zeros, zeros, zeros, np.zeros((topology.site_count, 2), np.int64))
 
 
@@ -128,9 +129,7 @@ def create_terms(
     return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound, is_cut)
 
 
-def compute_energy_lines(
-    position: Position, terms: Terms, deliveries: Deliveries
-) -> dict[LineKey, Int64Array]:
+def compute_energy_lines(position: Position, terms: Terms, deliveries: IntervalEnergy) -> list[Posting]:
     """Return the lines that follow from a site's own trades and meter."""
     traded_micros, corrections = position.traded_micros, deliveries.corrections
     costs = compute_deviation_costs(QWH_PER_WH * deliveries.net_wh - terms.row_w, terms)
@@ -147,11 +146,11 @@ def compute_energy_lines(
         LineKind.MISSED_ROW: costs.missed_row_micros,
     }
     sites = slice(len(traded_micros))
-    return {
-        (kind, market): item[sites, market]
+    return [
+        Posting(kind, market, item[sites, market])
         for market in range(MARKET_COUNT)
         for kind, item in amounts.items()
-    }
+    ]
 
 
 def compute_weights(gross_wh: Int64Array, market: int | None) -> Int64Array:
@@ -168,12 +167,12 @@ class Draft:
         funds: Funds,
         interval: int,
         position: Position,
-        deliveries: Deliveries,
+        deliveries: IntervalEnergy,
         reference_prices: Sequence[int],
     ) -> None:
         self._topology, self._funds = topology, funds
         self._position, self._deliveries = position, deliveries
-        site_count, feeder_count = topology.site_count, len(topology.feeder_sites)
+        site_count, feeder_count = topology.site_count, topology.tree.feeder_count
         self._gross_wh, self._metered_w = deliveries.gross_wh[:site_count], QWH_PER_WH * deliveries.net_wh
         self._is_present = ~_create_mask(site_count, topology.get_departed_sites(interval))
         self._is_member = ~_create_mask(site_count, topology.grid_sites)
@@ -192,10 +191,14 @@ class Draft:
         )
         adder = topology.parameters.deviation_adder_micros_per_kwh
         # The last, lowest and highest billed prices by site; and the last ones by check meter.
-        meter_prices = position.spread_prices(topology.meter_feeders)
+        meter_prices = np.hstack(
+            (position.spread_prices(topology.tree), position.get_node_prices(topology.tree)[:, 1:])
+        )
         self.prices, self._feeder_prices = meter_prices[:, :site_count], meter_prices[0, site_count:]
         self._terms = create_terms(position, meter_prices[0], has_row, adder, reference_prices)
-        self._lines = compute_energy_lines(position, self._terms, deliveries)
+        self._lines: dict[LineKey, Int64Array] = {}
+        for posting in compute_energy_lines(position, self._terms, deliveries):
+            self.post(posting)
         # By meter: the columns SILENT_PREMIUM and GAP_PREMIUM of this interval's estimates.
         self._estimate_premiums = np.zeros((2, len(meter_prices[0])), np.int64)
         self._corrected_rents = compute_corrected_rents(deliveries.corrections, site_count)
@@ -207,13 +210,14 @@ class Draft:
         # The sites whose energy no meter confirms. `bill_gaps` adds those that may have invented some.
         self.is_unverified = deliveries.is_estimated[:site_count] & self._is_member
 
-    def add_line(self, kind: LineKind, market: int | None, amounts: Int64Array) -> None:
-        self._lines[kind, market] = self._lines.get((kind, market), 0) + amounts
+    def post(self, posting: Posting) -> None:
+        key = posting.kind, posting.market
+        self._lines[key] = self._lines.get(key, 0) + posting.amounts_micros
 
     def add_charges(self, kind: LineKind, amount_by_site: Mapping[int, int]) -> None:
         amounts = np.zeros(self._topology.site_count, np.int64)
         amounts[list(amount_by_site)] = list(amount_by_site.values())
-        self.add_line(kind, None, amounts)
+        self.post(Posting(kind, None, amounts))
 
     def sum_lines(self, *kinds: LineKind) -> Int64Array:
         """Without `kinds`, sum all lines."""
@@ -230,7 +234,7 @@ class Draft:
         # rent, or a false tariff could draw on the members.
         deficits, missed = (-rents).clip(0), sum_amounts(self._lines[LineKind.MISSED_ROW, ELECTRICITY])
         refunds = scale_amounts(deficits, missed, sum_amounts(deficits))
-        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds + self._corrected_rents)
+        self.post(Posting(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds + self._corrected_rents))
         self._rent += sum_amounts(rents.clip(0) + self._corrected_rents)
         return np.asarray(deficits - refunds)
 
@@ -240,7 +244,7 @@ class Draft:
         charges = scale_amounts(premiums, sum_amounts(deficits), sum_amounts(premiums))
         if charges.any():
             refunds = split_amount(sum_amounts(charges), deficits)
-            self.add_line(LineKind.FEEDER_SHORTFALL, ELECTRICITY, charges - refunds)
+            self.post(Posting(LineKind.FEEDER_SHORTFALL, ELECTRICITY, charges - refunds))
 
     def collect_feeder_rent(self) -> None:
         """Move to the rent account what the sites pay beyond the district's prices.
@@ -262,7 +266,7 @@ class Draft:
                 charges[sites] = scale_amounts(gains[sites], shortfall, sum_amounts(gains[sites]))
             self.feeder_rent_micros += max(rent, 0)
             self._feeder_surplus += rent + sum_amounts(charges[sites])
-        self.add_line(LineKind.FEEDER_SHORTFALL, None, charges)
+        self.post(Posting(LineKind.FEEDER_SHORTFALL, None, charges))
         self._rent += self.feeder_rent_micros
 
     def compute_rent_transfers(
@@ -303,8 +307,8 @@ class Draft:
         )
         rent_rate = compute_rate(min(undue_rent - self._rent, 0), weight_qwh)
         refunds = compute_values(self.weights_qwh, rent_rate)
-        self.add_line(LineKind.BALANCING, None, compute_values(self.weights_qwh, balancing_rate))
-        self.add_line(LineKind.RENT, None, refunds)
+        self.post(Posting(LineKind.BALANCING, None, compute_values(self.weights_qwh, balancing_rate)))
+        self.post(Posting(LineKind.RENT, None, refunds))
         self._rent += sum_amounts(refunds)
         return balancing_rate, rent_rate
 
@@ -441,7 +445,7 @@ class Draft:
         is_flagged = _create_mask(len(disputed), get_flagged_sites(replace(cases, open_cases=open_cases)))
         amounts = disputed - self._held
         amounts = np.where(is_flagged, np.maximum(amounts, -self.sum_lines()).clip(0), amounts)
-        self.add_line(LineKind.HELD, None, amounts)
+        self.post(Posting(LineKind.HELD, None, amounts))
         self._held = self._held + amounts
 
     def find_released_sites(self, cases: Cases, required_micros: Int64Array) -> Mask:
@@ -511,7 +515,7 @@ class Draft:
         """Charge a dismissed gap by the energy of its time, as far as silent sites have not paid it."""
         has_no_feeder = self._feeders == len(self._unexplained)
         amount -= sum_amounts(self.sum_lines(LineKind.SILENT_PREMIUM) * has_no_feeder)
-        self.add_line(LineKind.BALANCING, ELECTRICITY, split_amount(amount, weights_qwh))
+        self.post(Posting(LineKind.BALANCING, ELECTRICITY, split_amount(amount, weights_qwh)))
         self._is_dismissed = False
 
     def _record_corrections(self, feeder_gaps: Int64Array, district_gap: int) -> None:
@@ -582,7 +586,7 @@ class Draft:
         refunds = corrections.sum_meters(values, len(self._metered_w))[:site_count]
         for site in np.flatnonzero(refunds).tolist():
             refunds[site] = min(int(refunds[site]), self._funds.paid_silent_premiums_micros.get(site, 0))
-        self.add_line(LineKind.SILENT_PREMIUM, None, -refunds)
+        self.post(Posting(LineKind.SILENT_PREMIUM, None, -refunds))
         return refunds
 
     def _sum_paid_silent_premiums(self) -> dict[int, int]:
@@ -633,7 +637,7 @@ class Draft:
         for feeder in np.unique(feeders[(values > 0) & (unpaid[feeders] > 0)]).tolist():
             rows = feeders == feeder
             charges[rows] = scale_amounts(values[rows], int(unpaid[feeder]), sum_amounts(values[rows]))
-        self.add_line(LineKind.SILENT_PREMIUM, None, charges)
+        self.post(Posting(LineKind.SILENT_PREMIUM, None, charges))
         self._silent_premiums = values * is_in_doubt[feeders]
         return self._sum_by_feeder(charges)
 
@@ -653,7 +657,7 @@ class Draft:
     def _share_by_feeder(self, market: int | None, amounts: Int64Array, weights_qwh: Int64Array) -> list[int]:
         rates = list(map(compute_rate, amounts.tolist(), self._sum_by_feeder(weights_qwh).tolist()))
         site_rates = np.array([*rates, 0], np.int64)[self._feeders]
-        self.add_line(LineKind.FEEDER_LOSS, market, compute_values(weights_qwh, site_rates))
+        self.post(Posting(LineKind.FEEDER_LOSS, market, compute_values(weights_qwh, site_rates)))
         return rates
 
     def _compute_gaps(self, values: Int64Array) -> Int64Array:

@@ -13,7 +13,7 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
-from gridquorum.market.credit.cases import Approvals, add_approval, list_supporters
+from gridquorum.market.membership.approvals import Approvals, add_approval, list_supporters
 from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.waterfall import (

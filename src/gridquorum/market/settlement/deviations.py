@@ -7,12 +7,13 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.tariffs import GridTerms
 from gridquorum.market.metering import estimates
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.usage import METER, START_MS, Usage
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import GridTerms, RentPayment, compute_rent_micros
+from gridquorum.market.settlement.rent import RentPayment, compute_rent_micros
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 
@@ -99,7 +100,7 @@ def record_rents(usage: Usage, interval: int, position: Position) -> Usage:
 def record_terms(
     usage: Usage,
     interval: int,
-    deliveries: Deliveries,
+    deliveries: IntervalEnergy,
     terms: Terms,
     district_price: int,
     silent_premiums_micros: Int64Array,

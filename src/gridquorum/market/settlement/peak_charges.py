@@ -15,12 +15,13 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import clip_magnitude
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.core.tariffs import GridTerms
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.settlement.deviations import iterate_corrected_rents
 from gridquorum.market.settlement.peak_imports import Imports, confirm_import
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import GridTerms, RentPayment
+from gridquorum.market.settlement.rent import RentPayment
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import MAX_COUNTER, Record
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
@@ -58,7 +59,7 @@ def bill_peak_charges(
     old: PeakCharges,
     imports: Imports,
     metering: Metering,
-    deliveries: Deliveries,
+    deliveries: IntervalEnergy,
     position: Position,
     rent_lines_micros: Int64Array,
 ) -> tuple[PeakCharges, Int64Array]:
@@ -102,7 +103,7 @@ def bill_peak_charges(
 
 
 def _list_rent_payments(
-    deliveries: Deliveries, position: Position, rent_lines_micros: Int64Array
+    deliveries: IntervalEnergy, position: Position, rent_lines_micros: Int64Array
 ) -> list[RentPayment]:
     """Split the RENT lines by the intervals that they pay for, oldest first."""
     payments, current_micros = list(iterate_corrected_rents(deliveries.corrections)), rent_lines_micros.copy()

@@ -10,15 +10,15 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
+from gridquorum.market.core.tariffs import GridTerms
 from gridquorum.market.metering import estimates
-from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.meter_table import GLITCH_START_MS, UNDONE_TIMES_MS, UNDONE_WH
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.register_checks import MAX_GLITCH_MS, compute_rounding_wh
 from gridquorum.market.metering.usage import METER, START_MS, Usage
 from gridquorum.market.reconciliation.gap_checks import bound_import_wh
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import GridTerms
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, QWH_PER_WH
@@ -55,7 +55,7 @@ class Imports(Record, frozen=True):
 
 
 def record_imports(
-    topology: Topology, old: Imports, metering: Metering, position: Position, deliveries: Deliveries
+    topology: Topology, old: Imports, metering: Metering, position: Position, deliveries: IntervalEnergy
 ) -> tuple[Imports, dict[int, PeakLimits]]:
     """Add the imports and the late readings of `deliveries`. Also return its interval's limits by site."""
     slacks_w, limits_by_site = _correct_slacks(topology, old.slacks_w, metering, deliveries), {}
@@ -104,7 +104,7 @@ def record_peak_limits(usage: Usage, interval: int, limits_by_site: dict[int, Pe
 
 
 def _correct_slacks(
-    topology: Topology, old_slacks_w: dict[int, int], metering: Metering, deliveries: Deliveries
+    topology: Topology, old_slacks_w: dict[int, int], metering: Metering, deliveries: IntervalEnergy
 ) -> dict[int, int]:
     """Late readings that do not show an interval's exact energy withdraw nothing."""
     slacks_w, corrections = dict(old_slacks_w), deliveries.corrections
@@ -133,7 +133,7 @@ def _find_awaited_intervals(metering: Metering, meters: list[int]) -> set[int]:
 
 
 def _iterate_imports(
-    position: Position, deliveries: Deliveries, limits_by_site: dict[int, PeakLimits]
+    position: Position, deliveries: IntervalEnergy, limits_by_site: dict[int, PeakLimits]
 ) -> Iterator[Import]:
     """Yield the import of each interval that is now wholly covered."""
     corrections = deliveries.corrections

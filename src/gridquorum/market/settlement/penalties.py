@@ -13,25 +13,16 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Plan
+from gridquorum.market.credit.credit import list_violators
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.positions import Position, find_price_zones
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.outcome import Flag, Reason
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.outcome import Flag
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 # A violation's fee is this fraction of the collateral that the site's connection requires.
 FEES_PER_DEPOSIT: Final = 256
-_VIOLATION_RULES: Final = frozenset(
-    reason.name.lower()
-    for reason in (
-        Reason.BEYOND_LIMIT,
-        Reason.MISSING_NOTICE,
-        Reason.OUT_OF_BOUNDS,
-        Reason.NON_CONVEX,
-        Reason.EQUIVOCATION,
-    )
-)
 
 
 class Penalties(Record, frozen=True):
@@ -47,10 +38,6 @@ class Penalties(Record, frozen=True):
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
     return topology.required_deposits_micros[site] // FEES_PER_DEPOSIT
-
-
-def list_violators(flags: Sequence[Flag]) -> list[int]:
-    return [flag.site for flag in flags if flag.site is not None and flag.rule in _VIOLATION_RULES]
 
 
 def charge_violations(topology: Topology, penalties: Penalties, flags: Sequence[Flag]) -> Penalties:
@@ -85,10 +72,13 @@ def charge_plan(
     for column in range(HORIZON):
         if position := positions.get(plan.first_interval + column):
             change_w[:, :, column] -= position.power_w[sites]
-    due_micros, zones = Counter(penalties.due_micros), find_price_zones(topology, plan)
+    tree, due_micros, markets = topology.tree, Counter(penalties.due_micros), np.arange(MARKET_COUNT)
+    zones, clean_zones = find_price_zones(tree, plan), tree.find_zones(list(clean_feeder_prices))
+    clean_zone_prices = np.stack((clean_prices, *clean_feeder_prices.values()))
     for site, site_change_w in zip(sites, change_w * is_traded, strict=True):
-        site_prices = clean_feeder_prices.get(int(topology.meter_feeders[site]), clean_prices)
-        discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[site]]
+        nodes = tree.site_nodes[site]
+        site_prices = clean_zone_prices[clean_zones[nodes], markets]
+        discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[nodes], markets]
         due_micros[site] += max(sum_amounts(compute_values(site_change_w, discounts)), 0)
         due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
     return Penalties(dict(due_micros), (), clean_prices, clean_feeder_prices)

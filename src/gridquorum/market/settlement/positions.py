@@ -8,22 +8,22 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
+from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.columns import PackedBySite
 from gridquorum.market.core.schedule import Plan, compute_draw_w
-from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR
-from gridquorum.market.metering.usage import sum_rows
+from gridquorum.market.core.tariffs import GridTerms, Tariffs, get_terms
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
 from gridquorum.market.settlement.rent import (
     MAX_REVISABLE_TRADE_COUNT,
     Rent,
     RentTrade,
-    Tariffs,
     compute_rent_micros,
-    get_terms,
     revise_rent,
     trade_rent,
 )
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.payments import Tariff
@@ -109,14 +109,22 @@ class Position(Record, frozen=True):
         rows = ((rent.terms, int(power_w[site])) for site, rent in self.rents.items())
         return sum(row_w for terms, row_w in rows if compute_rent_micros(terms, price, row_w))
 
-    def spread_prices(self, feeders: Int64Array) -> Int64Array:
-        """Return the last, lowest and highest billed prices, each by item of `feeders` and market."""
+    def get_grid_terms(self, site: int) -> GridTerms | None:
+        """Return the terms of the grid connection's last trade."""
+        return self.rents[site].terms if site in self.rents else None
+
+    def get_node_prices(self, tree: FeederTree) -> Int64Array:
+        """Return the last, lowest and highest billed prices, each by node and market."""
         zones: list[Position | FeederTrades] = [self, *self.feeders.values()]
         table = np.array(
             [(item.prices_micros_per_kwh, item.lowest_prices, item.highest_prices) for item in zones],
             np.int64,
         )
-        return table.transpose(1, 0, 2).take(_find_zones(feeders, list(self.feeders)), 1)
+        return table.transpose(1, 0, 2).take(tree.find_zones(list(self.feeders)), 1)
+
+    def spread_prices(self, tree: FeederTree) -> Int64Array:
+        """Like `get_node_prices`, but by site."""
+        return np.stack([tree.spread_to_sites(prices) for prices in self.get_node_prices(tree)])
 
 
 class TradingResults(NamedTuple):
@@ -134,14 +142,15 @@ def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
     return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {}, first_prices=prices)
 
 
-def compute_shadow_prices(plan: Plan) -> Int64Array:
+def compute_shadow_prices(tree: FeederTree, plan: Plan) -> Int64Array:
     """Return the district's prices, and then those of each feeder in `plan.premiums`."""
-    return convert_prices(np.stack([plan.prices, *(plan.prices + premium for _, premium in plan.premiums)]))
+    nodes = [ROOT, *(get_node(feeder) for feeder, _ in plan.premiums)]
+    return convert_prices(tree.get_node_prices(plan.prices, plan.premiums)[nodes])
 
 
-def compute_billed_prices(plan: Plan, caps: Int64Array) -> Int64Array:
+def compute_billed_prices(tree: FeederTree, plan: Plan, caps: Int64Array) -> Int64Array:
     """Like `compute_shadow_prices`. `caps` has the same shape, and 0 for none."""
-    shadow_prices = compute_shadow_prices(plan)
+    shadow_prices = compute_shadow_prices(tree, plan)
     limits = compute_price_limits(shadow_prices, caps)
     return shadow_prices.clip(-limits, limits)
 
@@ -159,16 +168,9 @@ def stack_caps(positions: Mapping[int, Position], plan: Plan) -> Int64Array:
     return caps
 
 
-def find_price_zones(topology: Topology, plan: Plan) -> Int64Array:
-    """Return each site's index into the result of `compute_billed_prices`."""
-    return _find_zones(topology.meter_feeders[: len(plan.power_w)], [feeder for feeder, _ in plan.premiums])
-
-
-def _find_zones(feeders: Int64Array, congested_feeders: list[int]) -> Int64Array:
-    """Return 1 plus the index of each feeder in `congested_feeders`, or 0. -1 stands for no feeder."""
-    zones = np.zeros(max((int(feeders.max()), *congested_feeders)) + 2, np.int64)
-    zones[congested_feeders] = np.arange(1, len(congested_feeders) + 1)
-    return zones[feeders]
+def find_price_zones(tree: FeederTree, plan: Plan) -> Int64Array:
+    """Return each node's index into the result of `compute_billed_prices`."""
+    return tree.find_zones([feeder for feeder, _ in plan.premiums])
 
 
 def trade_plan(
@@ -180,9 +182,8 @@ def trade_plan(
     tariffs: Tariffs,
 ) -> dict[int, Position]:
     """Return the positions after trading at the billed prices. Earlier intervals keep theirs."""
-    billed_prices, shadow_prices = compute_billed_prices(plan, caps), compute_shadow_prices(plan)
-    zones = find_price_zones(topology, plan)
-    congested_sites = np.flatnonzero(zones)
+    tree, zones = topology.tree, find_price_zones(topology.tree, plan)
+    billed_prices, shadow_prices = compute_billed_prices(tree, plan, caps), compute_shadow_prices(tree, plan)
     draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
     grid_w = plan.power_w[topology.grid_sites, ELECTRICITY].sum(0, np.int64).tolist()
     columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
@@ -205,9 +206,9 @@ def trade_plan(
             trade = RentTrade(plan.solve, prices[ELECTRICITY], *powers_w, 0, None)
             tariffless_trades = (*old.tariffless_trades, trade)[-MAX_REVISABLE_TRADE_COUNT:]
         change_w, feeders = power_w - old_w, {}
-        site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
+        site_prices = tree.spread_to_sites(zone_prices[zones]) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:
-            flows_w = sum_rows(change_w[congested_sites], zones[congested_sites], len(zone_prices))
+            flows_w = sum_rows(tree.sum_attached(change_w), zones, len(zone_prices))
             feeders = _trade_feeders(
                 old, plan, flows_w, zone_prices, shadow_prices[..., column], caps[..., column]
             )
@@ -320,9 +321,11 @@ def compute_open_losses(topology: Topology, positions: Sequence[Position]) -> In
     losses_micros, batch_size = np.zeros(site_count, np.int64), max(BATCH_ROW_COUNT // site_count, 1)
     for start in range(0, len(positions), batch_size):
         batch = positions[start : start + batch_size]
-        # Without a congested feeder, the prices of one site are those of all.
-        feeders = topology.meter_feeders[: site_count if any(item.feeders for item in batch) else 1]
-        prices = np.stack([position.spread_prices(feeders) for position in batch], 1)
+        # Without a congested feeder, the prices of ROOT are those of all sites.
+        if any(item.feeders for item in batch):
+            prices = np.stack([item.spread_prices(topology.tree) for item in batch], 1)
+        else:
+            prices = np.stack([item.get_node_prices(topology.tree)[:, [ROOT]] for item in batch], 1)
         losses_micros += _assess_positions(batch, prices, None, 0).undelivered_losses_micros
     return losses_micros
 

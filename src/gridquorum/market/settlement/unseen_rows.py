@@ -9,7 +9,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.state import State
+from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.protocol.units import INTERVAL_MS
 
 # Blocks may be notarized for this long after the confirming one, without making it final.
@@ -18,13 +18,13 @@ FINALITY_TIMEOUT_MS: Final = 10_000
 MIN_HALT_MS: Final = 60_000
 
 
-def waive_unseen_rows(state: State, time_ms: int) -> State:
-    """Apply the gap between the last block and one at `time_ms`."""
-    intervals = range(state.time_ms // INTERVAL_MS + 1, (time_ms - MIN_HALT_MS) // INTERVAL_MS + 1)
-    if not intervals or state.time_ms > state.confirmation_ms + FINALITY_TIMEOUT_MS:
-        return state
+def waive_unseen_rows(settlement: Settlement, confirmation_ms: int, last_ms: int, time_ms: int) -> Settlement:
+    """Apply the gap between the blocks at `last_ms` and at `time_ms`."""
+    intervals = range(last_ms // INTERVAL_MS + 1, (time_ms - MIN_HALT_MS) // INTERVAL_MS + 1)
+    if not intervals or last_ms > confirmation_ms + FINALITY_TIMEOUT_MS:
+        return settlement
     positions = {
         interval: replace(item, is_fee_waived=True) if interval in intervals else item
-        for interval, item in state.accounts.positions.items()
+        for interval, item in settlement.positions.items()
     }
-    return replace(state, accounts=replace(state.accounts, positions=positions))
+    return replace(settlement, positions=positions)

@@ -37,11 +37,10 @@ def record_withdrawals(
     ]
     if not intervals:
         return positions
-    feeders = topology.meter_feeders[: topology.site_count]
     gross_w = net_w = np.zeros_like(credit.envelope_w[..., SUPPLY])
     for interval in intervals:
         change_w = (new[interval].power_w - old[interval].power_w) * (
-            new[interval].spread_prices(feeders)[0] >= cap
+            new[interval].spread_prices(topology.tree)[0] >= cap
         )
         gross_w, net_w = gross_w + change_w.clip(0), net_w + change_w
     shown_w = _compute_shown_supply(topology, credit.envelope_w)
@@ -53,7 +52,7 @@ def record_withdrawals(
             old[interval].power_w,
             {(item.site, item.market): item for item in new[interval].withdrawals},
         )
-        old_prices, prices = (item[interval].spread_prices(feeders)[0] for item in (old, new))
+        old_prices, prices = (item[interval].spread_prices(topology.tree)[0] for item in (old, new))
         # A higher price makes no site draw more in that market, so each rise has helped to cause it.
         change_w = new[interval].power_w - old_w
         rise_w = change_w.clip(0) * find_scarce_price_rises(topology, old[interval], new[interval])
@@ -82,8 +81,7 @@ def record_withdrawals(
 
 def find_scarce_price_rises(topology: Topology, old: Position, new: Position) -> Mask:
     """Return by site and market whether the price has risen to a scarce one."""
-    feeders = topology.meter_feeders[: topology.site_count]
-    old_prices, prices = (item.spread_prices(feeders)[0] for item in (old, new))
+    old_prices, prices = (item.spread_prices(topology.tree)[0] for item in (old, new))
     cap = get_scarcity_cap(topology.members.parameters.billing)
     return np.asarray((prices > old_prices) & (prices >= cap))
 

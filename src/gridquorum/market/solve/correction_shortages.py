@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from gridquorum.market.balancing.corrections import may_retry_correction
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.solve.correction_retries import may_retry_correction
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.market.topology.topology import Topology

@@ -3,8 +3,8 @@
 import numpy as np
 
 from gridquorum.market.balancing.margins import Margins
+from gridquorum.market.core.tariffs import GridTerms, get_terms
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
-from gridquorum.market.settlement.rent import GridTerms, get_terms
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.state import State
@@ -19,7 +19,7 @@ def create_grid_offer(
 ) -> GridOffer | None:
     """Return None unless the grid connection's latest tariff is an offer."""
     site = max(state.roster.topology.grid_sites, default=-1)
-    if (tariff := state.accounts.tariffs.get(site)) is None or not tariff.is_offer:
+    if (tariff := state.settlement.tariffs.get(site)) is None or not tariff.is_offer:
         return None
     terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
     prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
@@ -51,10 +51,10 @@ def create_grid_offer(
 def _compute_paid_peaks(state: State, site: int, first_interval: int, terms: list[GridTerms]) -> Int64Array:
     """The rows before `first_interval` that are not settled yet count like metered imports."""
     month = terms[0].month_start_interval
-    peak, excess_w = state.accounts.peak_charges.peaks.get(month), 0
+    peak, excess_w = state.settlement.peak_charges.peaks.get(month), 0
     if peak is not None and peak.masked_base_peak_w == terms[0].masked_base_peak_w:
         excess_w = max(peak.excess_w, 0)
-    for interval, position in state.accounts.positions.items():
+    for interval, position in state.settlement.positions.items():
         rent = position.rents.get(site)
         if interval < first_interval and rent and rent.terms.month_start_interval == month:
             excess_w = max(excess_w, -int(position.power_w[site, ELECTRICITY]) - rent.terms.base_peak_w)

@@ -5,28 +5,21 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
+from gridquorum.market.balancing.balancing import plan_target, stack_shifts_w
 from gridquorum.market.balancing.corrections import (
     LEAD_MS,
     MIN_REMAINING_MS,
-    open_correction,
     plan_correction,
-    relax_correction,
-    reopen_limits,
 )
 from gridquorum.market.balancing.limits import list_limits
 from gridquorum.market.balancing.margins import compute_margins
 from gridquorum.market.core.arrays import Mask, stack_bounds
 from gridquorum.market.core.block import BlockInput, Findings
-from gridquorum.market.core.schedule import (
-    Correction,
-    Plan,
-    amend_plan,
-    compute_held_vectors,
-    keep_cuts,
-    publish_plan,
-)
+from gridquorum.market.core.schedule import Correction, Plan, amend_plan, keep_cuts
+from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.claims import withdraw_claim
+from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.credit.ranges import (
     BidRanges,
     clip_to_range,
@@ -37,10 +30,10 @@ from gridquorum.market.credit.ranges import (
     measure_range,
 )
 from gridquorum.market.exchange.update import WarmStart, start_exchange
-from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
+from gridquorum.market.solve.correction_retries import relax_correction, reopen_limits
 from gridquorum.market.solve.correction_shortages import describe_shortage
 from gridquorum.market.solve.drift_deadlines import DriftDeadlines, plan_drift_deadlines
 from gridquorum.market.solve.failures import (
@@ -62,6 +55,7 @@ from gridquorum.market.solve.relief_prices import limit_relief_prices, record_fi
 from gridquorum.market.solve.repaired_ranges import find_repaired_sites, project_repaired_ranges
 from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.requests import encode_terms
+from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
 from gridquorum.market.solve.shifts import (
     compute_price_thresholds,
     describe_harmful_shift,
@@ -69,7 +63,7 @@ from gridquorum.market.solve.shifts import (
     find_unfollowed_shifts,
     reduce_shift,
 )
-from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
+from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.solve.stale_grid import discard_stale_grid_bid
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.withdrawals import plan_restart
@@ -82,12 +76,13 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 SITES_PER_COLD_TIMEOUT: Final = 8000
 
 
-def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
-    """Open a solve for the intervals after the block's. The sites' vectors are to sum to shift_w."""
-    first_interval = block.time_ms // INTERVAL_MS + 1
+def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
+    if request.correction is not None:
+        return _start_correction(state, block, request)
+    trigger, first_interval, shift_w = request.trigger, request.first_interval, request.shift_w
     timeout_ms = state.roster.parameters.solve_timeout_ms
     if state.warm_start is None:
-        timeout_ms *= 1 + len(state.standings) // SITES_PER_COLD_TIMEOUT
+        timeout_ms *= 1 + len(state.membership.declarations) // SITES_PER_COLD_TIMEOUT
     task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
     if trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested:
         task = _create_repeat_task(state, block, task)
@@ -101,17 +96,15 @@ def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int6
 
 def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
     """Open a solve whose target repays the balancing account's drift."""
-    accounts, shift_w = plan_target(state.roster.topology, state.accounts, block.time_ms)
-    return start_solve(structs.replace(state, accounts=accounts), block, trigger, shift_w)
+    balancing, request = plan_target(state.balancing_input, trigger, block.time_ms)
+    return start_solve(structs.replace(state, balancing=balancing), block, request)
 
 
-def start_correction(state: State, block: BlockInput, correction: CorrectionTask) -> State:
-    """Open a solve that begins with the block's interval, and keeps the shifts in force."""
-    interval, timeout_ms = block.time_ms // INTERVAL_MS, state.roster.parameters.solve_timeout_ms
+def _start_correction(state: State, block: BlockInput, request: SolveTask) -> State:
+    interval, timeout_ms = request.first_interval, state.roster.parameters.solve_timeout_ms
     timeout_ms = min(timeout_ms, (interval + 1) * INTERVAL_MS - block.time_ms)
-    accounts, shift_w = keep_target(state.accounts, interval)
+    shift_w, correction = request.shift_w, request.correction
     deadlines_ms = block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms
-    state, correction = open_correction(structs.replace(state, accounts=accounts), correction, block.time_ms)
     # Margins that the plan in force could not keep would only cost a retry.
     task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, state.margin_cuts, correction)
     return _open_first_attempt(state, block, task)
@@ -137,7 +130,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return _end_solve(state, solve, block, findings)
     if (is_unfollowed := find_unfollowed_shifts(state.roster.topology, solve)).any():
         failure = describe_harmful_shift(solve.task, is_unfollowed)
-        _, old_shift_w = keep_target(state.accounts, solve.task.first_interval)
+        old_shift_w = stack_shifts_w(state.settlement.positions, solve.task.first_interval)
         if retry := reduce_shift(solve, failure.market, old_shift_w):
             return _restart_solve(state, solve, retry, failure, block, findings)
     return structs.replace(state, solve=solve)
@@ -169,12 +162,12 @@ def _open_solve(
     """A retry does not inherit the drift deadlines, which could end its search at once."""
     task = structs.replace(task, drift_deadlines=drift_deadlines or DriftDeadlines())
     parameters = state.roster.parameters
-    lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
-    standing_w, cases = _compute_standing_vectors(state, task), state.accounts.cases
+    lower_w, upper_w = stack_bounds([standing.bounds for standing in state.membership.declarations])
+    standing_w, cases = _compute_standing_vectors(state, task), state.credit.cases
     bounds_w = np.concatenate((-lower_w, upper_w), -1)
     # Unlike a fallback, a published row has been paid for.
     planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w
-    topology, credit = state.roster.topology, state.accounts.credit
+    topology, credit = state.roster.topology, state.credit.ranges
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
@@ -195,14 +188,18 @@ def _open_solve(
         kept_w = measure_range(standing_w) * ~task.containment.had_excess
         limits = limits.remove_excess(task.containment.is_narrowed, task.containment.has_no_margin, kept_w)
         contained_sites += task.containment.held_sites
-    errors_w = state.accounts.metering.flow_errors_w
+    errors_w = state.balancing.flow_errors_w
     margins = compute_margins(
-        topology, list_limits(state, task.first_interval), errors_w, task.shift_w, task.margin_cuts
+        topology,
+        list_limits(state.balancing_input, task.first_interval),
+        errors_w,
+        task.shift_w,
+        task.margin_cuts,
     )
     correction, warm_start = None, task.search or state.warm_start
     if task.correction is not None:
         correction, margins, first_shift_w = plan_correction(
-            state, task.correction, margins, limits, bounds_w, block.time_ms, task.deadline_ms
+            state.balancing_input, task.correction, margins, limits, bounds_w, block.time_ms, task.deadline_ms
         )
         task = structs.replace(task, shift_w=np.column_stack((first_shift_w, task.shift_w[:, 1:])))
         if correction.is_single_interval:
@@ -232,7 +229,9 @@ def _open_solve(
             parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
         ),
         pacing=Pacing.create(len(lower_w), block.time_ms),
-        terms=encode_terms(limits, [standing.salt for standing in state.standings], margins_w, correction),
+        terms=encode_terms(
+            limits, [standing.salt for standing in state.membership.declarations], margins_w, correction
+        ),
         margins=margins,
         correction=correction,
         grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
@@ -249,8 +248,8 @@ def _keep_ranges_in_force(
     extension_w = np.max([np.zeros_like(bounds_w), *state.range_extensions_w.values()], 0)
     limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     # Otherwise each correction's rows would renew an undelivered excess for the next one.
-    bounds_w = np.where(find_failing_ranges(state.accounts.credit), limits.allowed_w, bounds_w)
-    rows_w = [item.power_w for key, item in state.accounts.positions.items() if key >= interval]
+    bounds_w = np.where(find_failing_ranges(state.credit.ranges), limits.allowed_w, bounds_w)
+    rows_w = [item.power_w for key, item in state.settlement.positions.items() if key >= interval]
     return limits.include_rows(np.minimum(measure_range(np.stack(rows_w, -1)), bounds_w))
 
 
@@ -275,7 +274,7 @@ def _include_current_interval(warm_start: WarmStart, interval: int, correction: 
 
 
 def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
-    return compute_held_vectors(state.schedule, state.standings, task.first_interval)
+    return compute_held_vectors(state.schedule, state.membership.declarations, task.first_interval)
 
 
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
@@ -290,7 +289,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, slow_sites=solve.list_overrunning_sites())
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
     scarcity = _plan_scarcity_extension(state, solve, block)
-    if lost_sites := list_lost_suppliers(solve, state.standings):
+    if lost_sites := list_lost_suppliers(solve, state.membership.declarations):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
         # A restarted agent can answer only a solve with a new number.
@@ -315,14 +314,12 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     elif shortage := describe_shortage(state.roster.topology, solve, block.time_ms):
         failure = _name_feeder(state, attribute_imbalance(solve, shortage))
         solve = structs.replace(solve, failure_cause=shortage.cause)
-        state = _retry_infeasible(
-            structs.replace(state, after_failure_ms=block.time_ms + 1), solve, failure, block
-        )
+        state = _retry_infeasible(_record_failure_time(state, block), solve, failure, block)
     elif result := limit_relief_prices(state.roster.topology, solve).get_result():
         plan, warm_start = result
         if state.schedule is not None:
             plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)
-        if plan.correction is not None and (position := state.accounts.positions.get(plan.first_interval)):
+        if plan.correction is not None and (position := state.settlement.positions.get(plan.first_interval)):
             plan = keep_cuts(plan, position.cut_sites)
         if plan.amended_interval is not None and state.schedule:
             plan = amend_plan(state.schedule.plan, plan)
@@ -340,7 +337,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)
     else:
-        state = structs.replace(state, after_failure_ms=block.time_ms + 1)
+        state = _record_failure_time(state, block)
         failure = _describe_failure(state, solve)
         if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
@@ -362,6 +359,12 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         is_retried=state.solve is not None,
     )
     return state
+
+
+def _record_failure_time(state: State, block: BlockInput) -> State:
+    return structs.replace(
+        state, balancing=structs.replace(state.balancing, after_failure_ms=block.time_ms + 1)
+    )
 
 
 def _keep_held_cuts(old: Plan, new: Plan, is_silent: Mask) -> Plan:
@@ -412,8 +415,8 @@ def _withdraw_claim(state: State, plan: Plan) -> State:
     if state.missed_solve is None:
         return state
     tolerance_w = state.roster.parameters.balance_tolerance_w
-    claims = withdraw_claim(state.accounts.claims, plan, state.missed_solve.sites, tolerance_w)
-    return structs.replace(state, accounts=structs.replace(state.accounts, claims=claims))
+    claims = withdraw_claim(state.credit.claims, plan, state.missed_solve.sites, tolerance_w)
+    return structs.replace(state, credit=structs.replace(state.credit, claims=claims))
 
 
 def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
@@ -425,10 +428,12 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
             return _retry_with_extension(state, block, task, extension_w)
         state, retry = relax_correction(state, task.correction, solve, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
-    accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
+    interval = block.time_ms // INTERVAL_MS
     covered_count = _count_covered_intervals(state, task)
-    is_unannounced = find_unannounced_departures(solve, state.standings, covered_count, tolerance_w)
-    is_suspended = find_suspended_sites(accounts.credit, interval)
+    is_unannounced = find_unannounced_departures(
+        solve, state.membership.declarations, covered_count, tolerance_w
+    )
+    is_suspended = find_suspended_sites(state.credit.ranges, interval)
     containment = plan_containment(solve, is_suspended, is_unannounced, tolerance_w)
     # A site that contradicts itself would use up the time for the other retries.
     if containment is not None and solve.bids.find_contradictions()[containment.held_sites].any():
@@ -447,16 +452,19 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         return _open_solve(state, block, structs.replace(task, containment=containment))
     if fallback_cuts := _plan_fallback_cuts(state, solve):
         return _open_solve(state, block, fallback_cuts[0])
-    if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
+    if unshifted_task := reduce_shift(
+        solve, failure.market, stack_shifts_w(state.settlement.positions, task.first_interval)
+    ):
         return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
     prices = solve.exchange.requests.zone_prices[solve.exchange.zones.site_zones]
     zone = 0 if failure.feeder is None else solve.exchange.zones.feeders.index(failure.feeder) + 1
     imbalances_w = solve.find_excesses(tolerance_w)[zone, failure.market]
-    accounts = record_failure(
-        state.roster.topology, accounts, failure, task.first_interval, *vectors_w, prices, imbalances_w
+    topology, positions = state.roster.topology, state.settlement.positions
+    credit = record_failure(
+        topology, state.credit, positions, failure, task.first_interval, *vectors_w, prices, imbalances_w
     )
-    return structs.replace(state, accounts=accounts)
+    return structs.replace(state, credit=credit)
 
 
 def _count_covered_intervals(state: State, task: Task) -> int:
@@ -471,9 +479,8 @@ def _plan_fallback_cuts(state: State, solve: Solve) -> tuple[Task, SolveFailure]
 
 
 def _find_trusted_sites(state: State, block: BlockInput) -> Mask:
-    accounts = state.accounts
     return find_trusted_sites(
-        accounts.credit, get_flagged_sites(accounts.cases), block.time_ms // INTERVAL_MS
+        state.credit.ranges, get_flagged_sites(state.credit.cases), block.time_ms // INTERVAL_MS
     )
 
 
@@ -485,16 +492,18 @@ def _find_extendable_sites(state: State, solve: Solve, block: BlockInput) -> Mas
     has_time = block.time_ms < min(
         task.strict_deadline_ms, task.deadline_ms - 2 * (LEAD_MS + MIN_REMAINING_MS)
     )
-    return np.asarray(is_trusted & ~find_failing_ranges(state.accounts.credit).any((1, 2)) & has_time)
+    return np.asarray(is_trusted & ~find_failing_ranges(state.credit.ranges).any((1, 2)) & has_time)
 
 
 def _plan_scarcity_extension(
     state: State, solve: Solve, block: BlockInput
 ) -> tuple[Int64Array, SolveFailure] | None:
-    accounts, first_interval = state.accounts, solve.task.first_interval
-    prices = compute_highest_usual_prices(state.roster.parameters, accounts.price_history, first_interval)
+    first_interval = solve.task.first_interval
+    prices = compute_highest_usual_prices(
+        state.roster.parameters, state.settlement.price_history, first_interval
+    )
     scarcity_price, _ = compute_price_thresholds(state.roster.topology)
-    is_failing = np.asarray(find_failing_ranges(accounts.credit).any((1, 2)))
+    is_failing = np.asarray(find_failing_ranges(state.credit.ranges).any((1, 2)))
     is_eligible = _find_extendable_sites(state, solve, block)
     is_repaired = find_repaired_sites(state, block.time_ms)
     return plan_scarcity_extension(solve, is_eligible, is_failing, is_repaired, prices, scarcity_price)
@@ -535,7 +544,7 @@ def _restart_solve(
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
     if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
         state = structs.replace(state, is_repeat_due=task.is_repeat)
-        state = start_solve(state, block, task.trigger, task.shift_w)
+        state = start_solve(state, block, SolveTask(task.trigger, task.first_interval, task.shift_w))
     else:
         state = start_shifted_solve(state, block, Trigger.ROLL)
     if solve := state.solve:

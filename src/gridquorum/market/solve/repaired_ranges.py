@@ -24,19 +24,19 @@ def project_repaired_ranges(state: State, time_ms: int, is_corrected: bool) -> I
     Without a reading in the interval, the projection is only the row. That counts only if `is_corrected`,
     since a correction may have traded on it.
     """
-    accounts, interval = state.accounts, time_ms // INTERVAL_MS
-    is_failing = find_failing_ranges(accounts.credit)
-    has_reading = accounts.metering.reported_until_ms[: len(is_failing)] > interval * INTERVAL_MS
+    interval = time_ms // INTERVAL_MS
+    is_failing = find_failing_ranges(state.credit.ranges)
+    has_reading = state.metering.reported_until_ms[: len(is_failing)] > interval * INTERVAL_MS
     is_failing &= (has_reading | is_corrected)[:, None, None]
-    if interval not in accounts.positions or not is_failing.any():
-        return np.zeros_like(accounts.credit.envelope_w)
-    return np.asarray(project_delivered_ranges(state, time_ms) * is_failing)
+    if interval not in state.settlement.positions or not is_failing.any():
+        return np.zeros_like(state.credit.ranges.envelope_w)
+    return np.asarray(project_delivered_ranges(state.balancing_input, time_ms) * is_failing)
 
 
 def find_repaired_sites(state: State, time_ms: int) -> Mask:
     """Return the sites that are delivering a row of a tested size in each of their failing ranges."""
-    topology, is_failing = state.roster.topology, find_failing_ranges(state.accounts.credit)
-    if (position := state.accounts.positions.get(time_ms // INTERVAL_MS)) is None or not is_failing.any():
+    topology, is_failing = state.roster.topology, find_failing_ranges(state.credit.ranges)
+    if (position := state.settlement.positions.get(time_ms // INTERVAL_MS)) is None or not is_failing.any():
         return np.zeros(len(is_failing), np.bool_)
     row_w = measure_range(position.power_w[..., None].astype(np.int64))
     required_w = add_margin(topology, row_w * MIN_DELIVERED_PERCENT // 100)

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec import Struct, field
 
 from gridquorum.market.balancing.margins import MarginCuts, Margins
-from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Correction, Plan
+from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.solve.admission import BidTable
@@ -41,15 +41,6 @@ class Phase(Enum):
     OVERDUE = auto()
     PUBLISHED = auto()
     FAILED = auto()
-
-
-class CorrectionTask(Struct, frozen=True):
-    # By limit and direction.
-    is_threatened: Mask
-    # Of the deviations and the excesses, the share to correct.
-    share_ppm: int = PPM
-    retry_count: int = 0
-    is_single_interval: bool = False
 
 
 class FirstValues(Struct, frozen=True):

@@ -8,12 +8,13 @@ from gridquorum.market.balancing.corrections import (
     find_due_correction,
     get_reading_deadline_ms,
     is_correction_expected,
+    open_correction,
 )
 from gridquorum.market.balancing.drift_trigger import SLOW_SOLVE_MS, get_gathering_ms, restore_allowances
 from gridquorum.market.balancing.projection import MAX_READING_AGE_MS
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.solve.drift_deadlines import shorten_drift_deadlines
-from gridquorum.market.solve.lifecycle import start_correction, start_shifted_solve
+from gridquorum.market.solve.lifecycle import start_shifted_solve, start_solve
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, SolveEnd, SolveFailure, Trigger
@@ -28,7 +29,7 @@ LIMIT_READING_TIMEOUT_MS: Final = 4_000
 def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     """Return the start time and trigger of the next solve, as of time_ms. That time may have passed."""
     boundary_ms = state.rolled_interval * INTERVAL_MS
-    due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
+    due_ms, trigger = state.balancing.drift.trigger.due_ms, Trigger.DRIFT
     due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
     if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > time_ms):
         due_ms, trigger = time_ms, Trigger.REQUEST
@@ -43,44 +44,46 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
 
 def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:
     """A roll briefly awaits each meter's first power, or new forecast errors would open a second solve."""
-    metering, roll_ms = state.accounts.metering, boundary_ms + delay_ms
-    until_ms = metering.reported_until_ms
+    until_ms, roll_ms = state.metering.reported_until_ms, boundary_ms + delay_ms
     if ((until_ms > max(boundary_ms - MAX_READING_AGE_MS, 0)) & (until_ms <= boundary_ms)).any():
         return max(
-            roll_ms, boundary_ms + FIRST_POWER_TIMEOUT_MS + 2 * get_gathering_ms(metering.drift.trigger)
+            roll_ms,
+            boundary_ms + FIRST_POWER_TIMEOUT_MS + 2 * get_gathering_ms(state.balancing.drift.trigger),
         )
     return roll_ms
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:
-    if correction := find_due_correction(state, block.time_ms):
-        return start_correction(state, block, correction)
+    inputs = state.balancing_input
+    if correction := find_due_correction(inputs, block.time_ms):
+        balancing, task = open_correction(inputs, correction, state.schedule, block.time_ms)
+        return start_solve(replace(state, balancing=balancing), block, task)
     start_ms, trigger = get_next_solve(state, block.time_ms)
     if block.time_ms < start_ms:
         return state
     is_delayed = block.time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
-    if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(state, block.time_ms):
-        end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state))
+    if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(inputs, block.time_ms):
+        end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state.balancing))
         return replace(state, drift_delay_end_ms=end_ms)
     return start_shifted_solve(state, block, trigger)
 
 
 def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
     """A slow solve leaves no time to wait for an allowance, and itself limits the rate of solves."""
-    metering = state.accounts.metering
+    drift = state.balancing.drift
     # Only a large site paces a solve beyond its closing deadline.
     is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.pacing.has_used_window
     is_slow = is_paced or time_ms - solve.task.start_ms >= SLOW_SOLVE_MS
-    if not (is_slow and (metering.drift.trigger.allowance_times_ms > time_ms).any()):
+    if not (is_slow and (drift.trigger.allowance_times_ms > time_ms).any()):
         return state
-    drift = replace(metering.drift, trigger=restore_allowances(metering.drift.trigger, time_ms))
-    return replace(state, accounts=replace(state.accounts, metering=replace(metering, drift=drift)))
+    drift = replace(drift, trigger=restore_allowances(drift.trigger, time_ms))
+    return replace(state, balancing=replace(state.balancing, drift=drift))
 
 
 def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     """Replace the open `solve` if it is a repeat, and otherwise shorten it for the drift that is due."""
     state = _restore_allowances(state, solve, block.time_ms)
-    due_ms, task = state.accounts.metering.drift.trigger.due_ms, solve.task
+    due_ms, task = state.balancing.drift.trigger.due_ms, solve.task
     if due_ms is not None and due_ms <= block.time_ms and state.drift_wait_start_ms is None:
         state = replace(state, drift_wait_start_ms=block.time_ms)
         if not solve.is_cold:

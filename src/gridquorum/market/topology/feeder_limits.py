@@ -1,12 +1,17 @@
 """The feeder limits that a solve must keep."""
 
+from typing import Final
+
 import numpy as np
 
-from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
+
+UNLIMITED_W: Final = 1 << 60
+# A solve aims this share of a limit below it, so that it can end without an overload.
+LIMIT_SLACK_DIVISOR: Final = 2000
 
 
 def compute_limits(

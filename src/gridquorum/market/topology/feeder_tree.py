@@ -18,10 +18,6 @@ ROOT: Final = 0
 MAX_DEPTH: Final = 4
 
 ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
-# By feeder, for those whose prices differ from their parent's: the difference.
-Premiums = tuple[tuple[int, Int64Array], ...]
-
-_MARKETS: Final = np.arange(MARKET_COUNT)
 
 
 def get_node(feeder: int | None) -> int:
@@ -41,6 +37,7 @@ class FeederTree:
         nodes = [get_node(feeder) for feeders in site_feeders for feeder in feeders]
         # By site and market: the node to which the site is attached.
         self.site_nodes = np.array(nodes, np.int64).reshape(len(site_feeders), MARKET_COUNT)
+        self._site_cells = self.site_nodes * MARKET_COUNT + np.arange(MARKET_COUNT)
         # The nodes of each depth from 1 on.
         self.levels = _list_levels(self.parents)
 
@@ -95,7 +92,15 @@ class FeederTree:
 
     def spread_to_sites(self, node_values: ArrayT) -> ArrayT:
         """Give each site, in each market, the value of the node to which it is attached."""
-        return cast(ArrayT, node_values[self.site_nodes, _MARKETS])
+        return cast(ArrayT, node_values.reshape(-1, *node_values.shape[2:]).take(self._site_cells, 0))
+
+    def find_zones(self, feeders: Sequence[int]) -> Int64Array:
+        """Return by node 1 plus the index in `feeders` of the first one on its path to ROOT, or else 0."""
+        zones = np.zeros(self.node_count, np.int64)
+        zones[list(map(get_node, feeders))] = range(1, 1 + len(feeders))
+        for nodes in self.levels:
+            zones[nodes] = np.where(zones[nodes], zones[nodes], zones[self.parents[nodes]])
+        return zones
 
     def get_node_prices(self, prices: Int64Array, premiums: Iterable[tuple[int, Int64Array]]) -> Int64Array:
         """Return by node the district's `prices`, which begin with the market, plus its path's premiums."""
@@ -108,6 +113,12 @@ class FeederTree:
     def get_site_prices(self, prices: Int64Array, premiums: Iterable[tuple[int, Int64Array]]) -> Int64Array:
         """Like `get_node_prices`, but by site."""
         return self.spread_to_sites(self.get_node_prices(prices, premiums))
+
+    def flatten(self) -> Int64Array:
+        """Return each site's feeder, or -1, for the rules that know only one level, in both markets."""
+        if len(self.levels) > 1 or (self.site_nodes != self.site_nodes[:, :1]).any():
+            raise ValueError("this rule supports neither nested feeders nor a feeder for each market")
+        return self.site_nodes[:, 0] - 1
 
 
 def _list_levels(parents: Int64Array) -> list[Int64Array]:

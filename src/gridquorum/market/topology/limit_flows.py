@@ -1,53 +1,24 @@
 """What the meters show of the flows that limits apply to.
 
-Arrays *by limit* have the grid connection at GRID_LIMIT and feeder `f` at `1 + f`, and then the market.
+Arrays *by limit* are by node, as in `feeder_tree.py`, with the grid connection at GRID_LIMIT.
 Arrays *by direction* continue with supply and draw, each positive its own way. The grid's draw is import.
 
 A flow counts only as far as the limit's own meter and the sum of the sites' meters both show it. No single
 meter can therefore invent one.
 """
 
-from typing import Annotated, Final
+from typing import Final
 
 import numpy as np
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.columns import BY_FEEDER
-from gridquorum.market.metering.deliveries import Deliveries
-from gridquorum.market.metering.usage import sum_rows
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, Int64Array
 
-GRID_LIMIT: Final = 0
+GRID_LIMIT: Final = ROOT
 DIRECTION_SIGNS: Final = np.array([-1, 1], np.int64)
-# A margin is the ERROR_RANK-th largest of this many errors, so a few load steps do not change it.
-ERROR_INTERVAL_COUNT: Final = 32
-ERROR_RANK: Final = 8
-
-# By limit, direction and settled interval, oldest first: the metered flow less the scheduled one.
-FlowErrors = Annotated[Int64Array, BY_FEEDER]
-
-
-def create_flow_errors(topology: Topology) -> FlowErrors:
-    return np.zeros((1 + len(topology.feeder_sites), MARKET_COUNT, 2, ERROR_INTERVAL_COUNT), np.int64)
-
-
-def record_flow_errors(
-    topology: Topology, errors_w: FlowErrors, scheduled_w: Int64Array, deliveries: Deliveries
-) -> FlowErrors:
-    """Add a settled interval. `scheduled_w` is by site."""
-    meter_w, is_unknown = QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated
-    own, sites = list_limit_meters(topology), slice(topology.site_count)
-    own_w = split_directions(get_own_flows(topology, meter_w[own]))
-    flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], is_unknown[sites])
-    new_errors_w = flows_w - split_directions(sum_by_limit(topology, scheduled_w))
-    return np.concatenate((errors_w[..., 1:], new_errors_w[..., None]), -1)
-
-
-def estimate_errors(errors_w: FlowErrors) -> Int64Array:
-    """Return, by limit and direction, how far the flow usually passes the schedule."""
-    return np.sort(errors_w)[..., -ERROR_RANK].clip(0)
 
 
 def split_directions(draw_w: Int64Array) -> Int64Array:
@@ -56,11 +27,16 @@ def split_directions(draw_w: Int64Array) -> Int64Array:
 
 def sum_by_limit(topology: Topology, site_values: Int64Array) -> Int64Array:
     """`site_values` is by site and market, and may continue with further axes."""
-    limits = 1 + topology.meter_feeders[: topology.site_count]
-    sums = sum_rows(site_values, limits, 1 + len(topology.feeder_sites))
-    sums[GRID_LIMIT] = sums.sum(0) - site_values[topology.grid_sites].sum(0)
+    sums = topology.tree.sum_subtrees(site_values)
+    sums[GRID_LIMIT] -= site_values[topology.grid_sites].sum(0)
     sums[GRID_LIMIT, HEAT] = 0
     return sums
+
+
+def compute_feeder_flows(topology: Topology, site_values: Int64Array) -> Int64Array:
+    """Extend powers or energies by site with those through the check meters, with the expected losses."""
+    through = site_values + np.abs(site_values) * topology.parameters.feeder_loss_ppm // PPM
+    return np.vstack((site_values, topology.tree.sum_subtrees(through)[1:]))
 
 
 def list_limit_meters(topology: Topology) -> list[int]:
@@ -108,9 +84,7 @@ def attribute_flows(
     room_w = (topology.connections_w - site_w).clip(0) * is_unknown[:, None, None]
     totals_w = sum_by_limit(topology, room_w)
     shares_ppm = (flows_w - _explain_flows(topology, site_w)).clip(0, totals_w) * PPM // totals_w.clip(1)
-    shares_ppm = np.maximum(
-        shares_ppm[1 + topology.meter_feeders[: topology.site_count]], shares_ppm[GRID_LIMIT]
-    )
+    shares_ppm = topology.tree.spread_to_sites(topology.tree.reduce_paths(np.maximum, shares_ppm))
     return np.asarray((room_w * shares_ppm // PPM * DIRECTION_SIGNS).sum(2))
 
 

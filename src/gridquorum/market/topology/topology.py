@@ -1,11 +1,13 @@
 """Indexes into the members for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
 
+from functools import cached_property
+
 import numpy as np
 
-from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_feeder
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import MARKET_COUNT
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, Int64Array
 
 
 class Topology:
@@ -16,23 +18,9 @@ class Topology:
         self.site_count = len(sites)
         self.meter_cards = members.list_meters()
         feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(members.feeders)}
-        self.site_feeders = tuple(feeder_indexes.get(site.feeder) for site in sites)
         # No card names a parent yet, or a feeder for each market.
-        self.tree = FeederTree(
-            [None] * len(members.feeders), [(feeder,) * MARKET_COUNT for feeder in self.site_feeders]
-        )
-        self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in members.feeders)
-        for site, feeder in enumerate(self.site_feeders):
-            if feeder is not None:
-                self.feeder_sites[feeder].append(site)
-        # By meter; -1 for a site without a feeder.
-        self.meter_feeders = np.array(
-            [
-                *(-1 if feeder is None else feeder for feeder in self.site_feeders),
-                *range(len(self.feeder_sites)),
-            ],
-            np.int64,
-        )
+        site_feeders = [(feeder_indexes.get(site.feeder),) * MARKET_COUNT for site in sites]
+        self.tree = FeederTree([None] * len(members.feeders), site_feeders)
         # One that has been replaced stays listed, and delivers nothing.
         self.grid_sites = members.list_grid_sites()
         # The sites whose deviations are their own; the grid connection only absorbs them.
@@ -40,8 +28,12 @@ class Topology:
         self.is_member_meter = np.isin(np.arange(len(self.meter_cards)), self.member_sites)
         # The meters that the grid connection's is compared with.
         self.district_meters = [
-            *range(self.site_count, self.site_count + len(members.feeders)),
-            *(site for site in self.member_sites if self.site_feeders[site] is None),
+            *(self.site_count + child - 1 for child in self.tree.list_children(ROOT)),
+            *(
+                site
+                for site in self.tree.list_attached_sites(ROOT, ELECTRICITY)
+                if self.is_member_meter[site]
+            ),
         ]
         self.site_by_key = {
             key: index for index, site in enumerate(sites) for key in (site.owner_key, site.bidding_key)
@@ -59,11 +51,31 @@ class Topology:
         self.validator_owner_keys = tuple(card.owner_key for card in members.validators)
         self.quorum = quorum
 
+    @cached_property
+    def meter_feeders(self) -> Int64Array:
+        """By meter; -1 for a site without a feeder. Like the next two, it exists only for a flat `tree`."""
+        return np.concatenate((self.tree.flatten(), np.arange(self.tree.feeder_count)))
+
+    @cached_property
+    def site_feeders(self) -> tuple[int | None, ...]:
+        return tuple(None if feeder < 0 else feeder for feeder in self.tree.flatten().tolist())
+
+    @cached_property
+    def feeder_sites(self) -> tuple[list[int], ...]:
+        sites: tuple[list[int], ...] = tuple([] for _ in range(self.tree.feeder_count))
+        for site, feeder in enumerate(self.site_feeders):
+            if feeder is not None:
+                sites[feeder].append(site)
+        return sites
+
     def get_meter_site(self, meter: int) -> int | None:
         return meter if meter < self.site_count else None
 
     def get_meter_feeder(self, meter: int) -> int | None:
-        return self.site_feeders[meter] if meter < self.site_count else meter - self.site_count
+        """Return a check meter's feeder, or the one that a site's electricity is attached to."""
+        if meter >= self.site_count:
+            return meter - self.site_count
+        return get_feeder(int(self.tree.site_nodes[meter, ELECTRICITY]))
 
     def get_departed_sites(self, interval: int) -> set[int]:
         """Return the sites that have left, and whose meters no longer count in `interval`."""

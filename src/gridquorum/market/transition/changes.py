@@ -4,13 +4,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.block import BlockInput, Findings
-from gridquorum.market.credit.cases import is_quorum
+from gridquorum.market.membership.approvals import is_quorum
 from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.membership.membership import replace_declarations
 from gridquorum.market.membership.proposals import OpenProposal, is_proposal_valid
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering.meter_table import LINK_COUNT
-from gridquorum.market.metering.metering import replace_meters
-from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.metering.metering import Metering, replace_meters
 from gridquorum.market.state import State
 from gridquorum.market.transition.grid_replacement import transfer_connection
 from gridquorum.market.transition.growth import add_feeder, add_site
@@ -38,12 +38,12 @@ from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
 def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     """Also drop the proposals that have expired, or that another change has made invalid."""
     state = _record_meter_exchanges(state, block)
-    if not state.accounts.proposals:
+    if not state.membership.proposals:
         return state
     remaining = {}
     proposals = {
         digest: replace(item, has_had_quorum=_is_approved(state, item))
-        for digest, item in state.accounts.proposals.items()
+        for digest, item in state.membership.proposals.items()
     }
     for digest, item in proposals.items():
         change = item.proposal.change
@@ -57,12 +57,12 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     members = state.roster.members
     if members.changes and members.changes[-1].height == block.height:
         remaining = {digest: item for digest, item in remaining.items() if _is_valid(state, item)}
-    return replace(state, accounts=replace(state.accounts, proposals=remaining))
+    return replace(state, membership=replace(state.membership, proposals=remaining))
 
 
 def list_change_times_ms(state: State) -> list[int]:
     """Return the times at which the approved changes are due."""
-    proposals = state.accounts.proposals.values()
+    proposals = state.membership.proposals.values()
     return [_get_start_ms(item.proposal.change) for item in proposals if _is_approved(state, item)]
 
 
@@ -71,8 +71,8 @@ def _is_approved(state: State, item: OpenProposal) -> bool:
 
 
 def _is_valid(state: State, item: OpenProposal) -> bool:
-    members, accounts = state.roster.members, state.accounts
-    return is_proposal_valid(members, item, accounts.unproven_keys, accounts.metering.retired_meters)
+    members = state.roster.members
+    return is_proposal_valid(members, item, state.membership.unproven_keys, state.metering.retired_meters)
 
 
 def _get_start_ms(change: ProposedChange) -> int:
@@ -80,29 +80,23 @@ def _get_start_ms(change: ProposedChange) -> int:
 
 
 def _record_meter_exchanges(state: State, block: BlockInput) -> State:
-    members, accounts = state.roster.members, state.accounts
-    keys = accounts.unproven_keys
-    if accounts.metering.service_count != sum(members.service_counts.values()):
-        for number in range(len(accounts.metering.meters)):
-            meter = accounts.metering.meters[members.get_meter_index(number)]
+    members = state.roster.members
+    keys = state.membership.unproven_keys
+    if state.metering.service_count != sum(members.service_counts.values()):
+        for number in range(len(state.metering.meters)):
+            meter = state.metering.meters[members.get_meter_index(number)]
             if meter.service_count != members.service_counts.get(number, 0):
                 keys += () if meter.card.key in members.used_keys else (meter.card.key,)
                 exchange = TimedMeterExchange(
                     number, meter.card, meter.service_count, meter.service_height, meter.service_time_ms
                 )
                 state = _extend_roster(state, exchange, block)
-    keys = tuple(key for key in keys if not _has_signed_reading(accounts, key))
-    return (
-        state
-        if keys == accounts.unproven_keys
-        else replace(state, accounts=replace(accounts, unproven_keys=keys))
-    )
+    keys = tuple(key for key in keys if not _has_signed_reading(state.metering, key))
+    return replace(state, membership=replace(state.membership, unproven_keys=keys))
 
 
-def _has_signed_reading(accounts: Accounts, key: PublicKey) -> bool:
-    return key in accounts.metering.meter_by_key and bool(
-        accounts.metering.table[accounts.metering.meter_by_key[key], LINK_COUNT]
-    )
+def _has_signed_reading(metering: Metering, key: PublicKey) -> bool:
+    return key in metering.meter_by_key and bool(metering.table[metering.meter_by_key[key], LINK_COUNT])
 
 
 def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
@@ -123,39 +117,36 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
         case SiteExit():
             state = replace(_stop_trading(state, change.site), is_solve_requested=True)
         case SeatReplacement():
-            flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
-            state = replace(state, flagged_validators=flagged)
+            flagged = tuple(
+                validator for validator in state.membership.flagged_validators if validator != change.seat
+            )
+            state = replace(state, membership=replace(state.membership, flagged_validators=flagged))
         case ConnectionIncrease() if (index := previous.members.find_site(change.card.site_id)) is not None:
             state = _replace_standing(
-                state, index, replace(state.standings[index], bounds=change.card.bounds)
+                state, index, replace(state.membership.declarations[index], bounds=change.card.bounds)
             )
         case KeyReplacement() if change.revoked_key in previous.bidding_keys:
             # The revoked key may have signed any bounds, fallback and tariff.
             site = previous.bidding_keys.index(change.revoked_key)
             state = _reset_standing(state, site, state.roster.sites[site].bounds)
-            tariffs = {grid: tariff for grid, tariff in state.accounts.tariffs.items() if grid != site}
-            state = replace(state, accounts=replace(state.accounts, tariffs=tariffs))
+            tariffs = {grid: tariff for grid, tariff in state.settlement.tariffs.items() if grid != site}
+            state = replace(state, settlement=replace(state.settlement, tariffs=tariffs))
     return state
 
 
 def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
     """A meter that only claimed one of `keys` stays silent until its next exchange."""
-    accounts = state.accounts
     if not (released_keys := state.roster.members.exchanged_keys.intersection(keys)):
         return state
     meters = tuple(
         replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))
         if meter.card.key in released_keys
         else meter
-        for meter in accounts.metering.meters
+        for meter in state.metering.meters
     )
-    unproven_keys = tuple(key for key in accounts.unproven_keys if key not in released_keys)
-    return replace(
-        state,
-        accounts=replace(
-            accounts, metering=replace_meters(accounts.metering, meters), unproven_keys=unproven_keys
-        ),
-    )
+    unproven_keys = tuple(key for key in state.membership.unproven_keys if key not in released_keys)
+    membership = replace(state.membership, unproven_keys=unproven_keys)
+    return replace(state, metering=replace_meters(state.metering, meters), membership=membership)
 
 
 def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
@@ -169,9 +160,9 @@ def _stop_trading(state: State, site: int) -> State:
 
 
 def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:
-    is_expected = state.is_site_expected & (np.arange(len(state.standings)) != site)
+    is_expected = state.is_site_expected & (np.arange(len(state.membership.declarations)) != site)
     return replace(_replace_standing(state, site, SiteDeclarations(bounds)), is_site_expected=is_expected)
 
 
 def _replace_standing(state: State, site: int, standing: SiteDeclarations) -> State:
-    return replace(state, standings=(*state.standings[:site], standing, *state.standings[site + 1 :]))
+    return replace(state, membership=replace_declarations(state.membership, site, standing))

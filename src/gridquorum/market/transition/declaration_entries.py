@@ -1,22 +1,19 @@
 """Applies the entries that are neither bids nor readings: declarations, restrictions and notices."""
 
 from collections.abc import Sequence
-from typing import Final
 
 from msgspec import structs
 
 from gridquorum.market.core.block import Findings, IndexedEntry
 from gridquorum.market.membership.declarations import Declaration, apply_declaration, limit_request_rate
+from gridquorum.market.membership.membership import apply_notice, find_notice_error
 from gridquorum.market.solve.withdrawals import withdraw_bids
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_limits import compute_feeder_limits
 from gridquorum.market.topology.restrictions import apply_restriction, is_signed_by_owner
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.outcome import Flag, Reason
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import FeederRestriction, Rejoin, SolveRequest, VoteEvidence
-
-# Older nonces are forgotten; committing one again is harmless.
-MAX_REJOIN_COUNT: Final = 256
 
 
 def apply_declarations(
@@ -24,7 +21,7 @@ def apply_declarations(
 ) -> State:
     if not entries:
         return state
-    standings = list(state.standings)
+    standings = list(state.membership.declarations)
     for index, entry in entries:
         payload, site = entry.payload, state.roster.get_site(entry.public_key)
         reason = _find_key_error(state, entry)
@@ -45,19 +42,22 @@ def apply_declarations(
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
-            reason = _find_notice_error(state, payload)
+            reason = find_notice_error(state.roster, state.membership, payload)
             if reason is None:
-                state = _apply_notice(state, payload, findings)
+                state = structs.replace(state, membership=apply_notice(state.membership, payload, findings))
         if reason is not None:
             findings.reject(index, site, reason)
-    return structs.replace(state, standings=tuple(standings))
+    return structs.replace(state, membership=structs.replace(state.membership, declarations=tuple(standings)))
 
 
 def is_declaration_pending(state: State, entry: Entry) -> bool:
     payload = entry.payload
     if _find_key_error(state, entry) is not None:
         return False
-    return not isinstance(payload, Rejoin | VoteEvidence) or _find_notice_error(state, payload) is None
+    return (
+        not isinstance(payload, Rejoin | VoteEvidence)
+        or find_notice_error(state.roster, state.membership, payload) is None
+    )
 
 
 def _expect_site(state: State, site: int) -> State:
@@ -94,22 +94,3 @@ def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> 
     )
     is_requested = state.is_solve_requested or bool((old_w != new_w).any())
     return structs.replace(state, restrictions=restrictions, is_solve_requested=is_requested), reason
-
-
-def _find_notice_error(state: State, notice: Rejoin | VoteEvidence) -> Reason | None:
-    if isinstance(notice, Rejoin):
-        return Reason.DUPLICATE if (notice.validator, notice.nonce) in state.rejoins else None
-    if notice.first.signer in state.flagged_validators:
-        return Reason.REPLAY
-    votes = (notice.first, notice.second)
-    if notice.first.conflicts_with(notice.second) and all(map(state.roster.committee.is_vote_valid, votes)):
-        return None
-    return Reason.INVALID_EVIDENCE
-
-
-def _apply_notice(state: State, notice: Rejoin | VoteEvidence, findings: Findings) -> State:
-    if isinstance(notice, Rejoin):
-        rejoins = (*state.rejoins, (notice.validator, notice.nonce))
-        return structs.replace(state, rejoins=rejoins[-MAX_REJOIN_COUNT:])
-    findings.flags.append(Flag(None, "vote_equivocation", notice.first.signer))
-    return structs.replace(state, flagged_validators=(*state.flagged_validators, notice.first.signer))

@@ -1,34 +1,30 @@
-"""Applies a block's readings, service records, disputes, rulings, approvals, payments and tariffs."""
+"""Passes each of a block's entries, but its bids and declarations, to the package that applies it."""
 
 from collections.abc import Sequence
-from itertools import repeat
+from functools import reduce
 from typing import Final
 
-import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import split_rows
-from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.balancing.balancing import count_spans
+from gridquorum.market.core.block import BlockInput, Findings, IndexedEntry
 from gridquorum.market.credit import cases as case_rules
-from gridquorum.market.credit.cases import Cases
-from gridquorum.market.membership.proposals import approve_proposal
-from gridquorum.market.metering import metering as metering_rules
-from gridquorum.market.metering.readings import Violation
-from gridquorum.market.metering.uninstalled_meters import record_rejections
-from gridquorum.market.reconciliation.gap_checks import record_ruling
-from gridquorum.market.settlement.accounts import Accounts, update_clearing
+from gridquorum.market.credit.meter_cases import flag_forgeries
+from gridquorum.market.membership.membership import apply_proposal
+from gridquorum.market.metering.admission import UnknownReading, admit_readings, find_meter_row
+from gridquorum.market.metering.metering import is_reading_pending
+from gridquorum.market.metering.services import approve_service
+from gridquorum.market.reconciliation.gap_checks import record_ruling, record_service
 from gridquorum.market.settlement.clearing import apply_payment_batch
-from gridquorum.market.settlement.positions import revise_rents
-from gridquorum.market.settlement.rent import apply_tariff
-from gridquorum.market.topology.topology import Topology
+from gridquorum.market.settlement.settlement import record_tariff
+from gridquorum.market.state import State
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
-from gridquorum.protocol.identifiers import is_identifier_safe
-from gridquorum.protocol.outcome import Reason, Rejection
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, ProposalApproval, Reading
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import ProposalApproval, Reading
 from gridquorum.protocol.payments import PaymentBatch, Tariff
 
 ACCOUNT_PAYLOAD_TYPES: Final = (
@@ -41,221 +37,112 @@ ACCOUNT_PAYLOAD_TYPES: Final = (
     PaymentBatch,
     Tariff,
 )
-RULE_FORGERY: Final = "meter_forgery"
-# Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
-MAX_OWNER_SERVICE_COUNT: Final = 32
 
 
 def apply_account_entries(
-    topology: Topology,
-    accounts: Accounts,
-    entries: Sequence[tuple[int, Entry]],
-    findings: Findings,
-    time_ms: int,
-    height: int,
-) -> Accounts:
-    """Apply correctly signed, fresh entries of ACCOUNT_PAYLOAD_TYPES but readings, each with its index."""
+    state: State, entries: Sequence[IndexedEntry], findings: Findings, time_ms: int, height: int
+) -> State:
+    """Apply correctly signed, fresh entries of ACCOUNT_PAYLOAD_TYPES but readings."""
     for index, entry in entries:
-        payload, signer = entry.payload, entry.public_key
-        result: Accounts | Reason = accounts
-        if isinstance(payload, MeterService):
-            result = _apply_service(topology, accounts, signer, payload, time_ms, height)
-        elif isinstance(payload, Dispute | Ruling):
-            result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
-        elif isinstance(payload, Proposal | ProposalApproval):
-            proposal = payload if isinstance(payload, Proposal) else payload.proposal
-            retired_keys = accounts.metering.retired_meters
-            proposals = approve_proposal(
-                topology, accounts.proposals, accounts.unproven_keys, retired_keys, signer, proposal, time_ms
-            )
-            result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
-        elif isinstance(payload, PaymentBatch):
-            result = _apply_payments(topology, accounts, signer, payload, findings, time_ms)
-        elif isinstance(payload, Tariff):
-            result = _apply_tariff(topology, accounts, signer, payload)
+        result = _apply_entry(state, entry, findings, time_ms, height)
         if isinstance(result, Reason):
-            findings.reject(index, topology.site_by_key.get(signer), result)
+            findings.reject(index, state.roster.topology.site_by_key.get(entry.public_key), result)
         else:
-            accounts = result
-    return accounts
+            state = result
+    return state
 
 
-def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entry, time_ms: int) -> bool:
-    """Whether the entry would change the accounts in a block that is late enough for it."""
-    payload = entry.payload
+def is_account_entry_pending(state: State, entry: Entry, time_ms: int) -> bool:
+    """Whether the entry would change `state` in a block that is late enough for it."""
+    payload, cases = entry.payload, state.credit.cases
     if isinstance(payload, Reading | MeterService):
         time_ms = max(time_ms, payload.time_ms)
-    if isinstance(payload, Reading):
-        metering, key = accounts.metering, entry.public_key
-        if key in metering.meter_by_key:
-            row = metering.table[metering.meter_by_key[key]]
-        elif metering_rules.is_backlog_reading(metering, key, payload.time_ms):
-            row = metering.retired_meters[key].table[0]
-        else:
-            return _is_forgery(topology, accounts.cases, key, payload.time_ms, time_ms) and (
-                _flag_forgery(topology, accounts.cases, key, 0, 0) is not accounts.cases
-            )
-        return metering_rules.is_reading_pending(row, entry, time_ms)
-    apply_account_entries(topology, accounts, [(0, entry)], findings := Findings(), time_ms, 0)
-    return not findings.rejections
+    if not isinstance(payload, Reading):
+        return not isinstance(_apply_entry(state, entry, Findings(), time_ms, 0), Reason)
+    if (row := find_meter_row(state.metering, entry.public_key, payload.time_ms)) is not None:
+        return is_reading_pending(row, entry, time_ms)
+    reading = UnknownReading(0, entry.public_key, payload.time_ms)
+    return flag_forgeries(state.roster.topology, cases, [reading], time_ms, 0) is not cases
 
 
-def apply_readings(
-    topology: Topology, accounts: Accounts, block: BlockInput, readings: ReadingColumns
-) -> tuple[Accounts, list[Rejection]]:
-    """Apply the block's correctly signed `readings`."""
-    keys, cases, rejections = split_rows(readings.public_keys), accounts.cases, []
-    meters = np.fromiter(map(accounts.metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
-    metering = accounts.metering
-    if unknown_rows := np.flatnonzero(meters < 0).tolist():
-        backlog_rows: dict[PublicKey, list[int]] = {}
-        rejected: list[tuple[PublicKey, int]] = []
-        for row in unknown_rows:
-            index, key = int(readings.indexes[row]), keys[row]
-            if metering_rules.is_backlog_reading(metering, key, readings.times_ms[row]):
-                backlog_rows.setdefault(key, []).append(row)
-                continue
-            rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
-            if key not in topology.members.used_keys or key in accounts.unproven_keys:
-                rejected.append((key, int(readings.sequences[row])))
-            if _is_forgery(topology, cases, key, readings.times_ms[row], block.time_ms):
-                cases = _flag_forgery(topology, cases, key, index, block.height)
-        uninstalled = record_rejections(metering.uninstalled_meters, rejected, block.time_ms)
-        metering = replace(metering, uninstalled_meters=uninstalled)
-        for key, rows in backlog_rows.items():
-            backlog = readings.select(np.isin(np.arange(len(keys)), rows))
-            metering, refusals = metering_rules.apply_backlog(
-                topology, metering, key, backlog, block.time_ms, block.height
-            )
-            rejections += refusals
-        readings, meters = readings.select(meters >= 0), meters[meters >= 0]
-    metering, refusals, flags = metering_rules.apply_readings(
-        topology,
-        metering,
-        block.entries,
-        readings,
-        meters,
-        accounts.positions,
-        accounts.unsettled_interval,
-        case_rules.get_flagged_sites(cases),
-        block.time_ms,
-        block.height,
+def apply_block_readings(
+    state: State, block: BlockInput, readings: ReadingColumns, findings: Findings
+) -> State:
+    """Metering admits the signed `readings`. Credit gets their violations, and balancing their spans."""
+    if not len(readings.indexes):
+        return state
+    topology, unproven_keys = state.roster.topology, state.membership.unproven_keys
+    metering, admitted = admit_readings(topology, state.metering, unproven_keys, block, readings)
+    findings.rejections += admitted.rejections
+    cases = flag_forgeries(
+        topology, state.credit.cases, admitted.unknown_readings, block.time_ms, block.height
     )
+    state = replace(state, metering=metering, credit=replace(state.credit, cases=cases))
+    balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.
-    for flag in flags:
-        cases = case_rules.add_case(cases, flag)
-    return replace(accounts, metering=metering, cases=cases), rejections + refusals
+    cases = reduce(case_rules.add_case, admitted.flags, cases)
+    return replace(state, balancing=balancing, credit=replace(state.credit, cases=cases))
 
 
-def _is_forgery(topology: Topology, cases: Cases, key: PublicKey, reading_ms: int, time_ms: int) -> bool:
-    """Whether a site's own key has signed a fresh reading. Anyone can replay an old forgery."""
-    site = topology.site_by_key.get(key)
-    return site is not None and cases.cleared_ms.get(site, 0) < reading_ms <= time_ms + MAX_CLOCK_SKEW_MS
-
-
-def _flag_forgery(topology: Topology, cases: Cases, key: PublicKey, entry_index: int, height: int) -> Cases:
-    forgery = Violation(RULE_FORGERY, height, (("entry_index", entry_index),))
-    flag = metering_rules.create_meter_flag(topology, topology.site_by_key[key], forgery, height)
-    return case_rules.open_case(cases, flag)
-
-
-def _apply_tariff(
-    topology: Topology, accounts: Accounts, signer: PublicKey, tariff: Tariff
-) -> Accounts | Reason:
-    tariffs = apply_tariff(topology, accounts.tariffs, signer, tariff)
-    if isinstance(tariffs, Reason):
-        return tariffs
-    # A former holder has passed on its trades.
-    is_current = tariff.site == topology.grid_sites[-1]
-    positions = revise_rents(accounts.positions, tariff) if is_current else accounts.positions
-    return replace(accounts, tariffs=tariffs, positions=positions)
+def _apply_entry(state: State, entry: Entry, findings: Findings, time_ms: int, height: int) -> State | Reason:
+    topology, signer = state.roster.topology, entry.public_key
+    match payload := entry.payload:
+        case MeterService():
+            return _apply_service(state, signer, payload, time_ms, height)
+        case Dispute() | Ruling():
+            return _apply_case_entry(state, signer, payload, time_ms)
+        case Proposal() | ProposalApproval():
+            retired_keys = state.metering.retired_meters
+            membership = apply_proposal(topology, state.membership, retired_keys, signer, payload, time_ms)
+            return membership if isinstance(membership, Reason) else replace(state, membership=membership)
+        case PaymentBatch():
+            return _apply_payments(state, signer, payload, findings, time_ms)
+        case Tariff():
+            settlement = record_tariff(topology, state.settlement, signer, payload)
+            return settlement if isinstance(settlement, Reason) else replace(state, settlement=settlement)
+    return state
 
 
 def _apply_payments(
-    topology: Topology,
-    accounts: Accounts,
-    signer: PublicKey,
-    batch: PaymentBatch,
-    findings: Findings,
-    time_ms: int,
-) -> Accounts | Reason:
-    result = apply_payment_batch(topology, accounts.clearing, signer, batch, time_ms)
+    state: State, signer: PublicKey, batch: PaymentBatch, findings: Findings, time_ms: int
+) -> State | Reason:
+    result = apply_payment_batch(state.roster.topology, state.settlement.clearing, signer, batch, time_ms)
     if isinstance(result, Reason):
         return result
     clearing, records = result
     findings.applied_payment_records += records
-    return update_clearing(accounts, clearing)
+    return state.replace_clearing(clearing)
 
 
 def _apply_service(
-    topology: Topology,
-    accounts: Accounts,
-    signer: PublicKey,
-    service: MeterService,
-    time_ms: int,
-    height: int,
-) -> Accounts | Reason:
-    number, index = service.meter, topology.members.get_meter_index(service.meter)
-    if number >= len(accounts.metering.meters) or index in topology.get_departed_sites(
-        accounts.unsettled_interval
-    ):
-        return Reason.WRONG_KEY
-    meter, feeder = accounts.metering.meters[index], topology.get_meter_feeder(index)
-    # The feeder's owner is the independent party. A site without one needs the validators' owners.
-    owners = {
-        topology.get_owner_key(topology.get_meter_site(index), feeder),
-        topology.get_owner_key(None, feeder),
-    }
-    if signer not in owners and signer not in topology.validator_owner_keys:
-        return Reason.WRONG_KEY
-    # A repeated command reads the new count, and must not approve a further record.
-    is_applied = meter.service_count > 0 and (service.card, service.time_ms) == (
-        meter.card,
-        meter.service_time_ms,
+    state: State, signer: PublicKey, service: MeterService, time_ms: int, height: int
+) -> State | Reason:
+    topology, checks, interval = (
+        state.roster.topology,
+        state.reconciliation,
+        state.settlement.unsettled_interval,
     )
-    if service.service_count != meter.service_count or is_applied:
-        return Reason.REPLAY
-    key = service.card.key
-    ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
-    if key != meter.card.key and (key in accounts.metering.meter_by_key or key in topology.members.used_keys):
-        return Reason.WRONG_KEY
-    is_larger = any(new_w > approved_w for new_w, approved_w in ratings_w)
-    if (
-        is_larger and signer not in topology.validator_owner_keys
-    ) or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
-        return Reason.OUT_OF_BOUNDS
-    serial = service.card.serial
-    if serial != meter.card.serial:
-        serials = (other.card.serial.casefold() for other in accounts.metering.meters)
-        # A quorum may repeat a serial, so that nobody can block an exchange by taking it first.
-        is_taken = signer not in topology.validator_owner_keys and serial.casefold() in serials
-        if is_taken or not is_identifier_safe(serial):
-            return Reason.INVALID_CHANGE
-    approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
-    supporters = case_rules.list_supporters(approvals, signer)
-    is_agreed = owners <= supporters and not is_larger and meter.service_count < MAX_OWNER_SERVICE_COUNT
-    if not (is_agreed or case_rules.is_quorum(topology, supporters)):
-        return replace(accounts, services={**accounts.services, number: approvals})
-    return replace(
-        accounts,
-        metering=metering_rules.apply_service(topology, accounts.metering, index, service, time_ms, height),
-        services={other: pending for other, pending in accounts.services.items() if other != number},
-    )
+    metering = approve_service(topology, state.metering, interval, signer, service, time_ms, height)
+    if isinstance(metering, Reason):
+        return metering
+    if metering.service_count > state.metering.service_count:
+        checks = record_service(topology, checks, topology.members.get_meter_index(service.meter))
+    return replace(state, metering=metering, reconciliation=checks)
 
 
 def _apply_case_entry(
-    topology: Topology, accounts: Accounts, signer: PublicKey, payload: Dispute | Ruling, time_ms: int
-) -> Accounts | Reason:
+    state: State, signer: PublicKey, payload: Dispute | Ruling, time_ms: int
+) -> State | Reason:
+    topology, checks = state.roster.topology, state.reconciliation
     if isinstance(payload, Dispute):
-        cases = case_rules.apply_dispute(topology, accounts.cases, signer, payload)
+        cases = case_rules.apply_dispute(topology, state.credit.cases, signer, payload)
     else:
-        cases = case_rules.apply_ruling(topology, accounts.cases, signer, payload, time_ms)
+        cases = case_rules.apply_ruling(topology, state.credit.cases, signer, payload, time_ms)
     if isinstance(cases, Reason):
         return cases
-    if payload.case in cases.open_cases:
-        return replace(accounts, cases=cases)
-    # The ruling has judged the feeder's evidence so far, including the interval in progress.
-    flag = cases.resolutions[-1].flag
-    includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
-    checks = record_ruling(accounts.metering.gap_checks, flag.feeder, includes_district)
-    return replace(accounts, cases=cases, metering=replace(accounts.metering, gap_checks=checks))
+    if payload.case not in cases.open_cases:
+        # The ruling has judged the feeder's evidence so far, including the interval in progress.
+        flag = cases.resolutions[-1].flag
+        includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
+        checks = record_ruling(checks, flag.feeder, includes_district)
+    return replace(state, credit=replace(state.credit, cases=cases), reconciliation=checks)

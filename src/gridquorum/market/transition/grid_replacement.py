@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import pack_array
-from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.positions import Position, compute_open_losses
 from gridquorum.market.state import State
 from gridquorum.protocol.units import Int64Array
@@ -15,7 +14,7 @@ from gridquorum.protocol.units import Int64Array
 
 def transfer_connection(state: State, site: int, successor: int) -> State:
     """`state` has both sites. Until its agent answers, solves hold `successor` as they would `site`."""
-    standings, schedule, warm_start = list(state.standings), state.schedule, state.warm_start
+    standings, schedule, warm_start = list(state.membership.declarations), state.schedule, state.warm_start
     if fallback := standings[site].fallback:
         standings[successor] = replace(standings[successor], fallback=replace(fallback, site=successor))
     if schedule is not None:
@@ -24,29 +23,26 @@ def transfer_connection(state: State, site: int, successor: int) -> State:
     if warm_start is not None:
         warm_start = replace(warm_start, reference_w=_move_row(warm_start.reference_w, site, successor))
     return replace(
-        state,
-        standings=tuple(standings),
+        _transfer_trades(state, site, successor),
+        membership=replace(state.membership, declarations=tuple(standings)),
         is_site_expected=state.is_site_expected | (np.arange(len(standings)) == successor),
         schedule=schedule,
         warm_start=warm_start,
-        accounts=_transfer_trades(state, site, successor),
     )
 
 
-def _transfer_trades(state: State, site: int, successor: int) -> Accounts:
-    accounts, first_interval = state.accounts, state.roster.members.unmetered_intervals[site]
+def _transfer_trades(state: State, site: int, successor: int) -> State:
+    settlement, first_interval = state.settlement, state.roster.members.unmetered_intervals[site]
     positions = {
         interval: _transfer_position(position, site, successor) if interval >= first_interval else position
-        for interval, position in accounts.positions.items()
+        for interval, position in settlement.positions.items()
     }
-    tariffs = dict(accounts.tariffs)
+    tariffs = dict(settlement.tariffs)
     if site in tariffs:
         tariffs[successor] = replace(tariffs[site], site=successor)
     losses_micros = compute_open_losses(state.roster.topology, list(positions.values()))
-    return update_clearing(
-        replace(accounts, positions=positions, tariffs=tariffs),
-        replace(accounts.clearing, open_losses_micros=losses_micros),
-    )
+    state = replace(state, settlement=replace(settlement, positions=positions, tariffs=tariffs))
+    return state.replace_clearing(replace(settlement.clearing, open_losses_micros=losses_micros))
 
 
 def _transfer_position(position: Position, site: int, successor: int) -> Position:

@@ -1,23 +1,32 @@
-"""Settles an interval once its readings are in: it measures it, opens cases, and bills it."""
+"""Settles an interval once its readings are in: it measures it, checks it, opens cases, and bills it."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.balancing.drift import count_late_drift, restore_confirmed_drift
-from gridquorum.market.credit.cases import flag_overdue_calls, get_flagged_sites
+from gridquorum.market.balancing.balancing import record_interval
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.membership.terms import rewind_parameters
-from gridquorum.market.metering.metering import apply_transfers, has_all_readings, measure_interval
-from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.metering.deliveries import IntervalEnergy
+from gridquorum.market.metering.metering import (
+    apply_transfers,
+    get_metered_rows_w,
+    has_all_readings,
+    measure_interval,
+)
+from gridquorum.market.reconciliation.gap_checks import check_gaps
 from gridquorum.market.settlement.billing import bill_interval, get_position
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.state import State
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.column_encoding import Encoded, hash_leaves
 from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document, derive_salt
 from gridquorum.protocol.units import INTERVAL_MS
 
@@ -25,64 +34,72 @@ from gridquorum.protocol.units import INTERVAL_MS
 READING_TIMEOUT_MS: Final = 120_000
 
 
-def get_settlement_due_ms(accounts: Accounts) -> int:
-    return accounts.settlement_deadline_ms or (accounts.unsettled_interval + 1) * INTERVAL_MS
+def get_settlement_due_ms(settlement: Settlement) -> int:
+    return settlement.deadline_ms or (settlement.unsettled_interval + 1) * INTERVAL_MS
 
 
-def extend_secret(accounts: Accounts, entries: Sequence[Entry]) -> Accounts:
-    if not entries:
-        return accounts
-    return replace(accounts, secret=derive_salt(encode((accounts.secret, [entry.data for entry in entries]))))
-
-
-def settle_due_interval(
-    topology: Topology, accounts: Accounts, time_ms: int, height: int
-) -> tuple[Accounts, Document | None]:
-    """Settle at most one interval, which bounds a block's work. Return its bills."""
-    end_ms = (accounts.unsettled_interval + 1) * INTERVAL_MS
-    if time_ms < end_ms:
-        return accounts, None
-    deadline_ms = accounts.settlement_deadline_ms or time_ms + READING_TIMEOUT_MS
-    if time_ms < deadline_ms and not has_all_readings(
-        topology, accounts.metering, accounts.unsettled_interval
-    ):
-        return replace(accounts, settlement_deadline_ms=deadline_ms), None
-    accounts, document = _settle(topology, accounts, time_ms, height)
+def settle_due_interval(state: State, block: BlockInput, findings: Findings) -> State:
+    """Settle at most one interval, which bounds a block's work."""
+    interval, time_ms = state.settlement.unsettled_interval, block.time_ms
+    if time_ms < (end_ms := (interval + 1) * INTERVAL_MS):
+        return state
+    deadline_ms = state.settlement.deadline_ms or time_ms + READING_TIMEOUT_MS
+    if time_ms < deadline_ms and not has_all_readings(state.roster.topology, state.metering, interval):
+        return _set_deadline(state, deadline_ms)
+    position = get_position(state.roster.topology, state.settlement)
+    state, energy, undecided_feeders = _measure_interval(state, position, block.height)
+    state, document = _bill_interval(state, position, energy, undecided_feeders, block)
+    findings.documents.append(document)
     # After a halt, the meters have had the same timeout for every interval that had ended when it began.
-    if end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms:
-        accounts = replace(accounts, settlement_deadline_ms=deadline_ms)
-    return accounts, document
+    is_shared = end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms
+    return _set_deadline(state, deadline_ms if is_shared else None)
 
 
-def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -> tuple[Accounts, Document]:
-    interval, position = accounts.unsettled_interval, get_position(topology, accounts)
-    metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
-    row_w = position.power_w.astype(np.int64)
-    drift = restore_confirmed_drift(topology, metering.drift, interval, row_w, measured.deliveries)
-    corrections, flagged_sites = measured.deliveries.corrections, get_flagged_sites(accounts.cases)
-    drift = count_late_drift(topology, drift, corrections, accounts.positions, flagged_sites)
-    metering = replace(metering, drift=drift)
-    uncovered_ms = measured.deliveries.uncovered_ms
-    cases = record_findings(topology, accounts.cases, metering, measured.findings, uncovered_ms, height)
-    metering, deliveries = apply_transfers(topology, metering, measured.deliveries)
+def _set_deadline(state: State, deadline_ms: int | None) -> State:
+    return replace(state, settlement=replace(state.settlement, deadline_ms=deadline_ms))
+
+
+def _measure_interval(
+    state: State, position: Position, height: int
+) -> tuple[State, IntervalEnergy, set[int | None]]:
+    """Return the energy to bill, and the feeders whose gaps are undecided; None is the district."""
+    topology, interval = state.roster.topology, state.settlement.unsettled_interval
+    rows_w = get_metered_rows_w(topology, position, interval)
+    metering, energy = measure_interval(topology, state.metering, interval, rows_w)
+    checks, gaps, undecided_feeders = check_gaps(
+        topology, state.reconciliation, energy, compute_feeder_flows(topology, rows_w), metering.table, height
+    )
+    balancing = record_interval(state.balancing_input, position, energy)
+    cases = record_findings(topology, state.credit.cases, metering, gaps, energy.uncovered_ms, height)
+    metering, energy = apply_transfers(topology, metering, energy)
+    credit = replace(state.credit, cases=cases)
+    state = replace(state, metering=metering, reconciliation=checks, balancing=balancing, credit=credit)
+    return state, energy, undecided_feeders
+
+
+def _bill_interval(
+    state: State,
+    position: Position,
+    energy: IntervalEnergy,
+    undecided_feeders: set[int | None],
+    block: BlockInput,
+) -> tuple[State, Document]:
+    topology, interval = state.roster.topology, energy.interval
     # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
-    secret = derive_salt(encode((accounts.secret, [meter.secret for meter in metering.meters])))
+    secret = derive_salt(encode((state.settlement.secret, [meter.secret for meter in state.metering.meters])))
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
     salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
-    accounts = replace(accounts, metering=metering, cases=cases)
     if (members := rewind_parameters(topology.members, interval)) is not topology.members:
         topology = Topology(members, topology.quorum)
-    accounts, summary, bills = bill_interval(
-        topology, accounts, position, deliveries, measured.undecided_feeders, salts, time_ms
+    parts = state.settlement, state.credit, state.metering
+    settlement, credit, metering, summary, bills = bill_interval(
+        topology, *parts, position, energy, undecided_feeders, salts, block.time_ms
     )
-    overdue_sites = set(np.flatnonzero(accounts.clearing.calls.overdue_micros).tolist())
+    overdue_sites = set(np.flatnonzero(settlement.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
+    credit = replace(credit, cases=flag_overdue_calls(credit.cases, overdue_sites, block.height))
     leaves = (encode(summary), *map(encode, bills))
     document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
-    return replace(
-        accounts,
-        cases=flag_overdue_calls(accounts.cases, overdue_sites, height),
-        unsettled_interval=interval + 1,
-        settlement_deadline_ms=None,
-        bills=BillsReference(interval, height, document.root),
-    ), document
+    reference = BillsReference(interval, block.height, document.root)
+    settlement = replace(settlement, unsettled_interval=interval + 1, bills=reference)
+    return replace(state, settlement=settlement, credit=credit, metering=metering), document

@@ -220,7 +220,7 @@ class ValidatorProcess:
         # Input is read after each job. A slow validator may find that the others need no vote of it.
         if self._perform_effects():
             wake_ms = 0.0
-        retired_keys = self.node.chain.tip.state.accounts.metering.retired_meters.keys()
+        retired_keys = self.node.chain.tip.state.metering.retired_meters.keys()
         if self._retired_keys != retired_keys:
             self._retired_keys = set(retired_keys)
             self.client_links.close_revoked_connections()

@@ -3,8 +3,7 @@
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
-from gridquorum.market.migration.step_3 import metering, settlement, solve
-from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.migration.step_3 import balancing, credit, membership, metering, settlement, solve
 from gridquorum.market.state import State
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import decode
@@ -13,10 +12,15 @@ from gridquorum.protocol.genesis import Genesis
 
 def migrate_state(genesis: Genesis, old: layout_3.State) -> State:
     roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
-    accounts = copy_record(
-        old.accounts,
-        Accounts,
+    return copy_record(
+        old,
+        State,
+        roster=roster,
+        membership=membership.migrate_membership(old),
         metering=metering.migrate_metering(old),
-        **settlement.migrate_account_fields(old),
+        reconciliation=metering.migrate_gap_checks(old),
+        credit=credit.migrate_credit(old),
+        settlement=settlement.migrate_settlement(old),
+        balancing=balancing.migrate_balancing(old),
+        **solve.migrate_state_fields(old),
     )
-    return copy_record(old, State, roster=roster, accounts=accounts, **solve.migrate_state_fields(old))

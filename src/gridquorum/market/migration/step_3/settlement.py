@@ -1,16 +1,20 @@
 """Positions, funds and clearing. The total of every account must stay the same."""
 
 from gridquorum.market.migration import layout_3
-from gridquorum.market.migration.copying import Fields, copy_record
+from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.settlement.bills import Funds
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.settlement import Settlement
 
 
-def migrate_account_fields(old: layout_3.State) -> Fields:
+def migrate_settlement(old: layout_3.State) -> Settlement:
     accounts = old.accounts
-    return {
-        "positions": {interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
-        "funds": copy_record(accounts.funds, Funds),
-        "clearing": copy_record(accounts.clearing, Clearing),
-    }
+    return copy_record(
+        accounts,
+        Settlement,
+        positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
+        funds=copy_record(accounts.funds, Funds),
+        clearing=copy_record(accounts.clearing, Clearing),
+        deadline_ms=accounts.settlement_deadline_ms,
+    )

@@ -1,0 +1,26 @@
+"""What a trigger asks of a solve."""
+
+from msgspec import Struct
+
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.units import Int64Array
+
+
+class CorrectionTask(Struct, frozen=True):
+    # By limit and direction.
+    is_threatened: Mask
+    # Of the deviations and the excesses, the share to correct.
+    share_ppm: int = PPM
+    retry_count: int = 0
+    is_single_interval: bool = False
+
+
+class SolveTask(Struct, frozen=True):
+    trigger: Trigger
+    first_interval: int
+    # The sites' vectors are to sum to it.
+    shift_w: Int64Array
+    # If the first interval is the current one.
+    correction: CorrectionTask | None = None

@@ -1,0 +1,79 @@
+"""Where a block's readings enter: each goes to the installed or the retired meter whose key signed it."""
+
+from collections.abc import Collection
+from itertools import repeat
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import split_rows
+from gridquorum.market.core.block import BlockInput
+from gridquorum.market.metering.metering import Metering, apply_backlog, apply_readings, is_backlog_reading
+from gridquorum.market.metering.uninstalled_meters import record_rejections
+from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.entry_table import ReadingColumns
+from gridquorum.protocol.outcome import Flag, Reason, Rejection
+from gridquorum.protocol.units import Int64Array
+
+
+class UnknownReading(NamedTuple):
+    """A rejected reading whose key is no meter's."""
+
+    entry_index: int
+    key: PublicKey
+    time_ms: int
+
+
+class AdmittedReadings(NamedTuple):
+    rejections: list[Rejection]
+    unknown_readings: list[UnknownReading]
+    # Of the meters that have been suspended.
+    flags: list[Flag]
+    # Between the installed meters' readings, with the columns of `usage.py`.
+    spans: Int64Array
+
+
+def admit_readings(
+    topology: Topology,
+    metering: Metering,
+    unproven_keys: Collection[PublicKey],
+    block: BlockInput,
+    readings: ReadingColumns,
+) -> tuple[Metering, AdmittedReadings]:
+    """Apply the block's correctly signed `readings`."""
+    keys, unknown_readings, rejections = split_rows(readings.public_keys), [], []
+    meters = np.fromiter(map(metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
+    if unknown_rows := np.flatnonzero(meters < 0).tolist():
+        backlog_rows: dict[PublicKey, list[int]] = {}
+        rejected: list[tuple[PublicKey, int]] = []
+        for row in unknown_rows:
+            index, key = int(readings.indexes[row]), keys[row]
+            if is_backlog_reading(metering, key, readings.times_ms[row]):
+                backlog_rows.setdefault(key, []).append(row)
+                continue
+            rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
+            unknown_readings.append(UnknownReading(index, key, int(readings.times_ms[row])))
+            if key not in topology.members.used_keys or key in unproven_keys:
+                rejected.append((key, int(readings.sequences[row])))
+        uninstalled = record_rejections(metering.uninstalled_meters, rejected, block.time_ms)
+        metering = replace(metering, uninstalled_meters=uninstalled)
+        for key, rows in backlog_rows.items():
+            backlog = readings.select(np.isin(np.arange(len(keys)), rows))
+            metering, refusals = apply_backlog(topology, metering, key, backlog, block.time_ms, block.height)
+            rejections += refusals
+        readings, meters = readings.select(meters >= 0), meters[meters >= 0]
+    metering, refusals, flags, spans = apply_readings(
+        topology, metering, block.entries, readings, meters, block.time_ms, block.height
+    )
+    return metering, AdmittedReadings(rejections + refusals, unknown_readings, flags, spans)
+
+
+def find_meter_row(metering: Metering, key: PublicKey, reading_ms: int) -> Int64Array | None:
+    """Return the table row of the meter that a reading goes to; None if `key` is no meter's."""
+    if key in metering.meter_by_key:
+        return np.asarray(metering.table[metering.meter_by_key[key]])
+    if is_backlog_reading(metering, key, reading_ms):
+        return np.asarray(metering.retired_meters[key].table[0])
+    return None

@@ -1,0 +1,71 @@
+"""A service record repairs or exchanges a meter, once the owners or a quorum have signed it."""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from gridquorum.market.membership.approvals import add_approval, is_quorum, list_supporters
+from gridquorum.market.metering.metering import Metering, apply_service
+from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.identifiers import is_identifier_safe
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+
+# Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
+MAX_OWNER_SERVICE_COUNT: Final = 32
+
+
+def approve_service(
+    topology: Topology,
+    metering: Metering,
+    unsettled_interval: int,
+    signer: PublicKey,
+    service: MeterService,
+    time_ms: int,
+    height: int,
+) -> Metering | Reason:
+    number, index = service.meter, topology.members.get_meter_index(service.meter)
+    if number >= len(metering.meters) or index in topology.get_departed_sites(unsettled_interval):
+        return Reason.WRONG_KEY
+    meter, feeder = metering.meters[index], topology.get_meter_feeder(index)
+    # The feeder's owner is the independent party. A site without one needs the validators' owners.
+    owners = {
+        topology.get_owner_key(topology.get_meter_site(index), feeder),
+        topology.get_owner_key(None, feeder),
+    }
+    if signer not in owners and signer not in topology.validator_owner_keys:
+        return Reason.WRONG_KEY
+    # A repeated command reads the new count, and must not approve a further record.
+    is_applied = meter.service_count > 0 and (service.card, service.time_ms) == (
+        meter.card,
+        meter.service_time_ms,
+    )
+    if service.service_count != meter.service_count or is_applied:
+        return Reason.REPLAY
+    key = service.card.key
+    ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
+    if key != meter.card.key and (key in metering.meter_by_key or key in topology.members.used_keys):
+        return Reason.WRONG_KEY
+    is_larger = any(new_w > approved_w for new_w, approved_w in ratings_w)
+    if (
+        is_larger and signer not in topology.validator_owner_keys
+    ) or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
+        return Reason.OUT_OF_BOUNDS
+    serial = service.card.serial
+    if serial != meter.card.serial:
+        serials = (other.card.serial.casefold() for other in metering.meters)
+        # A quorum may repeat a serial, so that nobody can block an exchange by taking it first.
+        is_taken = signer not in topology.validator_owner_keys and serial.casefold() in serials
+        if is_taken or not is_identifier_safe(serial):
+            return Reason.INVALID_CHANGE
+    approvals = add_approval(metering.services.get(number, {}), signer, service)
+    supporters = list_supporters(approvals, signer)
+    is_agreed = owners <= supporters and not is_larger and meter.service_count < MAX_OWNER_SERVICE_COUNT
+    if not (is_agreed or is_quorum(topology, supporters)):
+        return replace(metering, services={**metering.services, number: approvals})
+    return replace(
+        apply_service(metering, index, service, time_ms, height),
+        services={other: pending for other, pending in metering.services.items() if other != number},
+    )

@@ -1,0 +1,139 @@
+"""The money part of the market's state, and the entries and plans that change it.
+
+Its dictionaries are never modified in place, and their order is the same on every replica.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import field
+from msgspec.structs import replace
+
+from gridquorum.market.core.schedule import Plan
+from gridquorum.market.core.tariffs import Tariffs, get_import_prices
+from gridquorum.market.credit.cases import get_quarantined_sites
+from gridquorum.market.credit.claims import add_changes
+from gridquorum.market.credit.credit import CreditState
+from gridquorum.market.settlement.bills import Funds, create_funds
+from gridquorum.market.settlement.clearing import (
+    Clearing,
+    compute_collateral,
+    create_clearing,
+    get_base_collateral,
+)
+from gridquorum.market.settlement.peak_charges import PeakCharges
+from gridquorum.market.settlement.penalties import Penalties, charge_plan
+from gridquorum.market.settlement.positions import (
+    Position,
+    compute_billed_prices,
+    compute_open_losses,
+    compute_shadow_prices,
+    revise_rents,
+    stack_caps,
+    trade_plan,
+)
+from gridquorum.market.settlement.prices import PriceHistory, choose_caps
+from gridquorum.market.settlement.rent import apply_tariff
+from gridquorum.market.settlement.withdrawn_supply import record_withdrawals
+from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.bills import BillsReference
+from gridquorum.protocol.encoding import PublicKey, Record, encode
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.merkle import derive_salt
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.units import HORIZON
+
+
+class Settlement(Record, frozen=True):
+    funds: Funds
+    clearing: Clearing
+    unsettled_interval: int
+    # When that interval is settled even if readings are missing; None until a block has seen its end.
+    deadline_ms: int | None = None
+    # By interval: those that a plan has covered and that are not settled.
+    positions: dict[int, Position] = field(default_factory=dict)
+    penalties: Penalties = field(default_factory=lambda: Penalties({}))
+    tariffs: Tariffs = field(default_factory=dict)
+    price_history: PriceHistory = PriceHistory()
+    bills: BillsReference | None = None
+    # From the signatures of private entries. It salts the bills.
+    secret: bytes = b""
+    peak_charges: PeakCharges = field(default_factory=PeakCharges)
+
+
+def create_settlement(topology: Topology) -> Settlement:
+    interval = topology.genesis.first_interval
+    return Settlement(
+        create_funds(topology), create_clearing(get_base_collateral(topology), interval), interval
+    )
+
+
+def book_plan(
+    topology: Topology, settlement: Settlement, credit: CreditState, plan: Plan, binding_interval: int
+) -> tuple[Settlement, CreditState]:
+    old_positions, tariffs = settlement.positions, settlement.tariffs
+    current_tariffs = [item for site, item in tariffs.items() if site not in topology.members.final_intervals]
+    intervals = np.arange(HORIZON) + plan.first_interval
+    is_traded = intervals >= binding_interval
+    if plan.amended_interval is not None:
+        is_traded &= intervals == plan.amended_interval
+    price_history, caps = choose_caps(
+        topology.members.parameters.billing,
+        settlement.price_history,
+        [feeder for feeder, _ in plan.premiums],
+        plan.first_interval,
+        stack_caps(old_positions, plan),
+        compute_shadow_prices(topology.tree, plan) * is_traded,
+        get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
+    )
+    positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
+    corrected_w = {}
+    if (interval := plan.amended_interval) is not None:
+        changes_w = positions[interval].power_w - old_positions[interval].power_w
+        corrected_w = add_changes(credit.corrected_w, changes_w)
+        # The other intervals keep the grid's terms under which they were planned.
+        positions = old_positions | {interval: positions[interval]}
+    positions = record_withdrawals(topology, credit.ranges, plan, old_positions, positions)
+    # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
+    caps = np.where(
+        is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh
+    )
+    quarantined_sites, prices = (
+        get_quarantined_sites(credit.cases),
+        compute_billed_prices(topology.tree, plan, caps),
+    )
+    losses_micros = compute_open_losses(topology, list(positions.values()))
+    clearing = replace(settlement.clearing, open_losses_micros=losses_micros)
+    penalties = charge_plan(
+        topology, settlement.penalties, quarantined_sites, old_positions, plan, prices, is_traded
+    )
+    return replace(
+        settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
+    ), update_collateral(replace(credit, corrected_w=corrected_w), clearing)
+
+
+def update_collateral(credit: CreditState, clearing: Clearing) -> CreditState:
+    """Call it whenever `clearing` has changed."""
+    collateral_micros = compute_collateral(clearing)
+    available_micros = collateral_micros - clearing.settled_losses_micros - clearing.open_losses_micros
+    ranges = replace(credit.ranges, collateral_micros=collateral_micros, available_micros=available_micros)
+    return replace(credit, ranges=ranges)
+
+
+def record_tariff(
+    topology: Topology, settlement: Settlement, signer: PublicKey, tariff: Tariff
+) -> Settlement | Reason:
+    tariffs = apply_tariff(topology, settlement.tariffs, signer, tariff)
+    if isinstance(tariffs, Reason):
+        return tariffs
+    # A former holder has passed on its trades.
+    is_current = tariff.site == topology.grid_sites[-1]
+    positions = revise_rents(settlement.positions, tariff) if is_current else settlement.positions
+    return replace(settlement, tariffs=tariffs, positions=positions)
+
+
+def extend_secret(settlement: Settlement, entries: Sequence[Entry]) -> Settlement:
+    return replace(
+        settlement, secret=derive_salt(encode((settlement.secret, [entry.data for entry in entries])))
+    )

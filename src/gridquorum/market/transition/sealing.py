@@ -1,0 +1,103 @@
+"""The end of a block's execution: its outcome, its documents, and the root of its state."""
+
+from typing import NamedTuple
+
+from msgspec import structs
+
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.credit.cases import Cases, list_changes
+from gridquorum.market.exchange.update import get_starting_prices
+from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
+from gridquorum.protocol.changes import Upgrade
+from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
+from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.outcome import DocumentKind, Outcome
+from gridquorum.protocol.rules import RULES_VERSION
+
+
+class Transition(NamedTuple):
+    state: State
+    outcome: Outcome
+    # A published schedule is the first.
+    documents: tuple[Document, ...]
+    state_root: Digest
+    # The encoded state, if the block is a checkpoint.
+    snapshot: SnapshotParts | None
+
+    @property
+    def is_checkpoint(self) -> bool:
+        return self.snapshot is not None
+
+
+def borders_upgrade(state: State, findings: Findings) -> bool:
+    """The last block of one rules version and the first of the next are checkpoints."""
+    return state.is_migrated or isinstance(findings.handover, Upgrade)
+
+
+def seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
+    state = structs.replace(state, time_ms=block.time_ms)
+    outcome = _build_outcome(state, findings, parent_cases, block.height)
+    if outcome.flags or outcome.closed_cases:
+        state = structs.replace(state, flag_height=block.height)
+    # Not in a solve's last block, where encoding the state would delay the schedule.
+    is_checkpoint = borders_upgrade(state, findings) or (
+        state.solve is None
+        and findings.solve_end is None
+        and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
+    )
+    documents, parts = tuple(findings.documents), None
+    if is_checkpoint:
+        state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
+        parts = list_snapshot_parts(state)
+        root = compute_checkpoint_root(state.roster.district, parts)
+        if DocumentKind.STATE in outcome.document_kinds:
+            documents += (Document([b"".join(parts)]),)
+    else:
+        context = (block.height, block.term, block.time_ms, block.closes_round, sorted(block.forged_indexes))
+        root = hash_record(b"state", (state.root, context, block.entries.digests, outcome))
+    if DocumentKind.ROSTER in outcome.document_kinds:
+        documents += (state.roster.members.document,)
+    return Transition(structs.replace(state, root=root), outcome, documents, root, parts)
+
+
+def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height: int) -> Outcome:
+    solve, schedule = state.solve, state.schedule
+    if solve is not None:
+        prices = solve.exchange.requests.prices
+    elif schedule is not None:
+        prices = schedule.plan.prices
+    else:
+        prices = get_starting_prices(state.roster.parameters)
+    case_flags, closed_cases = list_changes(parent_cases, state.credit.cases)
+    flags = (*findings.flags, *case_flags)
+    listed_rejections, packed_rejections = findings.pack_rejections(flags, height)
+    # A block that ends a solve settles nothing, so `findings` has at most one document.
+    document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
+    kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
+    if state.is_migrated:
+        kinds += (DocumentKind.STATE,)
+    if roster is not None and roster.height == height:
+        kinds += (DocumentKind.ROSTER,)
+    return Outcome(
+        encode_vector64(prices),
+        None if solve is None else solve.describe(),
+        findings.solve_end,
+        None if schedule is None else schedule.reference,
+        listed_rejections,
+        flags,
+        closed_cases,
+        state.balancing.drift.published_accounts,
+        state.settlement.bills,
+        kinds,
+        roster,
+        findings.handover,
+        state.flag_height,
+        state.settlement.clearing.batch_number,
+        RULES_VERSION,
+        packed_rejections,
+        tuple(findings.applied_payment_records),
+        len(state.roster.sites),
+        missed_solve=state.missed_solve,
+        open_case_count=len(state.credit.cases.open_cases),
+        capped_prices=findings.capped_prices,
+    )

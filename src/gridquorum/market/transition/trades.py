@@ -1,0 +1,67 @@
+"""Confirms a published schedule, and books it as trades.
+
+Trading in the block after the publishing one also keeps that work off the solve's critical path.
+"""
+
+from msgspec.structs import replace
+
+from gridquorum.market.balancing.balancing import record_correction
+from gridquorum.market.balancing.drift import record_shifts
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.core.schedule import Plan, confirm_schedule
+from gridquorum.market.credit.late_supply import deduct_late_supply, record_late_supply
+from gridquorum.market.credit.ranges import record_redispatch
+from gridquorum.market.settlement.capped_prices import list_capped_prices, list_migrated_prices
+from gridquorum.market.settlement.settlement import book_plan
+from gridquorum.market.settlement.unseen_rows import waive_unseen_rows
+from gridquorum.market.settlement.withdrawn_supply import find_scarce_price_rises
+from gridquorum.market.state import State
+
+
+def trade_schedule(state: State, block: BlockInput, findings: Findings) -> State:
+    state = _record_late_supply(state, block)
+    settlement = waive_unseen_rows(state.settlement, state.confirmation_ms, state.time_ms, block.time_ms)
+    state = replace(state, settlement=settlement)
+    if state.schedule is not None and not state.schedule.is_confirmed:
+        schedule = confirm_schedule(state.schedule, block.time_ms)
+        plan, binding_interval = schedule.plan, schedule.reference.binding_interval
+        state = trade_confirmed_plan(state, plan, binding_interval or plan.first_interval, block.time_ms)
+        state = replace(state, schedule=schedule, confirmation_ms=block.time_ms)
+        findings.capped_prices = list_capped_prices(state.settlement.positions, plan.first_interval)
+    if state.is_migrated:
+        findings.capped_prices = list_migrated_prices(
+            state.settlement.positions, settlement.unsettled_interval
+        )
+    return state
+
+
+def trade_confirmed_plan(state: State, plan: Plan, binding_interval: int, time_ms: int) -> State:
+    topology, old_positions = state.roster.topology, state.settlement.positions
+    settlement, credit = book_plan(topology, state.settlement, state.credit, plan, binding_interval)
+    drift = record_shifts(state.balancing.drift, settlement.positions, plan.shift_w)
+    state = replace(
+        state, settlement=settlement, credit=credit, balancing=replace(state.balancing, drift=drift)
+    )
+    if (correction := plan.correction) is None or binding_interval != correction.interval:
+        return state
+    old_position, position = old_positions[binding_interval], settlement.positions[binding_interval]
+    change_w = position.power_w - correction.expected_w
+    ranges = record_redispatch(
+        credit.ranges, binding_interval, old_position.power_w, change_w, correction.untraded_w
+    )
+    has_risen = find_scarce_price_rises(topology, old_position, position)
+    ranges = deduct_late_supply(ranges, binding_interval, change_w.clip(0) * has_risen)
+    balancing = record_correction(state.balancing_input, old_position, correction, time_ms)
+    return replace(state, credit=replace(credit, ranges=ranges), balancing=balancing)
+
+
+def _record_late_supply(state: State, block: BlockInput) -> State:
+    """Apply only to the block after the one that has confirmed a correction."""
+    if (schedule := state.schedule) is None or block.height != schedule.reference.height + 2:
+        return state
+    correction = schedule.plan.correction
+    if correction is None or schedule.reference.binding_interval != correction.interval:
+        return state
+    row_w = schedule.plan.power_w[..., correction.interval - schedule.plan.first_interval]
+    ranges = record_late_supply(state.credit.ranges, correction, row_w, block.time_ms)
+    return replace(state, credit=replace(state.credit, ranges=ranges))
