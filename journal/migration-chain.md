@@ -57,3 +57,6 @@ owners' approval would no longer fix which rules follow. It would also have to k
 
 Each test installation of 0.3.0 compiled its kernels anew, which took about 60 s on a loaded machine. The installations of one release now
 share a cache, and the test that upgrades the archive of 0.3.0 took 15 s instead of 76 s.
+
+The live upgrade from 0.3.0 at first took 188 s. Its meters sign past times, so that intervals end on demand, and 0.3.0 takes that for a slow clock: the first bills
+waited 118 s for their timeout, and were estimates. The test now commits timely first readings before the validators start, and takes 75 s.

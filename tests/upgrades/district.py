@@ -14,13 +14,14 @@ from pathlib import Path
 from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import format_reading
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
-from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, FinalizedBlock
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import LedgerReader
 from tests.deployment import founders
 from tests.deployment.processes import wait_until
 from tests.fixtures.district import load_credentials
+from tests.upgrades.installations import append_block
 
 SCRIPT_PATH = Path(__file__).with_name("party_script.py")
 PAST_INTERVAL_COUNT = 6
@@ -155,6 +156,10 @@ class LiveDistrict(ExitStack):
             "--fingerprint",
             format_fingerprint(self.genesis.fingerprint),
         )
+        self._chains = {
+            name: ReadingChain(load_credentials(root / name / "meter.toml"), root / name / "meter.key")
+            for name in self.site_names
+        }
         (root / "auditor/auditor.toml").write_text('genesis = "../genesis.json"\nkey = "auditor.key"\n')
 
     def start_validator(self, index, installation):
@@ -171,20 +176,27 @@ class LiveDistrict(ExitStack):
             else:
                 self.agents[index].start(installation, SCRIPT_PATH, "agents", *configs)
 
+    def confirm_meter_clocks(self, installation):
+        """Commit timely first readings to the stopped ledger, so that the later ones count as a backlog.
+
+        The meters' time lags behind the validators', which from rules 3 on would otherwise show a slow clock.
+        """
+        configs = [self.get_config(index) for index in range(len(self.validators))]
+        for start in range(0, len(self.site_names), MAX_BATCH_ENTRY_COUNT):
+            names = self.site_names[start : start + MAX_BATCH_ENTRY_COUNT]
+            entries = [self._sign_reading(name, self.meter_time_ms).data.hex() for name in names]
+            append_block(
+                installation, configs, len(configs), time_ms=self.meter_time_ms + start, entries=entries
+            )
+
     def start_meters(self, period_s):
         """Each meter drops its readings into its agent's inbox."""
-        self._chains = {
-            name: ReadingChain(
-                load_credentials(self.root / name / "meter.toml"), self.root / name / "meter.key"
-            )
-            for name in self.site_names
-        }
 
         def run_meters():
             while not self._are_meters_stopped.wait(period_s):
                 self._write_readings(lambda time_ms: time_ms + 1000)
 
-        self._write_readings(lambda time_ms: time_ms)
+        self._write_readings(lambda time_ms: time_ms + 1000 * bool(self.reading_digests))
         self._meter_thread = threading.Thread(target=run_meters)
         self._meter_thread.start()
         self.callback(self.stop_meters)
@@ -237,14 +249,17 @@ class LiveDistrict(ExitStack):
     def _write_readings(self, advance_time):
         with self._meter_lock:
             self.meter_time_ms = time_ms = advance_time(self.meter_time_ms)
-            energy_wh = SITE_KW * (time_ms - self.genesis.first_interval * INTERVAL_MS) // 3600
-            for name, chain in self._chains.items():
-                registers_wh = (
-                    (0, energy_wh * (len(self._chains) - 1), 0, 0) if name == "grid" else (energy_wh, 0, 0, 0)
-                )
-                entry = chain.sign_reading(time_ms, registers_wh)
+            for name in self.site_names:
                 (inbox := self.root / name / "files/inbox").mkdir(parents=True, exist_ok=True)
-                (inbox / "reading.tmp").write_text(format_reading(entry))
+                (inbox / "reading.tmp").write_text(format_reading(self._sign_reading(name, time_ms)))
                 os.rename(inbox / "reading.tmp", inbox / f"reading-{time_ms}")
-                self.reading_digests.add(entry.digest)
         return time_ms
+
+    def _sign_reading(self, name, time_ms):
+        energy_wh = SITE_KW * (time_ms - self.genesis.first_interval * INTERVAL_MS) // 3600
+        registers_wh = (
+            (0, energy_wh * (len(self._chains) - 1), 0, 0) if name == "grid" else (energy_wh, 0, 0, 0)
+        )
+        entry = self._chains[name].sign_reading(time_ms, registers_wh)
+        self.reading_digests.add(entry.digest)
+        return entry

@@ -4,6 +4,7 @@ They borrow this environment's libraries.
 """
 
 import io
+import json
 import re
 import shutil
 import subprocess
@@ -100,7 +101,13 @@ def install_next_release(directory):
     return directory
 
 
+def append_block(installation, configs, finalized_count, **request):
+    """Append a block to a stopped ledger. Only the first `finalized_count` validators finalize it."""
+    command = [installation / "bin/python", "-I", ROOT / "tests/fixtures/block_script.py", *configs]
+    subprocess.run(
+        command, input=json.dumps(request | {"finalized_count": finalized_count}), text=True, check=True
+    )
+
+
 def approve_upgrade(installation, configs, finalized_count):
-    """End a stopped ledger with an upgrade, which the first `finalized_count` validators finalize."""
-    script = ROOT / "tests/fixtures/approval_script.py"
-    subprocess.run([installation / "bin/python", "-I", script, str(finalized_count), *configs], check=True)
+    append_block(installation, configs, finalized_count)

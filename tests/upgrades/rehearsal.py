@@ -36,6 +36,8 @@ class Rehearsal:
     def found_district(self, meter_period_s, min_round_count):
         district = self.district
         district.found(self.first, f"min_solve_spacing_ms = 500\nmin_round_count = {min_round_count}\n")
+        if self._release != "0.1.0":
+            district.confirm_meter_clocks(self.first)
         for index in range(len(district.validators)):
             district.start_validator(index, self.first)
         district.restart_agents(self.first)
