@@ -236,8 +236,8 @@ class Outcome(Record, frozen=True):
     missed_solve: MissedSolve | None = None
     # Tells a reader when it has found all of them. None before rules version 3.
     open_case_count: Counter | None = None
-    # In the block after a publishing one, which trades that schedule. The first block after an upgrade
-    # has those of all unsettled intervals, as `list_migrated_prices` lays them out.
+    # In the block after a publishing one, which trades that schedule. The first block of rules version 3
+    # has those of all unsettled intervals; see `select_horizon`.
     capped_prices: tuple[CappedPrice, ...] = ()
 
     @property

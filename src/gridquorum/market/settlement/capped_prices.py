@@ -9,33 +9,25 @@ from gridquorum.protocol.outcome import CappedPrice
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 
 
-def list_capped_prices(
-    positions: Mapping[int, Position], first_interval: int, interval_count: int = HORIZON
-) -> tuple[CappedPrice, ...]:
-    """List the prices of `positions` from `first_interval` on. Each further horizon has its own cells."""
+def list_capped_prices(positions: Mapping[int, Position], first_interval: int) -> tuple[CappedPrice, ...]:
+    """List the prices of `positions` in the horizon from `first_interval` on."""
     cells: defaultdict[tuple[int | None, int], list[int]] = defaultdict(list)
-    for column in range(interval_count):
-        horizon, offset = divmod(column, HORIZON)
+    for column in range(HORIZON):
         if (position := positions.get(first_interval + column)) is None:
             continue
         zones: list[tuple[int | None, Position | FeederTrades]] = [(None, position)]
         for feeder, zone in (*zones, *sorted(position.feeders.items())):
             for market, price in enumerate(zone.prices_micros_per_kwh):
                 if price != zone.shadow_prices[market]:
-                    cells[feeder, price].append((horizon * MARKET_COUNT + market) * HORIZON + offset)
+                    cells[feeder, price].append(market * HORIZON + column)
     return tuple(CappedPrice(*key, pack_indexes(indexes)) for key, indexes in cells.items())
 
 
-def list_migrated_prices(
-    positions: Mapping[int, Position], unsettled_interval: int
-) -> tuple[CappedPrice, ...]:
-    """For the first block after an upgrade, since the headers of rules version 2 list none."""
-    interval_count = max(positions, default=0) + 1 - unsettled_interval
-    return list_capped_prices(positions, unsettled_interval, interval_count)
-
-
 def select_horizon(prices: tuple[CappedPrice, ...], first_column: int) -> tuple[CappedPrice, ...]:
-    """Return `prices` for the horizon that begins `first_column` intervals after their first."""
+    """Return `prices` for the horizon that begins `first_column` intervals after their first.
+
+    `prices` are those of the first block of rules version 3, in which each further horizon has its own cells.
+    """
     selected = []
     for item in prices:
         cells = []

@@ -11,7 +11,7 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.schedule import Plan, confirm_schedule
 from gridquorum.market.credit.late_supply import deduct_late_supply, record_late_supply
 from gridquorum.market.credit.ranges import record_redispatch
-from gridquorum.market.settlement.capped_prices import list_capped_prices, list_migrated_prices
+from gridquorum.market.settlement.capped_prices import list_capped_prices
 from gridquorum.market.settlement.settlement import book_plan
 from gridquorum.market.settlement.unseen_rows import waive_unseen_rows
 from gridquorum.market.settlement.withdrawn_supply import find_scarce_price_rises
@@ -28,10 +28,6 @@ def trade_schedule(state: State, block: BlockInput, findings: Findings) -> State
         state = trade_confirmed_plan(state, plan, binding_interval or plan.first_interval, block.time_ms)
         state = replace(state, schedule=schedule, confirmation_ms=block.time_ms)
         findings.capped_prices = list_capped_prices(state.settlement.positions, plan.first_interval)
-    if state.is_migrated:
-        findings.capped_prices = list_migrated_prices(
-            state.settlement.positions, settlement.unsettled_interval
-        )
     return state
 
 
