@@ -83,6 +83,8 @@ class FakeLedger:
         self.committee = Committee.from_genesis(genesis)
         self.blocks, self.proofs = {}, {}
         self.height = self.solve = self.round = 0
+        # The open round, and the view that opened it.
+        self._opening = None, 0
         self.first_interval = FIRST_INTERVAL
         self.price, self.reference_w, self.step_w, self.shift_w = 0.1, 0, 2**20, fill_vector(0)
         self.requests = self.schedule = self.schedule_reference = None
@@ -175,7 +177,10 @@ class FakeLedger:
             encode(Request(site, self.get_heard_round(site), *vectors)) for site in range(SITE_COUNT)
         )
         shift_w, root = encode_vector32(self.shift_w), self.requests.root
-        return OpenSolve(self.solve, Trigger.ROLL, self.first_interval, self.round, False, 0, shift_w, root)
+        fields = self.solve, Trigger.ROLL, self.first_interval, self.round, False, 0, shift_w, root
+        if self._opening[0] != (self.solve, self.round):
+            self._opening = (self.solve, self.round), self.height
+        return OpenSolve(*fields, view=self._opening[1])
 
 
 class FakeValidator:

@@ -30,7 +30,7 @@ ENTRIES = (PAYLOADS | build_values(Payload)).map(lambda payload: sign_entry(payl
 SAMPLES = [
     sign_entry(payload, KEY, DISTRICT).data
     for payload in (
-        Bid(300, 1 << 40, 200, bytes(range(256)) * 3, True),
+        Bid(300, 1 << 40, 200, bytes(range(256)) * 3, True, 1 << 44),
         Reading(7, 1 << 41, (0, 255, 1 << 16, (1 << 60) - 1), bytes(range(32))),
         SolveRequest(1, 2),
     )
@@ -52,7 +52,9 @@ def check_table(entry_bytes):
     table.copy_vectors(bids.indexes, power_w, np.arange(len(power_w)))
     for row, index in enumerate(bids.indexes):
         numbers = bids.sites[row], bids.solves[row], bids.rounds[row]
-        assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, bids.has_notice[row])
+        assert entries[index].payload == Bid(
+            *numbers, entries[index].payload.power_w, bids.has_notice[row], bids.views[row]
+        )
         assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])

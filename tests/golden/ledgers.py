@@ -87,7 +87,7 @@ def execute_ledger(ledger):
     executed, signers = execute_genesis(ledger.genesis), Signers(ledger.genesis, ledger.seeds)
     for height, block in enumerate(ledger.blocks, 1):
         entries = tuple(signers.restore_entry(*item) for item in block.entries)
-        context = Context(0, 0, height, 0, ZERO_DIGEST, block.time_ms, block.closes_round)
+        context = Context(0, height, height, 0, ZERO_DIGEST, block.time_ms, block.closes_round)
         executed = execute_batches(executed.state, context, (Batch(0, height, entries),) if entries else ())
         yield executed
 

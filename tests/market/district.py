@@ -76,7 +76,7 @@ class District:
         self.upper_w = np.full(shape, float(limit_w))
         self.upper_w[-1, 1] = 0
         self.lower_w = -self.upper_w
-        self.height = self.term = self.time_ms = 0
+        self.height = self.term = self.view = self.time_ms = 0
         self.transition = None
 
     @property
@@ -95,6 +95,7 @@ class District:
             closes_round,
             EntryTable.from_entries(entries),
             frozenset(forged_indexes),
+            view=self.view,
         )
         self.transition = market.execute_block(self.state, block)
         self.state = self.transition.state

@@ -10,6 +10,7 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
+from tests.simulator.checkers.bids import BidChecker
 from tests.simulator.checkers.ledger import LedgerChecker
 from tests.simulator.checkers.votes import VoteChecker
 from tests.simulator.district import START_TIME_MS, create_genesis
@@ -73,6 +74,7 @@ class Cluster:
         self.network = Network(self.scheduler, random, settings.latency_ms, settings.loss_share)
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
+        self.bids = BidChecker(self)
         self.sites = [settings.site_class(self, index) for index in range(settings.site_count)]
         self.hosts = self.network.hosts
         for index in range(settings.validator_count):

@@ -8,9 +8,12 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.client.notarizations import NotarizedHeaders
+from gridquorum.client.open_round import OpenRoundTracker
 from gridquorum.consensus import tally
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.market import state as market_state
+from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.batches.authentication import BatchAuthenticator
@@ -185,6 +188,25 @@ def tolerate_censorship():
 @register
 def keep_every_vote():
     return patch.object(tally, "MAX_VOTES_PER_SIGNER", 1 << 60)
+
+
+@register
+def admit_answers_to_abandoned_blocks():
+    return patch.object(RoundViews, "find_abandoned", lambda _, solves, *__: solves < 0)
+
+
+@register
+def answer_without_notarization():
+    return patch.object(NotarizedHeaders, "verify_header", lambda _, early, *__: early.header)
+
+
+@register
+def answer_every_notarized_block():
+    def record_early(original, tracker, header):
+        original(tracker, header)
+        tracker._early_round_id = (-1, 0)
+
+    return wrap_method(OpenRoundTracker, "record_early", record_early)
 
 
 @register

@@ -6,6 +6,7 @@ from random import Random
 from gridquorum.consensus.pace import PACE_ROUND_COUNT
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
 from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND
+from tests.simulator.adversaries.abandoner import Abandoner
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.certificate_hider import CertificateHider
@@ -37,6 +38,7 @@ LONG_SOLVE_SHARE = 0.05
 MAX_FAULT_PHASE_MS = 600_000.0
 FAULT_DURATIONS_MS = (30.0, 150.0, 500.0, 1000.0, 2000.0)
 ADVERSARIES = (
+    [Abandoner],
     [BatchSpammer],
     [Censor],
     [CertificateHider],

@@ -1,11 +1,15 @@
-"""Sites with a quadratic cost, whose local step is one line, and their meters. They trust only proofs."""
+"""Sites with a quadratic cost, whose local step is one line, and their meters. They trust only quorums."""
 
 from collections import deque
+from functools import lru_cache
 
 import numpy as np
 
+from gridquorum.client.notarizations import InvalidTagsError, NotarizedHeaders
+from gridquorum.client.open_round import OpenRoundTracker
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.client_messages import (
+    EarlyRequest,
     Query,
     Read,
     ReadResult,
@@ -25,6 +29,7 @@ from gridquorum.protocol.encoding import (
 )
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Request
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.steps import decode_steps
@@ -48,6 +53,11 @@ def solve_local_step(draw_w, request, prices):
     pull = draw_w / FLEXIBILITY_W + decode_vector32(request.reference_w) / step_w - price_excess
     power_w = np.rint(pull / (1 / FLEXIBILITY_W + 1 / step_w))
     return encode_vector32(power_w.clip(-CONNECTION_LIMIT_W, CONNECTION_LIMIT_W))
+
+
+@lru_cache(maxsize=64)
+def derive_mac_keys(key, committee):
+    return [MacKey(key, card.signing_key, committee.district) for card in committee.cards]
 
 
 class Session:
@@ -83,8 +93,7 @@ class Site:
     def __init__(self, cluster, index):
         self.index = index
         self.key = get_key("site", index)
-        committee = cluster.committee
-        self.mac_keys = [MacKey(self.key, card.signing_key, committee.district) for card in committee.cards]
+        self.mac_keys = derive_mac_keys(self.key, cluster.committee)
         self.unreceipted_reading = None
         self.receipted_reading_count = 0
         # The relay, then f standbys.
@@ -93,7 +102,9 @@ class Site:
         self._cluster = cluster
         self._next_host_index = index
         self._draw_w = 10_000 * index - 20_000
-        self._round_id = (-1, 0)
+        self._open_round, self._notarized_headers = OpenRoundTracker(), NotarizedHeaders()
+        self._answered_request_ids = set()
+        self._signed_voters = ()
         self._bid = None
         self._reading = None
         self._recent_readings = deque(maxlen=RESENT_READING_COUNT)
@@ -103,6 +114,8 @@ class Site:
 
     def receive(self, session, frame):
         message = decode_union(frame, ServerMessage)
+        if isinstance(message, EarlyRequest):
+            self._receive_early_request(session, message)
         if not isinstance(message, Update | ReadResult):
             return
         cluster = self._cluster
@@ -115,21 +128,51 @@ class Site:
             self._record_receipt(receipt, header)
         if header.context.height > self._height:
             self._height, self._progress_ms = header.context.height, cluster.scheduler.now_ms
-        solve = header.outcome.open_solve
-        if solve and message.request and (solve.solve, solve.round) > self._round_id:
-            if not message.request.proves(solve.requests_root):
-                raise CheckError(f"site {self.index} got a request that the header does not commit to")
-            self._round_id = (solve.solve, solve.round)
-            self._answer_request(decode(message.request.leaf, Request), header.outcome.prices)
+            self._open_round.record_finalized(header)
+        if message.request:
+            self._answer_request(header, message.request, is_early=False)
 
     def submit_entry(self, entry, sessions):
         authenticator = create_authenticator(self.mac_keys if entry is self._bid else (), entry.digest)
         for session in sessions:
             session.send_to_validator(Submit(entry.data, authenticator))
 
-    def _answer_request(self, request, prices):
-        bid = Bid(self.index, *self._round_id, solve_local_step(self._draw_w, request, prices))
+    def _receive_early_request(self, session, early):
+        committee = self.epochs.committee
+        if early.header.context.epoch != committee.epoch:
+            return
+        try:
+            header = self._notarized_headers.verify_header(
+                early, committee, derive_mac_keys(self.key, committee)
+            )
+        except InvalidTagsError as error:
+            self._cluster.coverage["invalid_vote_tags"] += 1
+            self._signed_voters = tuple({*self._signed_voters, *error.signers})
+            self._subscribe(session, session in self.sessions[:1])
+            return
+        except VerificationError as error:
+            if session.host.is_honest:
+                raise CheckError(f"{session.host.name} sent an invalid early request: {error}") from error
+            return
+        if header.context.height > self._height:
+            self._progress_ms = self._cluster.scheduler.now_ms
+        if self._open_round.is_acceptable(header):
+            self._open_round.record_early(header)
+        self._answer_request(header, early.request, is_early=True)
+
+    def _answer_request(self, header, inclusion, is_early):
+        solve, answered_ids = header.outcome.open_solve, self._answered_request_ids
+        if solve.request_id != self._open_round.request_id or solve.request_id in answered_ids:
+            return
+        if not inclusion.proves(solve.requests_root):
+            raise CheckError(f"site {self.index} got a request that the header does not commit to")
+        answered_ids.add(solve.request_id)
+        request = decode(inclusion.leaf, Request)
+        power_w = solve_local_step(self._draw_w, request, header.outcome.prices)
+        view = solve.view if is_early or self.index % 3 < 2 else 0
+        bid = Bid(self.index, solve.solve, solve.round, power_w, view=view)
         self._bid = sign_entry(bid, self.key, self._cluster.committee.district)
+        self._cluster.bids.check_bid(self._bid, header)
         is_unheard = request.last_settled_round < bid.round - 3
         if is_unheard:
             self._change_relay()
@@ -190,14 +233,20 @@ class Site:
             is_new = all(other.host.index != session.host.index for other in self.sessions)
             if is_new and session.host.admit_session(session):
                 self.sessions.append(session)
-                session.send_to_validator(Subscribe(self.index, is_relay=False))
+                self._subscribe(session, is_relay=False)
         if self.sessions and self.sessions[:1] != previous_relay:
-            self.sessions[0].send_to_validator(Subscribe(self.index, is_relay=True))
+            self._subscribe(self.sessions[0], is_relay=True)
             for entry in filter(None, (self._bid, self.unreceipted_reading)):
                 self.submit_entry(entry, self.sessions[:1])
 
     def _change_relay(self):
         if len(self.sessions) > 1:
             self.sessions.append(self.sessions.pop(0))
-            self.sessions[-1].send_to_validator(Subscribe(self.index, is_relay=False))
-            self.sessions[0].send_to_validator(Subscribe(self.index, is_relay=True))
+            self._subscribe(self.sessions[-1], is_relay=False)
+            self._subscribe(self.sessions[0], is_relay=True)
+
+    def _subscribe(self, session, is_relay):
+        """Every third site is a program that answers only finalized requests."""
+        session.send_to_validator(
+            Subscribe(self.index, is_relay, (), self.index % 3 < 2, self._signed_voters)
+        )

@@ -3,13 +3,15 @@
 from collections import Counter
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec import structs
 
+from gridquorum.client import Verifier
 from gridquorum.client.site_client import ROW_TIMEOUT_MS
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
-from gridquorum.protocol.authenticators import MacKey, find_attesters
-from gridquorum.protocol.client_messages import Update
+from gridquorum.protocol.authenticators import TAG_SIZE, VOTE_TAG_SIZE, MacKey, find_attesters
+from gridquorum.protocol.client_messages import EarlyRequest, Update
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
 from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest
 from gridquorum.validator.peers import STATUS_INTERVAL_MS
@@ -37,18 +39,22 @@ def timed_cluster(create_cluster, request):
         yield cluster
 
 
-def record_updates(cluster):
+def record_updates(cluster, message_types=(Update, EarlyRequest)):
     """Return a list that receives the validator, the site's key and the message of every later update."""
     updates = []
     for host in cluster.hosts:
 
         def record_update(session, message, host=host, send=host.send_to_client):
-            if type(message) is Update:
+            if type(message) in message_types:
                 updates.append((host.index, session.remote_key, message))
             send(session, message)
 
         host.send_to_client = record_update
     return updates
+
+
+def get_header(update):
+    return update.header if type(update) is EarlyRequest else update.proof.header
 
 
 def count_missed_rounds(cluster):
@@ -73,9 +79,7 @@ def test_one_standby_serves_each_site_of_a_paused_relay(timed_cluster, paused_in
     run_to_height(cluster, cluster.ledger.height + 4)
     updates = record_updates(cluster)
     assert count_missed_rounds(cluster) <= 1
-    counts = Counter(
-        (key, update.proof.header.context.height) for _, key, update in updates if update.request
-    )
+    counts = Counter((key, get_header(update).context.height) for _, key, update in updates if update.request)
     assert len(counts) > 10 * len(cluster.sites)
     assert sum(counts.values()) < 1.1 * len(counts)
 
@@ -83,28 +87,52 @@ def test_one_standby_serves_each_site_of_a_paused_relay(timed_cluster, paused_in
 def test_healthy_solve_sends_each_row_twice(create_cluster):
     cluster = create_cluster(validator_count=10, latency_ms=0.5, host_class=TimedHost, site_class=TimedSite)
     with connect_sites(cluster), mock.patch("gridquorum.client.site_client.ROW_TIMEOUT_MS", SOLVE_TIMEOUT_MS):
-        updates = record_updates(cluster)
+        updates = record_updates(cluster, [Update])
         count_missed_rounds(cluster)
         cluster.scheduler.run_for(2000)
     counts = Counter((key, update.schedule_row.leaf) for _, key, update in updates if update.schedule_row)
     assert set(counts.values()) == {2}
 
 
-def test_updates_of_a_healthy_solve_have_a_valid_tag_for_most_votes(timed_cluster):
+def test_healthy_round_sends_a_site_one_early_request_with_tags_instead_of_signatures(timed_cluster):
     cluster, updates = timed_cluster, record_updates(timed_cluster)
     run_to_height(cluster, cluster.ledger.height + 5)
+    heights = Counter((index, key, get_header(update).context.height) for index, key, update in updates)
+    assert len(heights) >= 4 * len(cluster.sites) and set(heights.values()) == {1}
+    # A relay that is late finds the finalization first.
+    requests = [update for *_, update in updates if type(update) is EarlyRequest]
+    assert len(requests) > 0.75 * len(updates)
+    tag_counts = [list(map(len, request.attestations)).count(VOTE_TAG_SIZE) for request in requests]
+    assert sum(tag_counts) >= len(requests) * (cluster.committee.quorum - 1)
+    assert not any(site.client._signed_voters for site in cluster.sites)
+
+
+def test_update_with_a_row_has_a_valid_tag_for_most_votes(timed_cluster):
+    cluster, updates = timed_cluster, record_updates(timed_cluster, [Update])
+    count_missed_rounds(cluster)
     committee, site_key = cluster.committee, cluster.sites[13].key
     mac_keys = [MacKey(site_key, card.signing_key, committee.district) for card in committee.cards]
     counts = [
         len(find_attesters(mac_keys, update.proof.certificate, update.vote_tags))
-        for _, key, update in updates
-        if key == site_key.public_key
+        for index, key, update in updates
+        if (index, key) == (3, site_key.public_key) and not update.request
     ]
-    assert len(counts) >= 4 and min(counts) >= committee.quorum - 1
+    assert len(counts) >= 2 and min(counts) >= committee.quorum - 1
+
+
+def test_voters_with_false_tags_cost_a_site_one_round_at_most(timed_cluster):
+    cluster = timed_cluster
+    for host in cluster.hosts[:3]:
+        host.node._tags._compute_tags = lambda *_: np.ones((len(cluster.sites), TAG_SIZE), np.uint8)
+    # Otherwise one site's check would serve all of them.
+    for site in cluster.sites:
+        site.client.verifier = Verifier(cluster.genesis)
+    assert count_missed_rounds(cluster) <= 1
+    assert {voter for site in cluster.sites for voter in site.client._signed_voters} == {0, 1, 2}
 
 
 def strip_row(update):
-    return structs.replace(update, schedule_row=None)
+    return structs.replace(update, schedule_row=None) if type(update) is Update else update
 
 
 def hide_end_of_solve(update):
@@ -112,7 +140,7 @@ def hide_end_of_solve(update):
 
 
 def hide_binding(update):
-    schedule = update.proof.header.outcome.schedule
+    schedule = get_header(update).outcome.schedule
     return None if schedule and schedule.binding_interval is not None else update
 
 

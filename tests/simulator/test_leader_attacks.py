@@ -74,9 +74,12 @@ def test_false_rejoins_stop_passing_the_lead_to_a_validator_that_keeps_failing(c
     cluster = create_cluster(adversaries={1: [Silent]})
     stalls_ms = []
     while len(stalls_ms) < 3:
-        run_to_height(cluster, cluster.ledger.height + 2 * HEALTHY_BLOCK_COUNT)
-        wait_until(cluster, "the solve ends", 4000, lambda: cluster.is_idle)
-        cluster.scheduler.run_for(100)
+        height = cluster.ledger.height + 2 * HEALTHY_BLOCK_COUNT
+        while cluster.ledger.height < height or not cluster.is_idle:
+            # A jump of the clocks during a proposal would make an honest leader fail.
+            run_to_height(cluster, cluster.ledger.height + 1)
+            wait_until(cluster, "the solve ends", 4000, lambda: cluster.is_idle)
+            cluster.scheduler.run_for(100)
         leader = cluster.get_leader()
         for host in cluster.honest_hosts:
             host.node.leader_monitor._rejoin_term = leader.node.simplex.term
@@ -93,7 +96,12 @@ def test_silent_successors_get_only_the_short_timeout_during_a_solve(create_clus
     adversaries = {index: [Silent] for index in (1, 2, 3)}
     cluster = create_cluster(validator_count=13, latency_ms=1.0, adversaries=adversaries)
     run_to_height(cluster, 4)
-    assert not cluster.is_idle
+    # Crash between a round's bids and its proposal. Without bids the round would take its longest window.
+    follower, leader = cluster.hosts[4].node, cluster.hosts[0].node
+    while follower.dissemination.collection.missing_sites or (
+        leader.proposer._proposed_view > follower.chain.tip.context.view
+    ):
+        cluster.scheduler.run_for(0.1)
     cluster.hosts[0].crash(loses_power=False, restart_delay_ms=FOREVER_MS)
     chain, first_view = cluster.hosts[4].node.chain, 4 * cluster.committee.term_length
     wait_until(

@@ -10,6 +10,7 @@ import pytest
 
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from tests.simulator import faults
+from tests.simulator.adversaries.abandoner import Abandoner
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.equivocator import Equivocator
 from tests.simulator.adversaries.flooder import Flooder
@@ -28,6 +29,7 @@ LYING_PEER = {
     "checkpoint_block_count": 2,
     "term_length": 4096,
 }
+ABANDONER = {"adversaries": {0: [Abandoner]}, "faults": [faults.delay_messages], "term_length": 4096}
 ROLLBACKS = {"adversaries": {}, "faults": [roll_back_disk]}
 # The expected failure, and the settings that make the seeds reach it sooner.
 EXPECTED_FAILURES = {
@@ -63,6 +65,9 @@ EXPECTED_FAILURES = {
     "trust_relayed_signatures": ("forged", {"adversaries": {0: [Forger]}}),
     "tolerate_censorship": ("kept out of the schedule", {"adversaries": {0: [Censor]}, "term_length": 4096}),
     "keep_every_vote": ("items in Tally", {"adversaries": {0: [Flooder]}}),
+    "admit_answers_to_abandoned_blocks": ("abandoned block was accepted|was blamed", ABANDONER),
+    "answer_without_notarization": ("no quorum has voted for", ABANDONER),
+    "answer_every_notarized_block": ("was probed", ABANDONER),
     "read_local_clock_in_market": ("differs from the signed one|no progress", {}),
 }
 

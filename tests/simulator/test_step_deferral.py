@@ -8,6 +8,7 @@ from gridquorum.validator.deferral import MAX_DEFERRAL_MS
 from gridquorum.validator.messages import BlockProposal, Status
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.district import get_key
+from tests.simulator.scripting import get_kind
 
 
 def record_calls(monkeypatch, owner, name):
@@ -118,7 +119,7 @@ def test_own_vote_leaves_before_the_checks_of_earlier_ones(cluster, monkeypatch)
     receive = node.receive_from_peer
 
     def hold_message(peer, message):
-        if isinstance(message, BlockProposal) or (isinstance(message, Vote) and peer in (2, 3)):
+        if isinstance(message, BlockProposal) or (get_kind(message) == VoteKind.NOTARIZE and peer in (2, 3)):
             held_messages.append((peer, message))
         elif not isinstance(message, Vote):
             receive(peer, message)
@@ -127,10 +128,10 @@ def test_own_vote_leaves_before_the_checks_of_earlier_ones(cluster, monkeypatch)
     while len(held_messages) < 3:
         cluster.scheduler.run_for(0.1)
     checks = record_calls(monkeypatch, node.committee, "is_vote_valid")
-    broadcasts = record_calls(monkeypatch, host, "broadcast")
+    transmissions = record_calls(monkeypatch, host, "transmit")
     for peer, message in held_messages:
         receive(peer, message)
-    while not broadcasts:
+    while not transmissions:
         assert host.step_node() <= host.clock.get_monotonic_ms()
     assert not checks
     host.step_node()

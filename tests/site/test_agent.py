@@ -11,7 +11,7 @@ from numpy.testing import assert_array_equal
 
 from gridquorum.client import SubmitResult, Verifier
 from gridquorum.protocol.changes import AppliedChange, SiteExit
-from gridquorum.protocol.encoding import decode, decode_vector32
+from gridquorum.protocol.encoding import decode, decode_vector32, encode
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason, Request, ScheduleRow
@@ -89,6 +89,30 @@ def test_bid_is_the_signed_proximal_step_and_each_round_is_answered_once(ledger)
     assert entry.is_signature_valid(ledger.genesis.fingerprint)
     assert_array_equal(get_electricity_w(entry), 30_000)
     assert core.answer_request(*second) == core.answer_request(*first) == []
+
+
+def replace_view(header, view):
+    outcome = structs.replace(
+        header.outcome, open_solve=structs.replace(header.outcome.open_solve, view=view)
+    )
+    return structs.replace(header, outcome_bytes=encode(outcome))
+
+
+def test_round_of_an_abandoned_block_is_answered_again_and_that_plan_is_adopted(ledger):
+    core = create_core(ledger)
+    core.answer_request(*open_round(ledger))
+    ledger.price = 0.3
+    header, request = open_round(ledger)
+    [abandoned] = core.answer_request(early := replace_view(header, 7), request)
+    ledger.round, ledger.price = 1, 0.1
+    header, request = open_round(ledger)
+    [entry] = core.answer_request(final := replace_view(header, 4096), request)
+    assert [(bid.payload.round, bid.payload.view) for bid in (abandoned, entry)] == [(2, 7), (2, 4096)]
+    assert entry.payload.power_w != abandoned.payload.power_w
+    assert core.answer_request(early, request) == core.answer_request(final, request) == []
+    ledger.pending.append(entry)
+    core.adopt_row(*publish_row(ledger))
+    assert get_draw_kw(core) == pytest.approx(100, abs=0.01)
 
 
 def test_restarted_agent_signs_nothing_more_in_that_solve(ledger, tmp_path):
@@ -342,7 +366,7 @@ def test_agent_with_an_old_store_skips_a_solve_in_which_the_ledger_has_its_bid(l
 
 
 @run_in_loop
-async def test_agent_that_may_have_signed_skips_the_round_that_is_open_at_its_start():
+async def test_agent_that_may_have_signed_skips_the_rounds_that_may_be_open_at_its_start():
     cluster, bids = await FakeCluster.start(), []
     cluster.ledger.open_round()
     publish_row(cluster.ledger)
@@ -351,11 +375,13 @@ async def test_agent_that_may_have_signed_skips_the_round_that_is_open_at_its_st
     agent = SiteAgent(core, Verifier(cluster.genesis), may_have_signed=True)
     agent.client.submit_bid = bids.append
     await wait_until(lambda: agent.client.request and core.row and core.is_solve_recorded(2))
-    await asyncio.sleep(0.02)
-    cluster.ledger.open_round()
-    cluster.announce()
+    for _ in range(2):
+        await asyncio.sleep(0.02)
+        height = cluster.ledger.open_round().context.height
+        cluster.announce()
+        await wait_until(lambda height=height: agent.client.height == height)
     await wait_until(lambda: bids)
-    assert [entry.payload.round for entry in bids] == [2]
+    assert [entry.payload.round for entry in bids] == [3]
     agent.close()
 
 

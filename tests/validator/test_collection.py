@@ -2,6 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from gridquorum.market import OpenRound
 from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND, SLACK_MS, Collection
 
 SITES = frozenset(range(10))
@@ -11,7 +12,7 @@ SHORT_WINDOW_MS = 70.0
 
 
 def create_batch(collection, relay, sites):
-    bidders = {collection.round_id: set(sites)}
+    bidders = {collection.request_ids[0]: set(sites)}
     return SimpleNamespace(
         is_authentic=True, bidders=bidders, batch=SimpleNamespace(relay=relay, digest=object())
     )
@@ -19,7 +20,7 @@ def create_batch(collection, relay, sites):
 
 def collect_round(solve, round_number, previous, last_bid_ms):
     """Relay 0 delivers seven bids after QUICK_MS, and relay 1 the other three."""
-    open_round = SimpleNamespace(solve=solve, round=round_number, awaited_sites=SITES)
+    open_round = OpenRound(solve, round_number, SITES)
     collection = Collection(open_round, 0.0, previous)
     collection.add(create_batch(collection, 0, range(7)), QUICK_MS)
     collection.add(create_batch(collection, 1, range(7, 10)), last_bid_ms)
@@ -58,13 +59,13 @@ def test_only_bids_well_within_the_window_count_as_omitted(last_bid_ms, expected
 
 
 def test_batch_with_a_time_before_the_opening_leaves_the_slack():
-    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=SITES), 100.0)
+    collection = Collection(OpenRound(1, 1, SITES), 100.0)
     collection.add(create_batch(collection, 0, range(7)), 80.0)
     assert collection.window_end_ms == 100.0 + SLACK_MS
 
 
 def test_window_awaits_the_evenly_spread_bids_of_a_large_district():
-    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=frozenset(range(40_000))), 0.0)
+    collection = Collection(OpenRound(1, 1, frozenset(range(40_000))), 0.0)
     for index in range(100):
         now_ms = 30.0 * (index + 1)
         assert now_ms < collection.window_end_ms
@@ -77,17 +78,26 @@ def test_window_awaits_the_evenly_spread_bids_of_a_large_district():
     ids=["late", "timely", "two slow sites"],
 )
 def test_relay_is_slow_if_several_bids_are_late(late_sites, last_bid_ms, expected):
-    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=SITES), 0.0)
+    collection = Collection(OpenRound(1, 1, SITES), 0.0)
     collection.add(create_batch(collection, 0, SITES - set(late_sites)), QUICK_MS)
     collection.add(create_batch(collection, 1, late_sites), last_bid_ms)
     assert collection.judge_relays() == {0: False} | expected
 
 
 def test_missing_sites_are_those_of_the_given_batches_whatever_was_asked_before():
-    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=frozenset(range(4))), 0)
+    collection = Collection(OpenRound(1, 1, frozenset(range(4))), 0)
     batches = [
-        SimpleNamespace(batch=SimpleNamespace(digest=site), bidders={(1, 1): {site, 3}}) for site in range(3)
+        SimpleNamespace(batch=SimpleNamespace(digest=site), bidders={(1, 1, 0): {site, 3}})
+        for site in range(3)
     ]
     for sites in ([], [0], [0, 1], [1, 2], [1], [0, 1, 2]):
         expected = {0, 1, 2}.difference(sites) if sites else {0, 1, 2, 3}
         assert collection.find_missing(batches[site] for site in sites) == expected
+
+
+def test_bid_for_an_abandoned_block_does_not_end_the_wait_for_its_site():
+    collection = Collection(OpenRound(1, 2, frozenset(range(3)), view=9), 0)
+    batch = create_batch(collection, 0, ())
+    batch.bidders = {(1, 2, 9): {0}, (1, 2, 0): {1}, (1, 2, 8): {2}}
+    collection.add(batch, 0)
+    assert collection.missing_sites == collection.find_missing([batch]) == {2}

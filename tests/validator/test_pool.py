@@ -40,7 +40,7 @@ def test_full_block_starts_with_the_bids_that_the_round_awaits():
         for relay in range(31)
         for sequence in range(40)
     ]
-    bids = PooledBatch(Batch(30, 40, ()), 30, 100, True, {(1, 1): {0}}, 0.0)
+    bids = PooledBatch(Batch(30, 40, ()), 30, 100, True, {(1, 1, 0): {0}}, 0.0)
     collection = Collection(market.OpenRound(1, 1, frozenset({0})), 0)
     selected = fill_block([*backlog, bids], collection, Limits(400, 31))
     assert selected == [*backlog[: MAX_BLOCK_BATCH_COUNT - 1], bids]

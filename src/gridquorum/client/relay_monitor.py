@@ -106,6 +106,8 @@ class RelayMonitor:
 
     def judge_request(self, round_id: RoundId, last_heard_round: int, arrival_ms: float) -> RelayAction:
         """Call with the newest verified request, after reading everything that has arrived."""
+        if round_id <= self._round_id:  # An abandoned block has asked for this round already.
+            return RelayAction.KEEP
         solve, round_number = round_id
         was_answer_quick = self._advance_round(round_id, arrival_ms)
         is_lost = self._has_lost_bid(round_number, last_heard_round, arrival_ms)

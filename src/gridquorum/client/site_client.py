@@ -15,6 +15,8 @@ from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
 from gridquorum.client.links import get_round_trip_s
+from gridquorum.client.notarizations import InvalidTagsError
+from gridquorum.client.open_round import OpenRoundTracker
 from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
@@ -22,14 +24,21 @@ from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator, find_attesters
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.client_messages import RowRequest, Submit, Subscribe, Update
+from gridquorum.protocol.client_messages import (
+    EarlyRequest,
+    RowRequest,
+    ServerMessage,
+    Submit,
+    Subscribe,
+    Update,
+)
 from gridquorum.protocol.encoding import Digest, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.merkle import Inclusion, get_leaf_index
 from gridquorum.protocol.outcome import Request, ScheduleRow
-from gridquorum.protocol.payloads import Bid, RoundId
+from gridquorum.protocol.payloads import Bid
 
 MAX_TRACKED_BID_COUNT: Final = 64
 # Within the verifier's cache, so that replayed updates cannot keep a site checking certificates.
@@ -40,6 +49,8 @@ ROW_TIMEOUT_MS_PER_SITE: Final = 0.5
 
 
 class VerifiedRequest(NamedTuple):
+    """The header of an early request is only notarized."""
+
     header: Header
     request: Request
 
@@ -66,13 +77,21 @@ class SiteClient(Client):
 
     has_standbys = True
 
-    def __init__(self, verifier: Verifier, key: SigningKey, site: int, on_change: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        verifier: Verifier,
+        key: SigningKey,
+        site: int,
+        on_change: Callable[[], None],
+        accepts_early_requests: bool = False,
+    ) -> None:
+        """With `accepts_early_requests` a round can have two requests, and each bid must name its `view`."""
         super().__init__(verifier, key, site % verifier.committee.size)
         self.site = site
         self.height = 0
-        # The latest verified header.
+        # The latest finalized header. With early requests, it stays behind during a solve.
         self.header: Header | None = None
-        # Of the round that is open at `height`.
+        # Of the latest open round.
         self.request: VerifiedRequest | None = None
         self.row: VerifiedRow | None = None
         # Set this to get the receipts of bids. A bid is not retried once a newer round is open.
@@ -81,7 +100,10 @@ class SiteClient(Client):
         self._mac_keys = self._derive_mac_keys()
         self._monitor = RelayMonitor(self.links.candidate_count)
         self._clock = SystemClock()
-        self._open_round_id: RoundId | None = None
+        self._accepts_early_requests = accepts_early_requests
+        self._open_round = OpenRoundTracker()
+        # The validators whose vote tags have been invalid, from the earliest on.
+        self._signed_voters: tuple[int, ...] = ()
         self._schedule_height = 0
         # The latest solve that the site knows of, and the latest whose row it has asked the standbys for.
         self._seen_solve = self._requested_solve = -1
@@ -114,7 +136,7 @@ class SiteClient(Client):
             is_relay_silent = self._acting_relays and self._undelivered_request_count > 1
             self._send_frame(frame, {None if is_relay_silent else self.links.relay, *self._acting_relays})
         self._monitor.record_bid((bid.solve, bid.round), self._clock.get_monotonic_ms())
-        if (bid.solve, bid.round) == self._open_round_id:
+        if (bid.solve, bid.round) == self._open_round.round_id:
             self._bid_frame = frame
         if self.on_bid_result is not None:
             self._tracked_bids.put(entry.digest, entry)
@@ -149,6 +171,12 @@ class SiteClient(Client):
         if self._bid_frame is not None:
             self._send_frame(self._bid_frame, {self.links.relay} - self._acting_relays)
 
+    def handle_message(self, validator: int, message: ServerMessage) -> None:
+        if isinstance(message, EarlyRequest) and self._accepts_early_requests:
+            self._handle_early_request(validator, message)
+        else:
+            super().handle_message(validator, message)
+
     def handle_update(self, validator: int, update: Update) -> None:
         if update.proof.header.context.height < self.height - MAX_UPDATE_LAG and not self._is_useful(update):
             return
@@ -157,21 +185,36 @@ class SiteClient(Client):
             self._advance_height(header)
         if update.schedule_row is not None:
             self._accept_row(header, update.schedule_row)
-            if validator == self._default_relay != self.links.relay and self._open_round_id is None:
+            if validator == self._default_relay != self.links.relay and self._open_round.round_id is None:
                 self._return_to_default_relay(header)
         elif (schedule := header.outcome.schedule) and schedule.height > self._schedule_height:
             self._request_row(schedule.solve)
         self._confirm_row()
         if update.request is not None:
-            self._accept_request(header, update.request, validator == self.links.relay)
-            if update.is_acting_relay and header.context.height == self.height:
-                self._add_acting_relay(validator)
+            self._accept_request(validator, header, update.request, update.is_acting_relay)
         if update.receipts:
             self.outbox.handle_receipts(update.receipts, header)
         for receipt in update.receipts:
             if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
                 result = verify_receipt(receipt, header, self._tracked_bids[receipt.entry_digest])
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
+
+    def _handle_early_request(self, validator: int, early: EarlyRequest) -> None:
+        """A late one is checked too, since it shows that its sender delivers."""
+        committee = self.links.committee
+        if early.header.context.epoch != committee.epoch:
+            return
+        try:
+            header = self.verifier.notarized_headers.verify_header(early, committee, self._mac_keys)
+        except InvalidTagsError as error:
+            voters = dict.fromkeys((*self._signed_voters, *error.signers))
+            self._signed_voters = tuple(voters)[-committee.max_faulty :]
+            self._update_subscriptions()
+            return
+        if self._open_round.is_acceptable(header):
+            self._open_round.record_early(header)
+            self._discard_request()
+        self._accept_request(validator, header, early.request, early.is_acting_relay)
 
     def _derive_mac_keys(self) -> list[MacKey]:
         committee = self.verifier.committee
@@ -202,11 +245,8 @@ class SiteClient(Client):
     def _advance_height(self, header: Header) -> None:
         self.height, self.header = header.context.height, header
         solve = header.outcome.open_solve
-        round_id = None if solve is None else (solve.solve, solve.round)
-        if round_id != self._open_round_id:
-            self._open_round_id = round_id
-            self.request = self._request_arrival_ms = self._bid_frame = None
-            self._acting_relays.clear()
+        if self._open_round.record_finalized(header):
+            self._discard_request()
         if (latest := solve or header.outcome.schedule) and latest.solve > self._seen_solve:
             self._seen_solve = latest.solve
             if self._row_timer is not None:
@@ -215,8 +255,12 @@ class SiteClient(Client):
             timeout_ms += self._monitor.round_trip_ms
             self._row_timer = self._loop.call_later(timeout_ms / 1000, self._handle_row_timeout)
 
+    def _discard_request(self) -> None:
+        self.request = self._request_arrival_ms = self._bid_frame = None
+        self._acting_relays.clear()
+
     def _handle_row_timeout(self) -> None:
-        if self._open_round_id is not None or (self.row is not None and self.row.binding_interval is None):
+        if self._open_round.round_id or (self.row is not None and self.row.binding_interval is None):
             self._request_row(self._seen_solve)
 
     def _request_row(self, solve: int) -> None:
@@ -230,23 +274,29 @@ class SiteClient(Client):
             self._send_frame(self._bid_frame, {validator} - {self.links.relay, *self._acting_relays})
         self._acting_relays.add(validator)
 
-    def _accept_request(self, header: Header, inclusion: Inclusion, is_from_relay: bool) -> None:
+    def _accept_request(
+        self, validator: int, header: Header, inclusion: Inclusion, is_acting_relay: bool
+    ) -> None:
         if (solve := header.outcome.open_solve) is None:
             raise VerificationError(f"a request at height {header.context.height}, which has no open solve")
-        round_id = (solve.solve, solve.round)
-        is_new = round_id == self._open_round_id and self.request is None
-        if not (is_new or is_from_relay):
-            return
-        request = inclusion.verify_leaf(solve.requests_root, inclusion.path.index, Request)
-        if request.site != self.site:
-            raise VerificationError(f"the request is for site {request.site}, expected site {self.site}")
-        self._undelivered_request_count = 0 if is_from_relay else self._undelivered_request_count + 1
-        if is_from_relay:
-            self._monitor.record_delivery(round_id)
-        if is_new:
-            self.request = VerifiedRequest(header, request)
-            self._request_arrival_ms = self._clock.get_monotonic_ms()
-            self._schedule_notification()
+        is_open, is_from_relay = (
+            solve.request_id == self._open_round.request_id,
+            validator == self.links.relay,
+        )
+        is_new = is_open and self.request is None
+        if is_new or is_from_relay:
+            request = inclusion.verify_leaf(solve.requests_root, inclusion.path.index, Request)
+            if request.site != self.site:
+                raise VerificationError(f"the request is for site {request.site}, expected site {self.site}")
+            self._undelivered_request_count = 0 if is_from_relay else self._undelivered_request_count + 1
+            if is_from_relay:
+                self._monitor.record_delivery((solve.solve, solve.round))
+            if is_new:
+                self.request = VerifiedRequest(header, request)
+                self._request_arrival_ms = self._clock.get_monotonic_ms()
+                self._schedule_notification()
+        if is_open and is_acting_relay:
+            self._add_acting_relay(validator)
 
     def _accept_row(self, header: Header, inclusion: Inclusion) -> None:
         if (schedule := header.outcome.schedule) is None:
@@ -274,22 +324,28 @@ class SiteClient(Client):
         if self._is_closed:
             return
         arrival_ms, self._request_arrival_ms = self._request_arrival_ms, None
-        if arrival_ms is not None and self.request is not None and self._open_round_id is not None:
+        if arrival_ms is not None and self.request is not None and (round_id := self._open_round.round_id):
             settled_round = self.request.request.last_settled_round
-            action = self._monitor.judge_request(self._open_round_id, settled_round, arrival_ms)
+            action = self._monitor.judge_request(round_id, settled_round, arrival_ms)
             if action is not RelayAction.KEEP:
                 self._is_broadcast_due |= action is RelayAction.CHANGE_RELAY_AND_BROADCAST
                 if self.links.relay == self._default_relay:
-                    self._return_policy.record_failure(self._open_round_id[0])
+                    self._return_policy.record_failure(round_id[0])
                 self.links.demote_relay()
                 if self._undelivered_request_count and not self._acting_relays:
-                    self._request_row(self._open_round_id[0])
+                    self._request_row(round_id[0])
         self._on_change()
 
     def _update_subscriptions(self) -> None:
         links = self.links
         for index, validator in enumerate(links.order[: links.width]):
-            subscription = Subscribe(self.site, validator == links.relay, tuple(links.order[:index]))
+            subscription = Subscribe(
+                self.site,
+                validator == links.relay,
+                tuple(links.order[:index]),
+                self._accepts_early_requests,
+                self._signed_voters,
+            )
             if validator in links.connections and self._subscriptions.get(validator) != subscription:
                 self._subscriptions[validator] = subscription
                 links.connections[validator].send(encode(subscription))

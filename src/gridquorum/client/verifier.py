@@ -3,6 +3,7 @@
 from collections.abc import Callable, Container
 from typing import Final
 
+from gridquorum.client.notarizations import NotarizedHeaders
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.epochs import Epochs, Handovers
@@ -32,6 +33,7 @@ class Verifier:
         self.genesis = genesis
         # With those that have joined, as far as a verified header has shown.
         self.site_count = len(genesis.sites)
+        self.notarized_headers = NotarizedHeaders()
         self._epochs = Epochs.from_genesis(genesis)
         # Keyed by height, since comparing two headers is cheaper than hashing one.
         self._headers: BoundedMap[int, Header] = BoundedMap(MAX_CACHED_HEADER_COUNT)

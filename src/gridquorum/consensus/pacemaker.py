@@ -35,6 +35,8 @@ MAX_SCALE: Final = 16
 MAX_RECOVERED_SCALE: Final = 4
 # Consecutive punctual blocks that show that the timeouts are long enough.
 HEALTHY_BLOCK_COUNT: Final = 8
+# Blocks differ by a message delay, so one that just meets the wait limit does not show that the next can.
+_RESTORING_WAIT_SHARE: Final = 0.8
 _WORK_DECAY: Final = 0.75
 _ROUND_WORK_DECAY: Final = 0.9
 # A pause of this process during a block counts as work, so a sample is limited by the estimate before it.
@@ -61,7 +63,7 @@ class Pacemaker:
         self._scale = 1
         # The leaders that have timed out since the timeouts last changed or proved long enough.
         self._failed_leaders: set[int] = set()
-        # Since a block was last finalized within `max_wait_ms`.
+        # Since a block was last finalized well within `max_wait_ms`.
         self._timed_out_term_count = 0
         self._punctual_block_count = 0
         self._quick_block_count = 0
@@ -152,7 +154,7 @@ class Pacemaker:
         self.lateness_ms = min(max(self.lateness_ms + charge_ms, 0.0), _MAX_LATENESS_SHARE * budget_ms)
         self._record_work(work_ms, closes_round)
         self._due_ms = None
-        if delay_ms <= self.max_wait_ms:
+        if delay_ms <= _RESTORING_WAIT_SHARE * self.max_wait_ms:
             self._timed_out_term_count = 0
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0

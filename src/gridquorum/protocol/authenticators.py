@@ -1,5 +1,5 @@
-"""Authenticators: beside its signature, a bid carries one MAC for each validator, and a finalize vote one
-for each site.
+"""Authenticators: beside its signature, a bid carries one MAC for each validator, and a vote one for each
+site.
 
 A MAC costs about a hundredth of a signature check, but convinces only the party that shares its key.
 """
@@ -44,6 +44,9 @@ class MacKey:
         state.update(entry_digest)
         return state.digest()
 
+    def is_vote_tag_valid(self, statement_digest: Digest, tag: bytes) -> bool:
+        return compare_digest(self.compute_tag(statement_digest)[:VOTE_TAG_SIZE], tag)
+
 
 def create_authenticator(mac_keys: Iterable[MacKey], entry_digest: Digest) -> bytes:
     return b"".join([mac_key.compute_tag(entry_digest) for mac_key in mac_keys])
@@ -60,9 +63,7 @@ def find_attesters(mac_keys: Sequence[MacKey], certificate: Certificate, tags: b
         signer
         for signer, start in zip(certificate.signers, starts, strict=False)
         if signer < len(mac_keys)
-        and compare_digest(
-            mac_keys[signer].compute_tag(digest)[:VOTE_TAG_SIZE], tags[start : start + VOTE_TAG_SIZE]
-        )
+        and mac_keys[signer].is_vote_tag_valid(digest, tags[start : start + VOTE_TAG_SIZE])
     }
 
 

@@ -6,11 +6,12 @@ from typing import Annotated, Final
 from msgspec import Meta
 
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, Authenticator
-from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batches
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batches, Header
 from gridquorum.protocol.change_rules import MAX_SITE_COUNT
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.epochs import Handovers
+from gridquorum.protocol.keys import SIGNATURE_SIZE
 from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.outcome import SolveEnd
 from gridquorum.protocol.proofs import Proof
@@ -26,6 +27,9 @@ MAX_INCLUSION_COUNT: Final = MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT
 MAX_LEAF_COUNT: Final = 10 * MAX_SITE_COUNT
 
 Leaves = Annotated[tuple[bytes, ...], Meta(max_length=MAX_LEAF_COUNT)]
+Validators = Annotated[tuple[Index, ...], Meta(max_length=MAX_VALIDATOR_COUNT)]
+# A vote's tag for one site, or its signature.
+Attestation = Annotated[bytes, Meta(max_length=SIGNATURE_SIZE)]
 
 
 class Subscribe(Record, frozen=True, tag=1):
@@ -38,7 +42,10 @@ class Subscribe(Record, frozen=True, tag=1):
     site: Index | None
     is_relay: bool
     # The validators that the site would use before this standby, which acts as the relay while all are down.
-    preferred_validators: Annotated[tuple[Index, ...], Meta(max_length=MAX_VALIDATOR_COUNT)] = ()
+    preferred_validators: Validators = ()
+    accepts_early_requests: bool = False
+    # The validators whose tags have been invalid, so that an EarlyRequest needs their signatures.
+    signed_voters: Validators = ()
 
 
 class Submit(Record, frozen=True, tag=2):
@@ -118,6 +125,18 @@ class Update(Record, frozen=True, tag=1):
     vote_tags: Annotated[bytes, Meta(max_length=VOTE_TAG_SIZE * MAX_VALIDATOR_COUNT)] = b""
 
 
+class EarlyRequest(Record, frozen=True, tag=16):
+    """The request of a notarized block, which then gets no Update; see early_requests.py."""
+
+    header: Header
+    # A quorum in ascending order, and the attestation of each one's notarize vote.
+    signers: Validators
+    attestations: Annotated[tuple[Attestation, ...], Meta(max_length=MAX_VALIDATOR_COUNT)]
+    # Both as in an Update.
+    request: Inclusion
+    is_acting_relay: bool = False
+
+
 class Refusal(Record, frozen=True, tag=2):
     """The relay will not pass an entry on."""
 
@@ -178,4 +197,4 @@ class StatusReport(Record, frozen=True, tag=5):
     problem_codes: Annotated[tuple[Name, ...], Meta(max_length=MAX_PROBLEM_COUNT)] = ()
 
 
-ServerMessage = Update | Refusal | ReadResult | ReadFailure | StatusReport
+ServerMessage = Update | EarlyRequest | Refusal | ReadResult | ReadFailure | StatusReport

@@ -20,7 +20,7 @@ ByteArray = NDArray[np.uint8]
 
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
-SITE, SOLVE, ROUND, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 4)
+SITE, SOLVE, ROUND, VIEW, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 5)
 # A reading has six numbers before this one.
 CLOCK_STEP_MS: Final = FIRST_NUMBER + 6
 COLUMN_COUNT: Final = CLOCK_STEP_MS + 1
@@ -62,19 +62,19 @@ def _read_array_header(header: bytes) -> tuple[int, int]:
 
 
 def _read_number(data: ByteArray, offset: int, end: int, bit_count: int) -> tuple[int, int]:
-    """Return an unsigned integer of at most `bit_count` bits and the offset after it, or else `end`."""
+    """Return an unsigned integer of at most `bit_count` bits and the offset after it, or one past `end`."""
     if offset >= end:
-        return 0, end
+        return 0, end + 1
     first = np.int64(data[offset])
     if first < 0x80:
         return first, offset + 1  # type: ignore[return-value]
     stop = offset + 1 + (1 << ((first - _UINT8) & 3))
     if first < _UINT8 or first > _UINT64 or stop > end:
-        return 0, end
+        return 0, end + 1
     value = 0
     for index in range(offset + 1, stop):
         value = (value << 8) | data[index]
-    return value, stop if value >> bit_count == 0 else end  # type: ignore[return-value]
+    return value, stop if value >> bit_count == 0 else end + 1  # type: ignore[return-value]
 
 
 def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
@@ -84,14 +84,17 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
     if offset + 3 > end or data[offset] != _BIN16:
         return False
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 3 - start, 256 * data[offset + 1] + data[offset + 2]
-    # The notice follows, unless it is left at its default.
-    flag_count = end - offset - 3 - row[FIELD_SIZE]
-    if flag_count < 0 or flag_count > 1 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
-        return False
-    if flag_count:
-        if data[end - 1] < _FALSE or data[end - 1] > _TRUE:
+    offset += 3 + row[FIELD_SIZE]
+    # The notice and the view follow, unless they are left at their defaults.
+    optional_count = np.int64(data[start + PAYLOAD_OFFSET]) - (_FIXARRAY + 5)
+    if optional_count > 0:
+        if offset >= end or not _FALSE <= data[offset] <= _TRUE:
             return False
-        row[HAS_NOTICE] = data[end - 1] - _FALSE
+        row[HAS_NOTICE], offset = data[offset] - _FALSE, offset + 1
+    if optional_count > 1:
+        row[VIEW], offset = _read_number(data, offset, end, 60)
+    if offset != end or not 0 <= optional_count <= 2:
+        return False
     return bool(row[FIELD_SIZE] >= VECTOR32_SIZE and row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
 
 

@@ -52,6 +52,7 @@ class BidColumns(NamedTuple):
     sites: Int64Array
     solves: Int64Array
     rounds: Int64Array
+    views: Int64Array
     has_notice: BoolArray
     public_keys: ByteArray
 
@@ -140,9 +141,9 @@ class EntryTable(Sequence[Entry]):
 
     def read_bids(self) -> BidColumns:
         rows = self.rows[indexes := self.find_kind(BID)]
-        sites, solves, rounds, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
+        sites, solves, rounds, views, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
         keys = self._gather_bytes(rows[:, START], SIGNATURE_OFFSET)
-        return BidColumns(indexes, sites, solves, rounds, notices > 0, keys)
+        return BidColumns(indexes, sites, solves, rounds, views, notices > 0, keys)
 
     def copy_vectors(self, indexes: Int64Array, power_w: Int64Array, target_rows: Int64Array) -> None:
         """Decode the vectors of the bids at `indexes` into the distinct `target_rows` of `power_w`."""
@@ -200,7 +201,7 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     row[KIND] = cast(int, (payload := entry.payload).__struct_config__.tag)
     if isinstance(payload, Bid):
         field = payload.power_w
-        numbers = [payload.site, payload.solve, payload.round, payload.has_notice]
+        numbers = [payload.site, payload.solve, payload.round, payload.view, payload.has_notice]
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
         row[KIND], row[CLOCK_STEP_MS] = READING, get_clock_step_ms(payload)

@@ -147,6 +147,12 @@ class OpenSolve(Record, frozen=True):
     requests_root: Digest
     # By market: how far a generator's first value may pass its ramp; upwards if positive, else downwards.
     ramp_excesses_w: tuple[int, int] = (0, 0)
+    # Of the block that opened `round`.
+    view: Counter = 0
+
+    @property
+    def request_id(self) -> tuple[int, int, int]:
+        return self.solve, self.round, self.view
 
 
 class SolveFailure(Record, frozen=True):

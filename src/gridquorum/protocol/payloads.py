@@ -22,6 +22,8 @@ MAX_RESTRICTION_LENGTH = 2 * HORIZON
 MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
 # Solve and round.
 RoundId = tuple[int, int]
+# Solve, round, and the view of the block that opened it.
+RequestId = tuple[int, int, int]
 
 
 class Bid(Record, frozen=True, tag=1):
@@ -34,6 +36,8 @@ class Bid(Record, frozen=True, tag=1):
     # The site declares that the vector exceeds its metered range, and so draws on its credit.
     # At the infeasible price, it also declares that any departure from its last row is meant.
     has_notice: bool = False
+    # The `OpenSolve.view` of the request. 0 stands for the finalized request, whatever its view.
+    view: Counter = 0
 
 
 class Fallback(Record, frozen=True, tag=2):

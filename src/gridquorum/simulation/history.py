@@ -46,7 +46,7 @@ class FaultEnd(Observation, frozen=True):
 
 
 class BidSigned(Observation, frozen=True):
-    """With the header whose prices the bid answers."""
+    """With the header whose prices the bid answers. From round 2 on, that may be only notarized."""
 
     entry_digest: bytes
     site: int
@@ -54,6 +54,7 @@ class BidSigned(Observation, frozen=True):
     round: int
     height: int
     header_digest: bytes
+    parent_digest: bytes
 
 
 class EntrySent(Observation, frozen=True):

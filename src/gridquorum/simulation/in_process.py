@@ -120,7 +120,7 @@ class InProcessDistrict:
         self.height += 1
         closes_round = market.get_open_round(self.state) is not None
         block = market.BlockInput(
-            self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries)
+            self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries), view=self.height
         )
         transition = market.execute_block(self.state, block)
         self.state, outcome = transition.state, transition.outcome

@@ -2,8 +2,8 @@
 
 Together with `AgentCore`, it keeps these rules:
 
-- It begins to answer only the latest finalized request, and only after adopting the row in force. A slow
-  optimizer's result is still signed if later rounds have opened meanwhile.
+- It begins to answer only the latest finalized or early request, and only after adopting the row in force. A
+  slow optimizer's result is still signed if later rounds have opened meanwhile. It answers a request once.
 - It syncs a solve's number before it signs that solve's first bid. After a restart it skips the rest of that
   solve. It also skips a solve in which the ledger has a bid that this run did not sign.
 - It signs no vector that fails the validators' convexity check.
@@ -64,7 +64,9 @@ class SiteAgent:
         """Set `may_have_signed` if the core's store can be older than the site's latest bid."""
         self._may_have_signed = may_have_signed
         self.core = core
-        self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
+        self.client = SiteClient(
+            verifier, core.key, core.site, self._handle_change, accepts_early_requests=True
+        )
         self._on_row, self._on_adoption = on_row, on_adoption
         self._recorder = recorder or SolveRecorder(core.store)
         self._loop = asyncio.get_running_loop()

@@ -16,7 +16,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
-from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
+from gridquorum.protocol.payloads import Bid, Fallback, Payload, RequestId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import (
@@ -71,7 +71,7 @@ def create_commitment(
 
 
 class AgentCore:
-    """Pass it only finalized headers, with leaves that were verified against them."""
+    """Pass it only finalized headers, or an early request's, with leaves that were verified against them."""
 
     def __init__(
         self,
@@ -97,11 +97,13 @@ class AgentCore:
         stored_solve = store.read_solve()
         # What was signed in the stored solve is unknown, so the rest of it goes unanswered.
         self._min_round_id = (0 if stored_solve is None else stored_solve + 1, 0)
+        # Of the latest answered round. It has a second request if a leader change has abandoned the first.
+        self._answered_request_ids: set[RequestId] = set()
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
         # The shift of the solve in `_history`.
         self._shift_w = np.zeros(VECTOR_SHAPE, np.int64)
-        self._unsigned_plan: tuple[RoundId, StepInput, LocalPlan] | None = None
+        self._unsigned_plan: tuple[RequestId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
         self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
         self._infeasible_price = controller.record.compute_parameters(genesis).infeasible_price
@@ -139,8 +141,8 @@ class AgentCore:
             self.controller.set_exit_interval(members.final_intervals[self.site] - HORIZON)
 
     def skip_round(self, solve: OpenSolve) -> None:
-        """Sign nothing for the open round of `solve`, or for an earlier one."""
-        self._min_round_id = max(self._min_round_id, (solve.solve, solve.round + 1))
+        """Sign nothing up to the round after the open one of `solve`, which may have opened early."""
+        self._min_round_id = max(self._min_round_id, (solve.solve, solve.round + 2))
 
     def answer_request(self, header: Header, request: Request) -> list[Entry]:
         """Return the bid for the open round; none for an old round, or if the vector fails its own check."""
@@ -148,8 +150,10 @@ class AgentCore:
         if solve is None or answer is None or self._history is None:
             return []
         step, plan = answer
-        self._min_round_id = (solve.solve, solve.round + 1)
-        if not self._history.try_add(solve.round, request.last_heard_round, step, plan):
+        answered_ids = {item for item in self._answered_request_ids if item[:2] == (solve.solve, solve.round)}
+        self._answered_request_ids = answered_ids | {solve.request_id}
+        term = solve.view // self.genesis.term_length
+        if not self._history.try_add(solve.round, request.last_heard_round, step, plan, term):
             _logger.warning("site %d: round %d's vector fails the convexity check", self.site, solve.round)
             return []
         if not self.is_solve_recorded(solve.solve):
@@ -161,7 +165,8 @@ class AgentCore:
         solve, schedule = header.outcome.open_solve, header.outcome.schedule
         if solve is None or self.planner.has_left:
             return None
-        if (round_id := (solve.solve, solve.round)) < self._min_round_id:
+        round_id = (solve.solve, solve.round)
+        if round_id < self._min_round_id or solve.request_id in self._answered_request_ids:
             return None
         # Device states follow from the row in force, so a solve's inputs are not frozen before it is adopted.
         # A new grid connection must bid without a row, since no solve can publish one before it does.
@@ -189,10 +194,10 @@ class AgentCore:
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
             self._is_change_announced = self._is_outage_announced = False
-        if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
+        if self._unsigned_plan is None or self._unsigned_plan[0] != solve.request_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
-            self._unsigned_plan = (round_id, step, history.problem.solve_step(*step))
+            self._unsigned_plan = (solve.request_id, step, history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 
     def is_solve_recorded(self, solve: int) -> bool:
@@ -209,7 +214,7 @@ class AgentCore:
             self._unsigned_plan is not None
             and 2 * int(self._unsigned_plan[1].prices.max()) >= self._infeasible_price
         )
-        bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice)
+        bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice, solve.view)
         return [self.sign_payload(bid)]
 
     def sign_payload(self, payload: Payload) -> Entry:
@@ -313,7 +318,7 @@ class AgentCore:
         """Return a grid connection's tariff if the open solve has a new one. Call after `answer_request`."""
         if self._unsigned_plan is None:
             return None
-        (solve, _), _, plan = self._unsigned_plan
+        (solve, _, _), _, plan = self._unsigned_plan
         if solve == self._tariff_solve:
             return self._withdraw_outdated_offer(plan)
         if not self._has_current_devices(plan):

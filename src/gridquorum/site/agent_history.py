@@ -58,14 +58,24 @@ class SolveHistory:
         self.solve, self.first_round = solve, first_round
         self.problem = problem
         self._records: dict[int, _Record] = {}
+        # The term of the latest request, and the round that it reported as heard.
+        self._latest_report = (-1, 0)
 
     def get_plan(self, round_number: int) -> LocalPlan | None:
         record = self._records.get(round_number)
         return None if record is None else record.plan
 
-    def try_add(self, round_number: int, last_heard_round: int, step: StepInput, plan: LocalPlan) -> bool:
-        """Record `plan` as the answer to `step`, unless validators could reject it as non-convex."""
-        self._discard_old_records(last_heard_round)
+    def try_add(
+        self, round_number: int, last_heard_round: int, step: StepInput, plan: LocalPlan, term: int = 0
+    ) -> bool:
+        """Record `plan` as the answer to `step`, unless validators could reject it as non-convex.
+
+        It replaces the answer to an abandoned request. Only a later request of the same leader's `term`
+        shows that a request was finalized, so `last_heard_round` counts from then on.
+        """
+        (reported_term, reported_round), self._latest_report = self._latest_report, (term, last_heard_round)
+        self._records.pop(round_number, None)
+        self._discard_old_records(reported_round if reported_term == term else 0)
         record = _Record(plan, step, plan.power_w.tobytes())
         for earlier in self._records.values():
             # Equal vectors are monotone whatever their gradients, so an inflexible site derives none.

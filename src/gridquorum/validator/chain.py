@@ -5,6 +5,7 @@ from typing import Final
 
 from gridquorum.consensus.simplex import BlockId
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
+from gridquorum.protocol.early_requests import is_early_block
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import SafetyError
@@ -108,6 +109,15 @@ class Chain:
 
     def get_unfinalized_block(self, digest: Digest) -> Block | None:
         return self._blocks.get(digest)
+
+    def is_early(self, digest: Digest) -> bool:
+        """Whether it is an executed child of the tip whose requests go out once it is notarized."""
+        executed = self._executed.get(digest)
+        return (
+            executed is not None
+            and executed.context.parent_digest == self.tip.header.digest
+            and is_early_block(executed.header, self.tip.header)
+        )
 
     def add_block(self, block: Block) -> None:
         """Keep a fetched block. The caller has checked that a quorum vouches for it."""

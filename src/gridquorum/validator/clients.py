@@ -1,6 +1,6 @@
-"""Serves clients: takes their entries, pushes finalized results, and answers reads."""
+"""Serves clients: takes their entries, pushes finalized results and early requests, and answers reads."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Iterator, Sequence, Set
 from math import inf
 from typing import Final
 
@@ -24,11 +24,11 @@ from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Client, Outbox
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, answer_read
 from gridquorum.validator.sessions import SessionTable
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.updates import Session, UpdateBuilder
+from gridquorum.validator.vote_tags import VoteTags
 
 # Ranking all sessions takes milliseconds in a large district, and a faulty peer can go down at any rate.
 MIN_RANKING_INTERVAL_MS: Final = 50.0
@@ -77,7 +77,7 @@ def _has_schedule_news(executed: ExecutedBlock) -> bool:
 
 
 class ClientService:
-    def __init__(self, chain: Chain, store: Store, relay: Relay, tags: FinalityTags, outbox: Outbox) -> None:
+    def __init__(self, chain: Chain, store: Store, relay: Relay, tags: VoteTags, outbox: Outbox) -> None:
         self._chain = chain
         self._store = store
         self._outbox = outbox
@@ -99,6 +99,8 @@ class ClientService:
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.members)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
                 is_first = session.subscription is None
+                # The site may have been unable to verify the latest early request.
+                session.early_view = 0
                 self._set_subscription(client, message)
                 if is_first or session.rank == 0:
                     self._push_tip([client])
@@ -163,6 +165,16 @@ class ClientService:
                 factor = 1 if schedule.binding_interval is not None else UNBOUND_SCHEDULE_DELAY_FACTOR
                 self._standby_deadline_ms = now_ms + factor * standby_delay_ms
 
+    def announce_early(
+        self, executed: ExecutedBlock, notarization: Certificate, down_validators: Set[int], now_ms: float
+    ) -> None:
+        """Push the requests of a notarized early block."""
+        self._rank_sessions(down_validators, now_ms)
+        for client, session, is_due in self._iterate_receivers(executed):
+            is_sent = is_due and client not in self._sessions.suspended
+            if is_sent and (early := self._updates.build_early_request(session, executed, notarization)):
+                self._outbox.send_to_client(client, early)
+
     def step(self, down_validators: Set[int], timer: Timer) -> None:
         if down_validators != self._down_validators and timer.has_passed(self._next_ranking_ms):
             tip, clients = self._chain.tip, self._rank_sessions(down_validators, timer.now_ms)
@@ -207,12 +219,18 @@ class ClientService:
         return clients
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
+        for client, session, is_due in self._iterate_receivers(executed):
+            receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
+            if receipts or (is_due and session.early_view != executed.context.view):
+                self._push(client, executed, proof, receipts)
+
+    def _iterate_receivers(self, executed: ExecutedBlock) -> Iterator[tuple[Client, Session, bool]]:
+        """Yield the sessions that may await a receipt, and whether each gets this block without one."""
         outcome, closes_round = executed.header.outcome, executed.context.closes_round
         is_news = outcome.solve_end is not None or _has_schedule_news(executed)
         asked_sites = market.get_asked_sites(executed.state)
         unserved_sites = _find_unserved_sites(executed) if closes_round else {}
         for client, session in self._sessions.select_receivers(unserved_sites).items():
-            receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             subscription = session.subscription
             is_due = subscription is not None and (
                 (is_news or subscription.site is None or subscription.site in asked_sites)
@@ -220,8 +238,7 @@ class ClientService:
                 else subscription.site is not None
                 and session.rank <= unserved_sites.get(subscription.site, 0)
             )
-            if receipts or is_due:
-                self._push(client, executed, proof, receipts)
+            yield client, session, is_due
 
     def _push_tip(self, clients: Sequence[Client]) -> None:
         if clients and self._chain.height and (proof := self._store.read_proof(self._chain.height)):

@@ -79,6 +79,7 @@ def execute_batches(
         EntryTable.concatenate([batch.table for batch in batches]),
         frozenset(forged_indexes),
         check,
+        view=context.view,
     )
     transition = market.execute_block(parent_state, block_input)
     header = Header(

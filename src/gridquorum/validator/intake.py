@@ -61,7 +61,7 @@ class Intake:
 
     def publish_batch(self, timer: Timer) -> bool:
         """Return whether one was due."""
-        collection = self._dissemination.collection
+        collection = self._dissemination.early_collection or self._dissemination.collection
         if batch := self._relay.take_batch(collection, timer, self.get_tick(timer.now_ms)):
             self._stage_times.mark(Stage.BATCH)
             self._dissemination.publish(batch, timer.now_ms)

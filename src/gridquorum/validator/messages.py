@@ -29,7 +29,7 @@ FinalizedBlocks = Annotated[tuple[FinalizedBlock, ...], Meta(max_length=MAX_SYNC
 
 
 class TaggedVote(Vote, frozen=True, tag=21):
-    """A finalize vote, with its tags for the sites whose default relay is the receiver."""
+    """A vote, with its tags for the sites whose default relay is the receiver."""
 
     tags: Annotated[bytes, Meta(max_length=VOTE_TAG_SIZE * MAX_TAGGED_SITE_COUNT)]
 

@@ -31,8 +31,8 @@ from gridquorum.validator.clients import ClientService
 from gridquorum.validator.deferral import StepDeferral, StepKind
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.effects import Client, Effects, Job, Outbox
+from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.executor import Executor
-from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.intake import Intake
 from gridquorum.validator.limits import Limits
@@ -45,6 +45,7 @@ from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 from gridquorum.validator.vote_log import VoteLog
 from gridquorum.validator.vote_queue import VoteQueue
+from gridquorum.validator.vote_tags import VoteTags
 from gridquorum.validator.voting.deferred_conflicts import DeferredConflicts
 from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
@@ -109,7 +110,7 @@ class Node:
         self.leader_monitor = LeaderMonitor(
             index, simplex, chain, dissemination, peers, pacemaker, self.proposer
         )
-        self._tags = tags = FinalityTags(index, committee.size, authenticator.compute_tags, outbox)
+        self._tags = tags = VoteTags(index, chain, authenticator.compute_tags, outbox)
         self.clients = ClientService(chain, store, self.relay, tags, outbox)
         self._intake = Intake(
             chain, self.relay, dissemination, self.clients, self.offloader, self.stage_times, clock
@@ -288,10 +289,23 @@ class Node:
             self._commit(simplex.finalization)
         for view in sorted(simplex.notarizations):
             block = simplex.get_notarized(view)
-            if block and view >= simplex.view and self.chain.resolve(block.digest):
+            if block and view >= simplex.view and (executed := self.chain.resolve(block.digest)):
                 self.stage_times.mark(Stage.NOTARIZATION)
                 self.chain.append_to_log(block.digest)
                 simplex.certify(block)
+                if self.chain.is_early(block.digest):
+                    self._open_early_round(executed, simplex.notarizations[view])
+
+    def _open_early_round(self, executed: ExecutedBlock, notarization: Certificate) -> None:
+        now_ms = self._clock.get_monotonic_ms()
+        self.clients.announce_early(executed, notarization, self._find_absent_relays(), now_ms)
+        self.dissemination.open_early_round(market.get_open_round(executed.state), now_ms)
+
+    def _find_absent_relays(self) -> frozenset[int]:
+        """A relay that has sent nothing during the round that now ends will not serve the next one."""
+        if collection := self.dissemination.collection:
+            self._absence_cutoff_ms = collection.opened_ms
+        return self.peers.find_failing_relays(self._absence_cutoff_ms)
 
     def _commit(self, finalization: Certificate) -> None:
         self._outbox.free_later(self.chain.tip)
@@ -300,12 +314,8 @@ class Node:
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
         if blocks:
-            # A relay that has sent nothing during a whole round will not serve the next one either.
-            if collection := self.dissemination.collection:
-                self._absence_cutoff_ms = collection.opened_ms
-            absent_peers = self.peers.find_failing_relays(self._absence_cutoff_ms)
             self.clients.announce(
-                blocks, finalization, absent_peers, now_ms, self.pacemaker.peak_allowance_ms
+                blocks, finalization, self._find_absent_relays(), now_ms, self.pacemaker.peak_allowance_ms
             )
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)

@@ -4,17 +4,19 @@ from dataclasses import dataclass, field
 
 from gridquorum import market
 from gridquorum.common.bounded_map import BoundedMap
-from gridquorum.protocol.blocks import Block
-from gridquorum.protocol.client_messages import MAX_RECEIPT_COUNT, Receipt, Subscribe, Update
+from gridquorum.protocol.blocks import Block, Header
+from gridquorum.protocol.client_messages import MAX_RECEIPT_COUNT, EarlyRequest, Receipt, Subscribe, Update
+from gridquorum.protocol.early_requests import continues_solve
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.merkle import Document, Inclusion, get_leaf_index
 from gridquorum.protocol.outcome import ScheduleReference
 from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.reads import read_handovers
+from gridquorum.validator.vote_tags import VoteTags
 
 
 @dataclass(slots=True)
@@ -32,6 +34,9 @@ class Session:
     unchecked_height: int | None = None
     # The epoch up to which this client was sent the handovers.
     epoch: int = 0
+    # The latest finalized header that this client was sent, and the view of its latest early request.
+    header: Header | None = None
+    early_view: int = 0
     awaited_digests: BoundedMap[Digest, None] = field(default_factory=lambda: BoundedMap(MAX_RECEIPT_COUNT))
 
     @property
@@ -57,7 +62,7 @@ class Session:
 class UpdateBuilder:
     """Keeps the schedule in force and the handovers, which all sessions need."""
 
-    def __init__(self, chain: Chain, store: Store, tags: FinalityTags) -> None:
+    def __init__(self, chain: Chain, store: Store, tags: VoteTags) -> None:
         self._chain = chain
         self._store = store
         self._tags = tags
@@ -74,14 +79,32 @@ class UpdateBuilder:
             # After a snapshot they have yet to be backfilled, and without them the client can verify nothing.
             if not handovers:
                 return None
-        request, row, tags = None, None, b""
+        request, row, tags, session.header = None, None, b"", executed.header
         if session.subscription and (site := session.subscription.site) is not None:
-            request = market.get_request(executed.state, site)
+            if session.early_view != executed.context.view:
+                request = market.get_request(executed.state, site)
             tags = self._tags.get_tags(site, proof.certificate)
             row = self._take_schedule_row(session, site, executed)
             if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
                 session.binding_schedule_height = session.schedule_height
         return Update(proof, request, row, receipts, handovers, session.is_acting_relay, tags)
+
+    def build_early_request(
+        self, session: Session, executed: ExecutedBlock, notarization: Certificate
+    ) -> EarlyRequest | None:
+        """Return None if the client needs the finalized block instead. `session` records it as sent."""
+        subscription, header = session.subscription, executed.header
+        if not (subscription and subscription.accepts_early_requests) or (site := subscription.site) is None:
+            return None
+        if session.header is None or session.lacks_schedule(header.outcome.schedule):
+            return None
+        if not continues_solve(header, session.header):
+            return None
+        if (request := market.get_request(executed.state, site)) is None:
+            return None
+        session.early_view = executed.context.view
+        attestations = self._tags.list_attestations(site, notarization, subscription.signed_voters)
+        return EarlyRequest(header, notarization.signers, attestations, request, session.is_acting_relay)
 
     def answer_branch_check(self, session: Session) -> Update | None:
         """Return None unless one is due. A block that was moved or is missing gets no answer."""

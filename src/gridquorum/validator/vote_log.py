@@ -6,9 +6,9 @@ from gridquorum.consensus.simplex import Output, Simplex
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.effects import JobKind, Outbox
-from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
+from gridquorum.validator.vote_tags import VoteTags
 from gridquorum.validator.voting.joint_recovery import is_non_voting
 
 
@@ -19,7 +19,7 @@ class VoteLog:
         store: Store,
         peers: Peers,
         stage_times: StageTimes,
-        tags: FinalityTags,
+        tags: VoteTags,
         outbox: Outbox,
     ) -> None:
         self.durable_term = simplex.term

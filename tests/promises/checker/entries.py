@@ -1,11 +1,14 @@
 """What clients submitted."""
 
 
-def check_single_bids(history, verdict):
-    """An honest agent signs one vector per round, whatever relays and leaders tell it."""
+def check_single_bids(history, ledger, verdict):
+    """An honest agent signs one vector per round, and one more if its first request was not finalized."""
     digests = {}
     for bid in history["BidSigned"]:
-        if digests.setdefault((bid.site, bid.solve, bid.round), bid.entry_digest) != bid.entry_digest:
+        header = ledger.get_header(bid.height)
+        is_finalized = header is not None and header.digest == bid.header_digest
+        key = bid.site, bid.solve, bid.round, is_finalized
+        if digests.setdefault(key, bid.entry_digest) != bid.entry_digest:
             verdict.fail(
                 "signed", f"site {bid.site} signed two bids in round {bid.round} of solve {bid.solve}"
             )

@@ -50,11 +50,22 @@ def check_followers(history, ledger, verdict):
             verdict.count("no_invention")
             header = ledger.get_header(record.height)
             if header is None or header.digest != record.header_digest:
+                if name == "BidSigned" and _may_be_abandoned(record, header, ledger):
+                    verdict.count("answers to abandoned blocks")
+                    continue
                 verdict.fail("no_invention", f"a {name} at height {record.height} is not the ledger's")
             elif name == "RowAccepted":
                 leaves = ledger.get_schedule_leaves(record.height) or []
                 if leaves[1 + record.site : 2 + record.site] != [record.row]:
                     verdict.fail("no_invention", f"site {record.site} holds a false row at {record.height}")
+
+
+def _may_be_abandoned(bid, header, ledger):
+    """Only the block right after a round's opener is answered early, and only a new leader replaces it."""
+    parent = ledger.get_header(bid.height - 1)
+    if bid.round == 1 or parent is None or parent.digest != bid.parent_digest:
+        return False
+    return header is None or header.view > parent.view + 1
 
 
 def _matches_ledger(query, result, height, ledger):

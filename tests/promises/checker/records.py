@@ -8,7 +8,7 @@ _FIELDS = {
     "Start": "genesis",
     "FaultStart": "event mode validators sites is_deferred trigger_height",
     "FaultEnd": "event",
-    "BidSigned": "entry_digest site solve round height header_digest",
+    "BidSigned": "entry_digest site solve round height header_digest parent_digest",
     "EntrySent": "entry_digest",
     "ReceiptAccepted": "entry_digest height entry_index rejection",
     "HeaderAccepted": "height header_digest",

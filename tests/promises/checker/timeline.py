@@ -94,7 +94,8 @@ class Timeline:
 def _find_first_sightings(history):
     """Return, by height, when a client first held proof of it or of a later one."""
     sightings = [
-        (record.time_ms, record.height)
+        # An early request shows only that its block's parent is finalized.
+        (record.time_ms, record.height - (name == "BidSigned" and record.round > 1))
         for name in ("HeaderAccepted", "BidSigned", "ReceiptAccepted", "RowAccepted")
         for record in history[name]
     ]

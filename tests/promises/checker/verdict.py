@@ -138,7 +138,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_inter
         verdict.fail("saved", "no validator served the ledger after the run")
         return verdict
     entries.check_receipts(history, ledger, verdict)
-    entries.check_single_bids(history, verdict)
+    entries.check_single_bids(history, ledger, verdict)
     reads.check_reads(district, history, ledger, timeline, verdict)
     reads.check_followers(history, ledger, verdict)
     schedules.check_schedule_in_force(ledger, verdict)

@@ -89,6 +89,7 @@ class LedgerChecker:
         if height not in self._checked_heights:
             self._checked_heights.add(height)
             self._check_entries(finalized.block)
+            self._cluster.bids.check_block(finalized.block)
             self._check_solve_end(header.outcome.solve_end, finalized.documents)
 
     def _check_entries(self, block):

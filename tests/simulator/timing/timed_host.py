@@ -1,8 +1,10 @@
 """A validator with one core, whose work takes virtual time, and whose messages pass a scenario's fault."""
 
 from collections import deque
+from functools import partial
 from types import SimpleNamespace
 
+from gridquorum.protocol.client_messages import EarlyRequest, Update
 from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.entry_scanner import BID, KIND
 from gridquorum.protocol.votes import Certificate, Vote
@@ -30,9 +32,10 @@ PREEMPTION_PROBABILITY = 0.05
 PREEMPTION_MS = 5.0
 # On the wire, compressed and with its MAC.
 BID_BYTES = 160
-# Wire bytes per byte of a frame for a site, which stands for several sites' compressed frames.
-# Fitted to the 120 kB per round that one of 31 validators sends.
-CLIENT_BYTES_FACTOR = 1.1
+# A header in its compressed stream. Fitted to the 3,840 bytes of a real update with a certificate.
+HEADER_BYTES = 900
+# A simulated site's updates stand for those of this many, as with 400 sites and 31 validators.
+SITES_PER_CLIENT = 4.3
 
 
 class TimedHost(Host):
@@ -91,8 +94,8 @@ class TimedHost(Host):
     def send_to_client(self, session, message):
         self._spend(self._site_factor * CLIENT_MESSAGE_MS)
         for passed in self._fault.filter_to_client(session, message):
-            size = self._site_factor * CLIENT_BYTES_FACTOR * len(frame := encode(passed))
-            self._upload(lambda size=size: size, session.send_to_client, frame)
+            frame = encode(passed)
+            self._upload(partial(self._estimate_client_bytes, passed, frame), session.send_to_client, frame)
 
     def receive_from_peer(self, peer, link, frame):
         self._enqueue(self._receive_from_peer, peer, link, frame)
@@ -120,6 +123,13 @@ class TimedHost(Host):
         if isinstance(message, BatchMessage):
             return self._site_weight * BID_BYTES * len(message.batch.table)
         return len(frame)
+
+    def _estimate_client_bytes(self, message, frame):
+        size = len(frame)
+        if isinstance(message, Update | EarlyRequest) and message.request:
+            header = message.proof.header if isinstance(message, Update) else message.header
+            size += HEADER_BYTES - len(encode(header))
+        return self._site_factor * SITES_PER_CLIENT * size
 
     def _upload(self, count_bytes, send, *arguments):
         """All connections share the uplink, in the order of their frames."""

@@ -65,7 +65,9 @@ class TimedSite:
         self._answered_request = None
 
     def connect(self, verifier):
-        self.client = SiteClient(verifier, self.key, self._index, self._answer_request)
+        self.client = SiteClient(
+            verifier, self.key, self._index, self._answer_request, accepts_early_requests=True
+        )
 
     def _answer_request(self):
         cluster, verified = self._cluster, self.client.request
@@ -74,7 +76,8 @@ class TimedSite:
         self._answered_request = verified
         outcome = verified.header.outcome
         power_w = solve_local_step(10_000 * (self._index % 5 - 2), verified.request, outcome.prices)
-        bid = Bid(self._index, outcome.open_solve.solve, outcome.open_solve.round, power_w)
+        solve = outcome.open_solve
+        bid = Bid(self._index, solve.solve, solve.round, power_w, view=solve.view)
         entry = sign_entry(bid, self.key, cluster.committee.district)
         step_ms = self._step_ms * cluster.random.lognormvariate(0, NOISE_SIGMA)
         cluster.scheduler.call_later(step_ms, self.client.submit_bid, entry)

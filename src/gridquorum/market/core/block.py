@@ -32,6 +32,7 @@ class BlockInput:
     # The entries whose signatures are invalid.
     forged_indexes: frozenset[int] = frozenset()
     check_signatures: SignatureChecker = check_signatures
+    view: int = 0
 
 
 @dataclass

@@ -8,11 +8,11 @@ from msgspec import structs
 from gridquorum.market.balancing.balancing import advance_interval
 from gridquorum.market.core.block import BlockInput, Findings, IndexedEntry
 from gridquorum.market.credit.credit import record_violations
-from gridquorum.market.membership.roster import Roster
 from gridquorum.market.membership.verdicts import record_verdicts, select_fresh_entries
 from gridquorum.market.settlement.penalties import charge_violations
 from gridquorum.market.settlement.settlement import extend_secret
 from gridquorum.market.solve.lifecycle import advance_solve
+from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.triggers import expedite_due_solve, start_due_solve
 from gridquorum.market.state import State
@@ -42,7 +42,7 @@ class _SortedEntries(NamedTuple):
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings, parent_cases = Findings(), state.credit.cases
-    signed = _sort_entries(state.roster, block, findings)
+    signed = _sort_entries(state, block, findings)
     entries = _select_fresh_entries(state, signed)
     state = trade_schedule(state, block, findings)
     state = apply_declarations(state, entries.declarations, findings, block.time_ms)
@@ -58,6 +58,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
         state = settle_due_interval(state, block, findings)
         state = apply_changes(state, block, findings)
     state = _trigger_solve(state, block, findings)
+    state = _record_round_view(state, block)
     return seal_block(state, block, findings, parent_cases)
 
 
@@ -66,7 +67,15 @@ def advance_drift_interval(state: State, time_ms: int) -> State:
     return structs.replace(state, balancing=balancing)
 
 
-def _sort_entries(roster: Roster, block: BlockInput, findings: Findings) -> _SortedEntries:
+def _record_round_view(state: State, block: BlockInput) -> State:
+    round_views = RoundViews()
+    if state.solve is not None:
+        round_views = state.round_views.record_round(state.solve.number, state.solve.round, block.view)
+    return structs.replace(state, round_views=round_views)
+
+
+def _sort_entries(state: State, block: BlockInput, findings: Findings) -> _SortedEntries:
+    roster = state.roster
     table, is_signed = block.entries, np.ones(len(block.entries), np.bool_)
     is_signed[list(block.forged_indexes)] = False
     bids, readings, others = table.read_bids(), table.read_readings(), table.list_other_indexes()
@@ -77,7 +86,10 @@ def _sort_entries(roster: Roster, block: BlockInput, findings: Findings) -> _Sor
     submissions = Submissions(table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice)
     if block.forged_indexes:
         readings = readings.select(is_signed[readings.indexes])
-    entries = _SortedEntries(submissions.select(is_signed[bids.indexes] & has_key), readings, [], [])
+    is_own = is_signed[bids.indexes] & has_key
+    is_abandoned = state.round_views.find_abandoned(bids.solves, bids.rounds, bids.views)[is_own]
+    submissions = submissions.select(is_own).reject(is_abandoned, Reason.WRONG_ROUND, findings)
+    entries = _SortedEntries(submissions, readings, [], [])
     for index in others[is_signed[others]].tolist():
         is_account_entry = isinstance((entry := table[index]).payload, ACCOUNT_PAYLOAD_TYPES)
         (entries.account_entries if is_account_entry else entries.declarations).append((index, entry))

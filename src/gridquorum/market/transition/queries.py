@@ -22,6 +22,8 @@ class OpenRound(NamedTuple):
     solve: int
     round: int
     awaited_sites: frozenset[int]
+    # Of the block that opened it.
+    view: int = 0
 
 
 def get_request(state: State, site: int) -> Inclusion | None:
@@ -36,8 +38,9 @@ def get_asked_sites(state: State) -> Collection[int]:
 
 
 def get_open_round(state: State) -> OpenRound | None:
-    solve = state.solve
-    return None if solve is None else OpenRound(solve.number, solve.round, solve.awaited_sites)
+    if (solve := state.solve) is None:
+        return None
+    return OpenRound(solve.number, solve.round, solve.awaited_sites, state.round_views.open_view)
 
 
 def get_missed_round_counts(state: State) -> dict[int, int]:
@@ -71,6 +74,7 @@ def is_pending(state: State, entry: Entry) -> bool:
             state.solve is not None
             and state.roster.is_bidding_key(payload.site, entry.public_key)
             and state.solve.is_bid_pending(payload)
+            and payload.view in (0, *state.round_views.views[payload.round - 1 : payload.round])
         )
     if not is_fresh(state.membership.histories, entry):
         return False

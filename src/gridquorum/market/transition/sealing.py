@@ -80,7 +80,7 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         kinds += (DocumentKind.ROSTER,)
     return Outcome(
         encode_vector64(prices),
-        None if solve is None else solve.describe(),
+        None if solve is None else structs.replace(solve.describe(), view=state.round_views.open_view),
         findings.solve_end,
         None if schedule is None else schedule.reference,
         listed_rejections,

@@ -9,6 +9,7 @@ from gridquorum.network import Connection
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
 from gridquorum.protocol.client_messages import (
     ClientMessage,
+    EarlyRequest,
     ReadResult,
     Receipt,
     ServerMessage,
@@ -64,6 +65,10 @@ class Forger(Colluder):
     def filter_to_client(self, connection: Connection, message: ServerMessage) -> list[ServerMessage]:
         if isinstance(message, ReadResult):
             return [self._forge_read(message)]
+        if isinstance(message, EarlyRequest):
+            if next(self._update_numbers) % 2:
+                return [structs.replace(message, header=_alter_prices(message.header))]
+            return [structs.replace(message, request=_alter_leaf(message.request))]
         if not isinstance(message, Update):
             return [message]
         if next(self._update_numbers) % 2:

@@ -93,5 +93,6 @@ class SiteAdversary:
             current.solve.round,
             encode_power_vector(vector_w),
             has_notice,
+            current.solve.view,
         )
         return [Outgoing(self.core.sign_payload(bid))]

@@ -5,7 +5,7 @@ import time
 from typing import Final
 
 from gridquorum.network import Connection
-from gridquorum.protocol.client_messages import ServerMessage, Update
+from gridquorum.protocol.client_messages import EarlyRequest, ServerMessage, Update
 from gridquorum.protocol.encoding import decode_union
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.simulation import control
@@ -30,7 +30,8 @@ class PhaseTrigger(MessageFault):
         return [frame]
 
     def filter_to_client(self, connection: Connection, message: ServerMessage) -> list[ServerMessage]:
-        if self._is_armed and isinstance(message, Update) and self.context.request.phase == "announce":
+        is_announcement = isinstance(message, Update | EarlyRequest)
+        if self._is_armed and is_announcement and self.context.request.phase == "announce":
             self._count_message(1)
         return [message]
 

@@ -42,7 +42,8 @@ class SimulatedSite(SiteAgent):
             if self._history.is_recording:
                 position = bid.site, bid.solve, bid.round, request.header.context.height
                 time_ms = self._history.get_time_ms()
-                self._history.add(BidSigned(time_ms, entry.digest, *position, request.header.digest))
+                digests = request.header.digest, request.header.context.parent_digest
+                self._history.add(BidSigned(time_ms, entry.digest, *position, *digests))
         self.submit_entry(entry)
 
     def submit_entry(self, entry: Entry) -> None:

@@ -22,13 +22,13 @@ from gridquorum.protocol.authenticators import MAC_KEY_SIZE, TAG_SIZE, derive_ma
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest
 from gridquorum.protocol.entries import SIGNATURE_OFFSET
-from gridquorum.protocol.entry_scanner import BID, KIND, ROUND, SITE, START, ByteArray, EntryData
+from gridquorum.protocol.entry_scanner import BID, KIND, SITE, START, VIEW, ByteArray, EntryData
 from gridquorum.protocol.entry_table import EntryRows
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.native_functions import get_sodium_address
-from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.payloads import RequestId
 from gridquorum.protocol.units import Int64Array
 from gridquorum.validator.signatures.cache import SignatureCache
 
@@ -43,7 +43,7 @@ _NO_INDEXES: Final = np.empty(0, np.int64)
 
 class TagCheck(NamedTuple):
     # The sites that have a bid with their own key in the batch, unless the relay declared it as forged.
-    bidders: dict[RoundId, set[int]]
+    bidders: dict[RequestId, set[int]]
     # The entries that do not pass by MAC.
     untagged_indexes: Int64Array
 
@@ -115,13 +115,13 @@ class BatchAuthenticator:
         return public_key.ljust(_KEY_ROW_SIZE, b"\0")
 
 
-def _group_bidders(rows: Int64Array) -> dict[RoundId, set[int]]:
-    sites, solves, rounds = rows[:, SITE : ROUND + 1].T.tolist()
-    if sites and solves.count(solves[0]) == rounds.count(rounds[0]) == len(sites):
-        return {(solves[0], rounds[0]): set(sites)}
+def _group_bidders(rows: Int64Array) -> dict[RequestId, set[int]]:
+    sites, solves, rounds, views = rows[:, SITE : VIEW + 1].T.tolist()
+    if sites and solves.count(solves[0]) == rounds.count(rounds[0]) == views.count(views[0]) == len(sites):
+        return {(solves[0], rounds[0], views[0]): set(sites)}
     bidders = defaultdict(set)
-    for site, solve, number in zip(sites, solves, rounds, strict=True):
-        bidders[solve, number].add(site)
+    for site, solve, number, view in zip(sites, solves, rounds, views, strict=True):
+        bidders[solve, number, view].add(site)
     return dict(bidders)
 
 

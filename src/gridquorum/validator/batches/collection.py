@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 from gridquorum import market
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.payloads import RequestId, RoundId
 from gridquorum.validator.batches.pool import PooledBatch
 
 
@@ -50,6 +50,7 @@ TIMELY_WINDOW_SHARE: Final = 2 / 3
 _RELAY_WINDOW_RULE: Final = _WindowRule(0.5, 0.5, SLACK_MS / 2)
 MIN_LATE_BID_COUNT: Final = 3
 MIN_LATE_BIDS_PER_TIMELY_BID: Final = 8
+_NO_SITES: Final[Set[int]] = frozenset()
 
 
 class Collection:
@@ -57,9 +58,15 @@ class Collection:
         self, open_round: market.OpenRound, now_ms: float, previous: "Collection | None" = None
     ) -> None:
         self.round_id: RoundId = (open_round.solve, open_round.round)
+        # What a bid for this round may name. Any other view is that of an abandoned block.
+        self.request_ids: tuple[RequestId, RequestId] = (
+            (*self.round_id, open_round.view),
+            (*self.round_id, 0),
+        )
         self.awaited_sites = open_round.awaited_sites
         self.missing_sites = set(open_round.awaited_sites)
-        self.opened_ms = now_ms
+        # The leader cannot propose before the block that opened the round is finalized.
+        self.opened_ms = self.finalized_ms = now_ms
         self._excess_wait: float = 0.0
         if previous is not None and previous.round_id[0] == open_round.solve:
             self._excess_wait = previous._sum_excess_wait()
@@ -89,15 +96,23 @@ class Collection:
     @property
     def due_ms(self) -> float:
         """When the leader's timeout starts. Its window may be the full one, although this one is short."""
-        return self._add_acknowledgement_wait(self._full_end_ms)
+        return max(self._add_acknowledgement_wait(self._full_end_ms), self.finalized_ms)
 
     @property
     def end_ms(self) -> float:
         """When the leader could propose, if it has received what this validator has."""
-        return min(self._get_completion_ms(), self.proposal_deadline_ms)
+        return max(min(self._get_completion_ms(), self.proposal_deadline_ms), self.finalized_ms)
+
+    def is_for(self, open_round: market.OpenRound) -> bool:
+        return self.request_ids[0] == (open_round.solve, open_round.round, open_round.view)
+
+    def get_bidders(self, pooled: PooledBatch) -> Set[int]:
+        """Return the sites of which `pooled` has a bid for this round."""
+        named, unnamed = (pooled.bidders.get(request_id, _NO_SITES) for request_id in self.request_ids)
+        return named | unnamed if unnamed else named
 
     def add(self, pooled: PooledBatch, now_ms: float) -> None:
-        if not (pooled.is_authentic and (bidders := pooled.bidders.get(self.round_id))):
+        if not (pooled.is_authentic and (bidders := self.get_bidders(pooled))):
             return
         counts = self._timely_bid_counts if now_ms <= self._relay_end_ms else self._late_bid_counts
         counts[pooled.batch.relay] += len(bidders)
@@ -120,7 +135,7 @@ class Collection:
         if self._unselected_sites is None or not self._selected_digests <= by_digest.keys():
             self._unselected_sites, self._selected_digests = set(self.awaited_sites), set()
         for digest in by_digest.keys() - self._selected_digests:
-            self._unselected_sites.difference_update(by_digest[digest].bidders.get(self.round_id, ()))
+            self._unselected_sites.difference_update(self.get_bidders(by_digest[digest]))
             self._selected_digests.add(digest)
         return self._unselected_sites
 

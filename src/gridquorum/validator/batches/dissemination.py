@@ -23,7 +23,7 @@ from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.authenticators import split_tags
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.payloads import RequestId
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.collection import Collection
@@ -71,6 +71,8 @@ class Dissemination:
     ) -> None:
         self.pool = BatchPool(committee, limits)
         self.collection: Collection | None = None
+        # Of the round after `collection`, from the notarization of its early block until the next commit.
+        self.early_collection: Collection | None = None
         self._committee = committee
         self._index = index
         self._limits = limits
@@ -200,6 +202,7 @@ class Dissemination:
         self._request_times_ms.clear()
         self._fetched_messages.clear()
         self._fetch_counts.clear()
+        self.early_collection = None
         # Every successor has received the same reports, so one block shows whether it censors too.
         self._obligations = {
             digest: min(count, CENSORSHIP_BLOCK_COUNT - 1) for digest, count in self._obligations.items()
@@ -224,12 +227,18 @@ class Dissemination:
         self._confirm_omissions(self.pool.omissions.attested)
 
     def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
+        """`open_round` is that of the finalized tip."""
         if open_round is None:
-            self.collection = None
-        elif self.collection is None or self.collection.round_id != (open_round.solve, open_round.round):
-            self.collection = Collection(open_round, now_ms, self.collection)
-            for pooled in self.pool.batches.values():
-                self.collection.add(pooled, now_ms)
+            self.collection = self.early_collection = None
+        elif self.collection is None or not self.collection.is_for(open_round):
+            early, self.early_collection = self.early_collection, None
+            if early is None or not early.is_for(open_round):
+                early = self._create_collection(open_round, now_ms)
+            self.collection, early.finalized_ms = early, now_ms
+
+    def open_early_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
+        """The window starts when the sites get their requests, so that it follows their pace."""
+        self.early_collection = open_round and self._create_collection(open_round, now_ms)
 
     def acknowledge(self, leader: int, timer: Timer) -> None:
         """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
@@ -307,6 +316,12 @@ class Dissemination:
     def predict_batches(self) -> list[PooledBatch]:
         """What the leader will name if every validator holds the same batches as this one."""
         return fill_block(self.pool.batches.values(), self.collection, self._limits)
+
+    def _create_collection(self, open_round: market.OpenRound, now_ms: float) -> Collection:
+        collection = Collection(open_round, now_ms, self.collection)
+        for pooled in self.pool.batches.values():
+            collection.add(pooled, now_ms)
+        return collection
 
     def _has_quorum(self, attestations: Attestations, digest: Digest) -> bool:
         """Whether this validator holds the batch, and is among a quorum that has named it."""
@@ -386,15 +401,15 @@ class Dissemination:
         batch: Batch,
         source: int | None,
         is_authentic: bool,
-        bidders: dict[RoundId, set[int]],
+        bidders: dict[RequestId, set[int]],
         now_ms: float,
     ) -> PooledBatch:
         pooled = PooledBatch(batch, source, compute_charged_batch_size(batch), is_authentic, bidders, now_ms)
         if not self.pool.unacknowledged:
             self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)
-        if self.collection:
-            self.collection.add(pooled, now_ms)
+        for collection in filter(None, (self.collection, self.early_collection)):
+            collection.add(pooled, now_ms)
         return pooled
 
     def _check_signatures(self, pooled: PooledBatch) -> bool:

@@ -9,7 +9,7 @@ from typing import Final
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.payloads import RequestId
 from gridquorum.protocol.units import Int64Array
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
@@ -27,7 +27,7 @@ class PooledBatch:
     # As `compute_charged_size` counts it.
     size: int
     is_authentic: bool
-    bidders: dict[RoundId, set[int]]
+    bidders: dict[RequestId, set[int]]
     arrival_ms: float
     # Blocks finalized without it since it arrived.
     omission_count: int = 0

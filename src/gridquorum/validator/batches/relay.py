@@ -17,7 +17,7 @@ from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
-from gridquorum.protocol.payloads import Bid, Reading, RoundId
+from gridquorum.protocol.payloads import Bid, Reading, RequestId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
 from gridquorum.validator.batches.key_quotas import EntryClass, KeyQuotas
@@ -75,7 +75,7 @@ class Relay:
         self._budget = limits.create_relay_budget(burst_factor=1)
         self._bids, self._others = FairQueue(index), FairQueue(index)
         self._first_bid_ms = self._latest_bid_ms = self._first_other_ms = 0.0
-        self._latest_rounds: dict[int, RoundId] = {}
+        self._latest_requests: dict[int, RequestId] = {}
         self._awaited_site = -1
         self._last_round_ms = -inf
         self._sequence = 0
@@ -209,9 +209,9 @@ class Relay:
         if len(self._bids) == 1:
             self._first_bid_ms = now_ms
         if bid.site in self.sites and state.roster.get_site(key) == bid.site:
-            if self._latest_rounds.get(bid.site) != (bid.solve, bid.round):
+            if self._latest_requests.get(bid.site) != (bid.solve, bid.round, bid.view):
                 self._latest_bid_ms = now_ms
-            self._latest_rounds[bid.site] = (bid.solve, bid.round)
+            self._latest_requests[bid.site] = (bid.solve, bid.round, bid.view)
 
     def _list_other_weights(self) -> list[int]:
         return [published.other_weight for published in self._window.values() if published.other_weight]
@@ -252,7 +252,8 @@ class Relay:
         """Runs after every bid, so it first tries the site that was awaited the last time."""
 
         def is_awaited(site: int) -> bool:
-            return site in collection.awaited_sites and self._latest_rounds.get(site) != collection.round_id
+            has_bid = self._latest_requests.get(site) in collection.request_ids
+            return site in collection.awaited_sites and not has_bid
 
         if not (self._awaited_site in self.sites and is_awaited(self._awaited_site)):
             self._awaited_site = max(filter(is_awaited, self.sites), default=-1)

@@ -43,9 +43,7 @@ def _sort_by_priority(
             or sizes[relay] > limits.max_pool_bytes_per_relay
         ):
             beyond_quota.append(pooled)
-        elif collection and (
-            sites := missing_sites.intersection(pooled.bidders.get(collection.round_id, ()))
-        ):
+        elif collection and (sites := missing_sites.intersection(collection.get_bidders(pooled))):
             missing_sites -= sites
             needed.append(pooled)
         else:

@@ -13,6 +13,7 @@ from gridquorum.network.listener import MAX_CONNECTIONS_PER_KEY, divide_descript
 from gridquorum.protocol.client_messages import (
     MAX_CLIENT_MESSAGE_SIZE,
     BranchCheck,
+    EarlyRequest,
     RowRequest,
     ServerMessage,
     StatusRequest,
@@ -75,7 +76,7 @@ class ClientLinks:
         # Those of bidding keys whose deferred frame the next block's allowance may cover.
         self._waiting_bidders: dict[Connection, None] = {}
         self._allowance_height = 0
-        self._queued_updates: dict[Connection, deque[Update]] = {}
+        self._queued_updates: dict[Connection, deque[Update | EarlyRequest]] = {}
 
     def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
@@ -111,9 +112,8 @@ class ClientLinks:
             return
         key = connection.remote_key
         if (
-            not isinstance(message, Update)
-            or message.receipts
-            or message.handovers
+            not isinstance(message, Update | EarlyRequest)
+            or (isinstance(message, Update) and (message.receipts or message.handovers))
             or (self._node.clients.has_site_subscription(connection) and self._throttle.try_spend_update(key))
         ):
             self._write_message(connection, message)
@@ -196,7 +196,11 @@ class ClientLinks:
 
     def _write_message(self, connection: Connection, message: ServerMessage) -> None:
         """Only a round's proof is compressed: a request's compressed size would tell about its site."""
-        prefix_size = len(encode(message.proof)) if isinstance(message, Update) and message.request else 0
+        prefix_size = 0
+        if isinstance(message, EarlyRequest):
+            prefix_size = len(encode(message.header))
+        elif isinstance(message, Update) and message.request:
+            prefix_size = len(encode(message.proof))
         connection.send(encode(message), self._compressor, prefix_size)
         self._track_buffers(connection)
 

@@ -4,6 +4,7 @@ from gridquorum.market.core.schedule import Plan, Schedule
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import Fields, copy_record
+from gridquorum.market.solve.round_views import RoundViews
 
 
 def migrate_state_fields(old: layout_3.State) -> Fields:
@@ -11,4 +12,5 @@ def migrate_state_fields(old: layout_3.State) -> Fields:
         "schedule": old.schedule
         and copy_record(old.schedule, Schedule, plan=copy_record(old.schedule.plan, Plan)),
         "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
+        "round_views": RoundViews(),
     }

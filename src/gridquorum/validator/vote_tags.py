@@ -1,10 +1,11 @@
-"""Carries a MAC of each finalize vote to each site, so that the site need not check 21 signatures a round.
+"""Carries a MAC of each vote that sites get to each site, which then neither receives nor checks 21
+signatures a round. That is the notarize vote of an early block, and the finalize vote of any other.
 
-A vote's tags travel with it to each site's default relay, which cannot check them. A site checks the
+A vote's tags travel with it to each site's default relay, which cannot check them. A site falls back on the
 signature of any vote whose tag is missing or wrong, so tags can only save time.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import Final
 
 import numpy as np
@@ -13,6 +14,7 @@ from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, hash_statement
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entry_scanner import ByteArray
 from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
+from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
 from gridquorum.validator.messages import MAX_TAGGED_SITE_COUNT, TaggedVote
 from gridquorum.validator.peers import list_peers
@@ -20,13 +22,14 @@ from gridquorum.validator.peers import list_peers
 _NO_VOTE: Final = (None, b"")
 
 
-class FinalityTags:
+class VoteTags:
     """Relay `site % size` finds a site's tag at index `site // size` of each vote's tags."""
 
     def __init__(
-        self, index: int, size: int, compute_tags: Callable[[Digest, int], ByteArray], outbox: Outbox
+        self, index: int, chain: Chain, compute_tags: Callable[[Digest, int], ByteArray], outbox: Outbox
     ) -> None:
-        self._index, self._size, self._compute_tags, self._outbox = index, size, compute_tags, outbox
+        self._index, self._chain, self._compute_tags, self._outbox = index, chain, compute_tags, outbox
+        self._size = chain.epochs.committee.size
         self._latest_by_signer: dict[int, tuple[Statement, bytes]] = {}
         # The latest certificate that a site was sent, and its signers' tags.
         self._certified: tuple[Certificate | None, list[bytes]] = (None, [])
@@ -34,7 +37,7 @@ class FinalityTags:
     def send_votes(self, votes: Sequence[Vote]) -> None:
         """Votes that share a sync share a write too, and are late anyway."""
         statement, signer, signature = votes[0].statement, votes[0].signer, votes[0].signature
-        is_tagged = len(votes) == 1 < self._size and statement.kind == VoteKind.FINALIZE
+        is_tagged = len(votes) == 1 < self._size and self._is_sent_to_sites(statement)
         tags = self._compute_tags(hash_statement(statement), MAX_TAGGED_SITE_COUNT) if is_tagged else None
         if tags is None or not len(tags):
             self._outbox.broadcast(*votes)
@@ -54,18 +57,34 @@ class FinalityTags:
 
     def get_tags(self, site: int, certificate: Certificate) -> bytes:
         """Return the site's tag from each signer, with zeros for a missing one; or nothing."""
+        tags = self._list_tags(site, certificate)
+        return b"".join([tag.ljust(VOTE_TAG_SIZE, b"\0") for tag in tags]) if any(tags) else b""
+
+    def list_attestations(
+        self, site: int, certificate: Certificate, signed_voters: Container[int]
+    ) -> tuple[bytes, ...]:
+        """Return the site's tag from each signer, or the signature if it is missing or is not expected."""
+        votes = zip(
+            certificate.signers, self._list_tags(site, certificate), certificate.signatures, strict=True
+        )
+        return tuple(
+            tag if len(tag) == VOTE_TAG_SIZE and signer not in signed_voters else signature
+            for signer, tag, signature in votes
+        )
+
+    def _list_tags(self, site: int, certificate: Certificate) -> list[bytes]:
         index, relay = divmod(site, self._size)
         if relay != self._index:
-            return b""
+            return [b""] * len(certificate.signers)
         if self._certified[0] is not certificate:
             latest = (self._latest_by_signer.get(signer, _NO_VOTE) for signer in certificate.signers)
             self._certified = (
                 certificate,
                 [tags if item == certificate.statement else b"" for item, tags in latest],
             )
-        if not any(by_signer := self._certified[1]):
-            return b""
         start = index * VOTE_TAG_SIZE
-        return b"".join(
-            [tags[start : start + VOTE_TAG_SIZE].ljust(VOTE_TAG_SIZE, b"\0") for tags in by_signer]
-        )
+        return [tags[start : start + VOTE_TAG_SIZE] for tags in self._certified[1]]
+
+    def _is_sent_to_sites(self, statement: Statement) -> bool:
+        is_early = self._chain.is_early(statement.block_digest)
+        return statement.kind == (VoteKind.NOTARIZE if is_early else VoteKind.FINALIZE)
