@@ -90,8 +90,19 @@ def check_gaps(
         if (expired_count := deliveries.interval - first_interval - DEPARTED_BACKLOG_INTERVAL_COUNT) >= 0:
             slack_wh[:, site] += rounding_wh[site] * (expired_count == 0)
             rounding_wh[site] *= expired_count == 0
-    is_suspended = meter_table[:, IS_SUSPENDED] > 0
-    sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, rounding_wh, is_suspended)
+    corrections = deliveries.corrections
+    unexpected_wh = np.abs(corrections.energy_wh) * corrections.is_unexpected[:, None]
+    sample = Sample(
+        net_wh=deliveries.net_wh,
+        gross_wh=deliveries.gross_wh,
+        scheduled_wh=scheduled_w // QWH_PER_WH,
+        slack_wh=slack_wh,
+        rounding_wh=rounding_wh,
+        is_lost=((meter_table[:, IS_SUSPENDED] > 0) | deliveries.has_gap)[:, None],
+        is_awaited=deliveries.is_awaited[:, None].repeat(MARKET_COUNT, 1),
+        correction_wh=deliveries.correction_wh,
+        unexpected_wh=corrections.sum_meters(unexpected_wh, len(meter_table)),
+    )
     feeder_monitor, result = gaps.check_balances(
         _restate_losses(checks, feeders, parameters.feeder_loss_ppm), feeders, sample, parameters
     )

@@ -26,7 +26,6 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
-from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
@@ -68,15 +67,21 @@ class Balances(NamedTuple):
 
 
 class Sample(NamedTuple):
-    """One interval, by meter."""
+    """One interval, by meter and market."""
 
-    deliveries: IntervalEnergy
+    net_wh: Int64Array
+    gross_wh: Int64Array
     scheduled_wh: Int64Array
     # How far above and how far below its estimate the true energy can be.
     slack_wh: Int64Array
     # The largest error of its energy in any run of intervals, such as its registers' resolution.
     rounding_wh: Int64Array
-    is_suspended: Mask
+    # Whether no later reading will measure it, and whether one may.
+    is_lost: Mask
+    is_awaited: Mask
+    # What late readings add to earlier intervals, and the magnitude of its part for times that were lost.
+    correction_wh: Int64Array
+    unexpected_wh: Int64Array
 
 
 class Monitor(Record, frozen=True):
@@ -152,18 +157,17 @@ def check_balances(
     doubt_wh: Int64Array | int = 0,
 ) -> tuple[Monitor, Result]:
     """Add one interval. `doubt_wh` is further slack, by sign and balance."""
-    deliveries, scheduled_wh, slack_wh, meter_rounding_wh, is_suspended = sample
     rows, is_member = balances.indexes, balances.signs != 0
-    sample_wh = np.stack((deliveries.net_wh, deliveries.gross_wh, scheduled_wh - deliveries.net_wh))
+    sample_wh = np.stack((sample.net_wh, sample.gross_wh, sample.scheduled_wh - sample.net_wh))
     sample_wh *= is_member
 
     # From here on, slack is how far the meter can raise the residual, and how far lower it.
-    slack_wh = np.where(balances.signs < 0, slack_wh, slack_wh[::-1]) * is_member
-    is_lost = monitor.is_lost | monitor.is_ruled[rows] | (is_suspended | deliveries.has_gap)[:, None]
-    is_awaited = deliveries.is_awaited[:, None].repeat(MARKET_COUNT, 1) & is_member
+    slack_wh = np.where(balances.signs < 0, sample.slack_wh, sample.slack_wh[::-1]) * is_member
+    is_lost = monitor.is_lost | monitor.is_ruled[rows] | sample.is_lost
+    is_awaited = sample.is_awaited & is_member
     lost_wh = balances.sum_meters((monitor.open_slack_wh + slack_wh) * is_lost)
     open_slack_wh = (monitor.open_slack_wh + slack_wh) * (is_awaited & ~is_lost)
-    corrections_wh = deliveries.correction_wh * (is_member & ~is_lost)
+    corrections_wh = sample.correction_wh * (is_member & ~is_lost)
     correction_wh = balances.sum_meters(balances.signs * corrections_wh)
     # A late reading that is too high moves energy from this interval into the estimated one before it. Only
     # the cumulative mode sees both, and not before this interval has its readings.
@@ -176,9 +180,7 @@ def check_balances(
     rates_ppm = balances.losses_ppm + parameters.meter_tolerance_ppm + LOSS_UNCERTAINTY_PPM
     lost_wh += balances.sum_meters(np.abs(corrections_wh) * rates_ppm // PPM)
     # The slack of a time that readings had skipped is spent, so its correction is no evidence.
-    corrections = deliveries.corrections
-    unexpected_wh = np.abs(corrections.energy_wh) * corrections.is_unexpected[:, None]
-    lost_wh += balances.sum_meters(corrections.sum_meters(unexpected_wh, len(rows)) * is_member)
+    lost_wh += balances.sum_meters(sample.unexpected_wh * is_member)
 
     # The residual, both references and their bounds.
     losses_wh = sample_wh[GROSS] * balances.losses_ppm // PPM
@@ -195,7 +197,7 @@ def check_balances(
     step_wh = residual_wh - (monitor.baseline_residual_wh * scale >> SCALE_BITS)
     step_bound_wh = mix_wh + noise_wh * NOISE_MARGINS[monitor.baseline_counts] // 16
     # Rounding errors do not add up over time, so the mean of the baseline's samples has a part of one.
-    rounding_wh = _bound_sums(balances, meter_rounding_wh * is_member)
+    rounding_wh = _bound_sums(balances, sample.rounding_wh * is_member)
     sample_counts = monitor.baseline_counts.clip(1, BASELINE_SAMPLE_COUNT // 2)
     step_bound_wh += (rounding_wh * scale >> SCALE_BITS) // sample_counts
     baseline_slack_wh = monitor.baseline_slack_wh[::-1] * scale >> SCALE_BITS
