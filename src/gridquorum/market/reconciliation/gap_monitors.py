@@ -1,0 +1,264 @@
+"""Runs the tests of `gaps.py` on every balance of a feeder tree, one interval at a time.
+
+A *term* is one meter in one balance, so a check meter has two. The balances of one depth form a *level*. The
+levels are tested from the deepest upwards, since a feeder's gap may be its check meter's error, which has the
+opposite sign in the balance above.
+"""
+
+from collections.abc import Collection, Iterator
+from typing import Final, NamedTuple, TypeVar
+
+import numpy as np
+from msgspec.structs import fields, replace
+
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import BY_METER_AND_MARKET
+from gridquorum.market.metering.installations import NO_INDEX
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.series import Series
+from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
+from gridquorum.market.reconciliation import gaps, suspects
+from gridquorum.market.reconciliation.gap_checks import (
+    RULE_DISTRICT_GAP,
+    RULE_FALSE_METER,
+    RULE_FEEDER_GAP,
+    Finding,
+)
+from gridquorum.market.reconciliation.gaps import SIGNS, Balances, Monitor, Result, Sample
+from gridquorum.market.reconciliation.suspects import Evidence
+from gridquorum.market.topology.feeder_tree import ROOT, get_feeder
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.final_bills import Quality
+from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.parameters import MeteringParameters
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+
+_NODE_BITS: Final = 30
+
+RecordT = TypeVar("RecordT", Monitor, Evidence)
+
+
+class LevelMonitor(Record, frozen=True):
+    """The rows by meter are by term, and the rows by balance are by node."""
+
+    # By term, sorted. Unlike a meter's index, a key does not change when a site joins.
+    keys: Int64Array
+    monitor: Monitor
+    evidence: Evidence
+    # By sign, node and market: for how many more intervals no alarm is postponed.
+    postponement_counts: Int64Array
+
+
+class GapMonitors(Record, frozen=True):
+    # From the district's downwards.
+    levels: tuple[LevelMonitor, ...] = ()
+    # The loss that the feeders' baselines are net of.
+    feeder_loss_ppm: int = 0
+
+
+class Level(NamedTuple):
+    """By term."""
+
+    keys: Int64Array
+    meters: Int64Array
+    nodes: Int64Array
+    # By market: 0 if the meter is not in that market's balance.
+    signs: Int64Array
+
+
+class Observation(NamedTuple):
+    """One interval. Arrays are by meter and market."""
+
+    energy: Series
+    scheduled_wh: Int64Array
+    rounding_wh: Int64Array
+    # As in Measurement.
+    evidence_wh: Int64Array
+    # By sign, node and market: the residual that a glitch explains. None if glitches are not known yet.
+    doubts_wh: Int64Array | None
+    parameters: MeteringParameters
+    height: int
+    # The nodes whose gap a ruling has judged in this interval, and the meters that were serviced in it.
+    ruled_nodes: Collection[int] = ()
+    serviced_meters: Collection[int] = ()
+
+
+def list_levels(network: MeterNetwork) -> list[Level]:
+    """Return the levels from the district's downwards."""
+    meters = np.arange(network.meter_count)
+    identities = np.where(meters < network.site_count, 2 * meters, 2 * (meters - network.site_count) + 1)
+    nodes = np.stack((network.downstream_nodes, network.upstream_nodes))
+    sides, meters, markets = ((nodes != NO_INDEX) & network.has_balance[nodes, range(MARKET_COUNT)]).nonzero()
+    nodes = nodes[sides, meters, markets]
+    keys, firsts, terms = np.unique(identities[meters] << _NODE_BITS | nodes, True, True)
+    signs = np.zeros((len(keys), MARKET_COUNT), np.int64)
+    signs[terms, markets] = np.where(sides, network.get_upstream_signs(meters), -1)
+    all_terms = Level(keys, meters[firsts], nodes[firsts], signs)
+    masks = (np.isin(all_terms.nodes, level) for level in (np.array([ROOT]), *network.tree.levels))
+    return [Level._make(item[is_in_level] for item in all_terms) for is_in_level in masks]
+
+
+def check_interval(
+    network: MeterNetwork, levels: list[Level], old: GapMonitors, observation: Observation
+) -> tuple[GapMonitors, list[Finding]]:
+    """`levels` is the result of `list_levels`."""
+    doubts_wh = np.zeros((2, network.node_count, MARKET_COUNT), np.int64)
+    doubts_wh += 0 if observation.doubts_wh is None else observation.doubts_wh
+    tested: list[tuple[LevelMonitor, Balances, Result]] = []
+    for depth, level in reversed(list(enumerate(levels))):
+        state = _align_monitor(
+            old.levels[depth] if depth < len(old.levels) else None, level, network.node_count
+        )
+        balances, sample = _create_sample(network, level, observation)
+        monitor = _prepare_monitor(state.monitor, level, balances, old.feeder_loss_ppm, observation)
+        monitor, result = gaps.check_balances(monitor, balances, sample, observation.parameters, doubts_wh)
+        if observation.doubts_wh is None:
+            state, result = _postpone_alarms(state, monitor, result)
+        else:
+            state = replace(state, monitor=monitor)
+        steps_wh = -SIGNS * result.step_wh
+        opposite_wh = (result.step_bound_wh + steps_wh) * (result.has_excess & (steps_wh > 0))
+        doubts_wh += network.sum_children(opposite_wh)
+        tested.insert(0, (state, balances, result))
+    findings: list[Finding] = []
+    states, witness = [], None
+    for level, (state, balances, result) in zip(levels, tested, strict=True):
+        has_witness = network.has_balance[network.parents]
+        evidence = suspects.add_evidence(
+            state.evidence, balances, result, witness, has_witness, observation.height
+        )
+        states.append(replace(state, evidence=evidence))
+        findings += _list_findings(network, level, evidence, result, observation)
+        step_wh, step_bound_wh = (item[network.parents] for item in (result.step_wh, result.step_bound_wh))
+        witness = result._replace(step_wh=step_wh, step_bound_wh=step_bound_wh)
+    return GapMonitors(tuple(states), observation.parameters.feeder_loss_ppm), findings
+
+
+def create_gap_flag(
+    node: int, site: int | None, numbers: tuple[tuple[str, int], ...], heights: tuple[int, int]
+) -> Flag:
+    rule = RULE_FALSE_METER if site is not None else RULE_DISTRICT_GAP if node == ROOT else RULE_FEEDER_GAP
+    return Flag(site, rule, None, get_feeder(node), numbers, heights, Clearance.RULING)
+
+
+def _create_sample(network: MeterNetwork, level: Level, observation: Observation) -> tuple[Balances, Sample]:
+    energy, parameters = (
+        Series._make(item[level.meters] for item in observation.energy),
+        observation.parameters,
+    )
+    signs = level.signs * (energy.quality != Quality.ABSENT)
+    losses_ppm = parameters.feeder_loss_ppm * ((signs < 0) & (level.nodes != ROOT)[:, None])
+    rounding_wh = observation.rounding_wh[level.meters]
+    # No reading offsets a removed meter's last rounding error.
+    slack_wh = energy.slack_wh + rounding_wh * energy.is_lost
+    # The other meters see that energy with their gain errors, and with its losses.
+    slack_wh += slack_wh * (losses_ppm + 2 * parameters.meter_tolerance_ppm) // PPM
+    evidence_wh = observation.evidence_wh[level.meters]
+    return Balances(network.node_count, level.nodes, signs, losses_ppm), Sample(
+        net_wh=energy.net_wh,
+        gross_wh=energy.gross_wh,
+        scheduled_wh=observation.scheduled_wh[level.meters],
+        slack_wh=slack_wh,
+        rounding_wh=rounding_wh,
+        is_lost=energy.is_lost,
+        is_awaited=energy.is_inexact,
+        correction_wh=evidence_wh,
+        unexpected_wh=0 * evidence_wh,
+    )
+
+
+def _prepare_monitor(
+    monitor: Monitor, level: Level, balances: Balances, old_loss_ppm: int, observation: Observation
+) -> Monitor:
+    """Account for readings beside a boundary, a new loss, rulings and serviced meters."""
+    parameters, energy = observation.parameters, observation.energy
+    # The error at a boundary depends only on the nearest readings, so it does not add up beyond one.
+    is_renewed = (energy.has_reading & energy.is_inexact & ~energy.is_lost)[level.meters]
+    monitor = replace(monitor, open_slack_wh=monitor.open_slack_wh * ~is_renewed)
+    if change_ppm := parameters.feeder_loss_ppm - old_loss_ppm:
+        has_losses = (balances.signs < 0) & (level.nodes != ROOT)[:, None]
+        change_wh = balances.sum_meters(monitor.baseline_wh[gaps.GROSS] * has_losses) * change_ppm // PPM
+        monitor = replace(monitor, baseline_residual_wh=monitor.baseline_residual_wh - change_wh)
+    for node in observation.ruled_nodes:
+        monitor = gaps.reset_balance(monitor, node)
+    is_serviced = np.isin(level.meters, list(observation.serviced_meters))
+    for term in np.flatnonzero(is_serviced & monitor.baseline_wh[gaps.GROSS].any(1)).tolist():
+        monitor = gaps.allow_gain_change(monitor, int(level.nodes[term]), term, parameters)
+    return monitor
+
+
+def _postpone_alarms(old: LevelMonitor, monitor: Monitor, result: Result) -> tuple[LevelMonitor, Result]:
+    """Ignore a residual that raises an alarm, once for each sign while a glitch can last.
+
+    Each step of a glitch is one such residual. A lasting theft raises the alarm in the next interval.
+    """
+    certain_wh = (monitor.excess_wh - result.margin_wh).max((0, 1))
+    has_alarm = certain_wh >= result.alarm_wh
+    is_postponed = has_alarm & (old.postponement_counts == 0)
+    excess_wh = np.where(
+        is_postponed, np.minimum(old.monitor.excess_wh, monitor.excess_wh), monitor.excess_wh
+    )
+    counts = np.where(has_alarm, MAX_GLITCH_INTERVAL_COUNT, (old.postponement_counts - 1).clip(0))
+    state = replace(old, monitor=replace(monitor, excess_wh=excess_wh), postponement_counts=counts)
+    return state, result._replace(score=result.score * (has_alarm & ~is_postponed).any(0))
+
+
+def _align_monitor(old: LevelMonitor | None, level: Level, node_count: int) -> LevelMonitor:
+    """Return `old` with a row for each of today's terms and nodes."""
+    if old and np.array_equal(old.keys, level.keys) and len(old.monitor.is_ruled) == node_count:
+        return old
+    shape, counts = (len(level.keys), node_count), np.zeros((2, node_count, MARKET_COUNT), np.int64)
+    new = LevelMonitor(level.keys, gaps.create_monitor(*shape), suspects.create_evidence(*shape), counts)
+    if old is None:
+        return new
+    _, terms, old_terms = np.intersect1d(level.keys, old.keys, True, True)
+    nodes = np.arange(min(node_count, len(old.monitor.is_ruled)))
+
+    def copy_rows(target: RecordT, source: RecordT) -> RecordT:
+        values = {}
+        for field in fields(target):
+            is_by_term = BY_METER_AND_MARKET in field.type.__metadata__
+            rows, old_rows = (terms, old_terms) if is_by_term else (nodes, nodes)
+            values[field.name] = getattr(target, field.name).copy()
+            values[field.name][..., rows, :] = getattr(source, field.name)[..., old_rows, :]
+        return replace(target, **values)
+
+    counts[:, nodes] = old.postponement_counts[:, nodes]
+    return replace(
+        new, monitor=copy_rows(new.monitor, old.monitor), evidence=copy_rows(new.evidence, old.evidence)
+    )
+
+
+def _list_findings(
+    network: MeterNetwork, level: Level, evidence: Evidence, result: Result, observation: Observation
+) -> Iterator[Finding]:
+    alarms = np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist()
+    if not alarms:
+        return
+    energy, meters = observation.energy, level.meters
+    gross_wh, headroom_wh = energy.gross_wh[meters], network.limits_wh[meters, :, 1] - energy.net_wh[meters]
+    is_present: Mask = (energy.quality[meters] != Quality.ABSENT).any(1)
+    for node, market in alarms:
+        terms = np.flatnonzero(network.downstream_nodes[meters, market] == node)
+        terms = terms[level.nodes[terms] == node]
+        site_terms = terms[meters[terms] < network.site_count]
+        suspect_terms, named_term, unmatched_terms = suspects.attribute_gap(
+            evidence, result, node, market, site_terms, gross_wh, headroom_wh, is_present
+        )
+        residual_wh, band_wh, step_wh = (int(values[node, market]) for values in result[:3])
+        throughput_wh = int(gross_wh[terms, market].sum()) + gaps.ENERGY_FLOOR_WH
+        numbers = (
+            ("market", market),
+            ("residual_wh", residual_wh),
+            ("residual_ppm", residual_wh * PPM // throughput_wh),
+            ("band_ppm", band_wh * PPM // throughput_wh),
+            ("step_ppm", step_wh * PPM // throughput_wh),
+        )
+        site = None if named_term is None else int(meters[named_term])
+        flag = create_gap_flag(
+            node, site, numbers, (int(evidence.first_heights[node, market]), observation.height)
+        )
+        yield Finding(
+            flag, *(tuple(meters[list(item)].tolist()) for item in (suspect_terms, unmatched_terms))
+        )
