@@ -49,6 +49,8 @@ class LineKind(IntEnum):
     WITHDRAWN_SUPPLY = 16
     # A grid connection receives what a new monthly peak costs it. The balancing account pays.
     PEAK_CHARGE = 17
+    # A transfer between sites that a quorum has approved.
+    ADJUSTMENT = 18
 
 
 class Line(Record, frozen=True):

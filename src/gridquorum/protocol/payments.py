@@ -4,7 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, PowerVector, PublicKey, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Index, Name, PowerVector, PublicKey, Record, Vector32
 from gridquorum.protocol.units import HORIZON
 
 # So that a batch fits one entry.
@@ -74,3 +74,31 @@ class Tariff(Record, frozen=True, tag=31):
     own_flows_w: PowerVector | None = None
     # Whether the two prices only bound the site's marginal cost, as with several grids.
     is_price_range: bool = False
+
+
+class UtilityInvoice(Record, frozen=True, tag=32):
+    """One validator owner's record of the utility's invoice. It takes effect as a PaymentBatch does."""
+
+    # Increases with each record of its signer, so that the latest counts.
+    sequence: Counter
+    site: Index
+    first_interval: Counter
+    end_interval: Counter
+    # What the connection has imported, and what that has cost without the peak charge.
+    energy_wh: Counter
+    energy_cost_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+    # Without the charge on the holder's own base peak.
+    peak_charge_micros: Annotated[int, Meta(ge=0, le=MAX_PAYMENT_MICROS)]
+
+
+class Transfer(Record, frozen=True):
+    site: Index
+    # Positive if the site pays.
+    amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+
+
+class Adjustment(Record, frozen=True, tag=21):
+    """A change that amends bills on outside evidence. Its transfers sum to zero."""
+
+    transfers: Annotated[tuple[Transfer, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
+    reason: Name

@@ -39,6 +39,7 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
     LineKind.SILENT_PREMIUM,
     LineKind.WITHDRAWN_SUPPLY,
     LineKind.PEAK_CHARGE,
+    LineKind.ADJUSTMENT,
 }
 
 

@@ -93,6 +93,10 @@ export const LINE_KINDS = {
     name: "Peak charge",
     text: "What the utility charges the grid connection for a new monthly peak. The members share it through balancing.",
   },
+  adjustment: {
+    name: "Adjustment",
+    text: "A transfer between sites that the validators' owners have approved, to amend earlier bills.",
+  },
   silent_premium: {
     name: "Premium while silent",
     text: "Your meter was silent while the next meter up showed extra energy, which your late readings did not pay for in full.",

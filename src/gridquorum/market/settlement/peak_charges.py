@@ -67,7 +67,7 @@ def bill_peak_charges(
     peaks, interval = dict(old.peaks), deliveries.interval
     due_micros, rents_micros = deepcopy(old.due_micros), deepcopy(old.rents_micros)
     for payment in _list_rent_payments(deliveries, position, rent_lines_micros):
-        if (month := _open_month(peaks, payment.interval, payment.terms)) is None:
+        if (month := open_month(peaks, payment.interval, payment.terms)) is None:
             month = max((start for start in peaks if start <= payment.interval), default=None)
         if month is not None:
             _add_amount(rents_micros, payment.site, month, payment.amount_micros)
@@ -75,14 +75,14 @@ def bill_peak_charges(
     billed_count = len(imports.queue)
     for index, item in enumerate(imports.queue):
         site, terms, limits = item.site, item.terms, item.limits
-        if (month := _open_month(peaks, item.interval, terms)) is None:
+        if (month := open_month(peaks, item.interval, terms)) is None:
             continue
         old_peak = peaks[month]
         confirmed_w, is_final = confirm_import(topology, imports, metering, item, interval)
-        if not is_final and _record_import(old_peak, terms, item.power_w).billed_w > old_peak.billed_w:
+        if not is_final and record_import(old_peak, terms, item.power_w).billed_w > old_peak.billed_w:
             billed_count = index
             break
-        peaks[month] = _record_import(old_peak, terms, confirmed_w)
+        peaks[month] = record_import(old_peak, terms, confirmed_w)
         rise_w = peaks[month].billed_w - old_peak.billed_w
         micros_per_kw = min(terms.peak_price_micros_per_kw, limits.approved_micros_per_kw)
         approved_micros = rise_w * micros_per_kw // _W_PER_KW
@@ -128,7 +128,7 @@ def _sum_covered_charges(due_micros: dict[int, int], rents_micros: dict[int, int
     return sum(due_micros.values()) - unpaid_micros
 
 
-def _open_month(peaks: dict[int, MonthPeak], interval: int, terms: GridTerms) -> int | None:
+def open_month(peaks: dict[int, MonthPeak], interval: int, terms: GridTerms) -> int | None:
     """Return the key of the month of `terms`, and add it to `peaks`; None if it has no valid charge."""
     month = _find_month(peaks, interval, terms.month_start_interval)
     if month is None or not terms.peak_price_micros_per_kw:
@@ -137,7 +137,7 @@ def _open_month(peaks: dict[int, MonthPeak], interval: int, terms: GridTerms) ->
     return month
 
 
-def _record_import(peak: MonthPeak, terms: GridTerms, import_w: int) -> MonthPeak:
+def record_import(peak: MonthPeak, terms: GridTerms, import_w: int) -> MonthPeak:
     """Add the rise of `import_w` above both the month's peak and the base peak of `terms`."""
     base_change_w = terms.masked_base_peak_w - peak.masked_base_peak_w
     # A larger change is the mask of another key.

@@ -1,0 +1,185 @@
+"""One interval's charges, as pure functions of its terms and its energy. Amounts are in micros.
+
+A site's *own lines* follow from its row, its prices and its meter. The provisional run bills only those. The
+final run adds the lines that depend on other sites' energy, and collects what the day's pools share.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.packed_tables import read_rows
+from gridquorum.market.core.postings import Posting
+from gridquorum.market.credit.ranges import Redispatch
+from gridquorum.market.metering.network import MeterNetwork, add_by_node
+from gridquorum.market.settlement.amounts import compute_values, scale_amounts, split_amount, sum_amounts
+from gridquorum.market.settlement.bills import create_terms
+from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs
+from gridquorum.market.settlement.interval_terms import (
+    IntervalTerms,
+    find_site_zones,
+    get_last_prices,
+    sum_zones,
+)
+from gridquorum.market.settlement.prices import compute_premiums
+from gridquorum.market.settlement.rent import compute_rent_micros
+from gridquorum.market.settlement.uncertified_trades import charge_denials
+from gridquorum.market.topology.feeder_tree import ROOT
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
+
+
+class IntervalCharges(NamedTuple):
+    postings: list[Posting]
+    # What the grid connection and the congested feeders have paid beyond the cost of their energy.
+    rent_micros: int
+
+
+class GapValues(NamedTuple):
+    """By node and market: the value of a balance's residual, and that of its expected losses."""
+
+    gaps_micros: Int64Array
+    losses_micros: Int64Array
+    # Energy that the sites' meters invent may be refunded by a ruling, but like a missed row without this.
+    premiums_micros: Int64Array
+
+
+def create_site_terms(network: MeterNetwork, terms: IntervalTerms) -> Terms:
+    position = terms.load_position(network.site_count)
+    has_row = (
+        network.is_member
+        & (np.arange(network.site_count) < position.row_count)
+        & (not position.is_fee_waived)
+    )
+    prices = network.tree.spread_to_sites(get_last_prices(position, network.tree))
+    adder = terms.plan.parameters.deviation_adder_micros_per_kwh
+    return create_terms(position, prices, has_row, adder, terms.reference_prices)
+
+
+def compute_own_lines(terms: Terms, net_wh: Int64Array, is_blackout: Mask) -> list[Posting]:
+    """The rows of the arguments may be one interval's sites, or one site's intervals.
+
+    A blackout waives the fee but not a missed row's premium, which a group could otherwise avoid together.
+    """
+    terms = terms._replace(adders=terms.adders * ~is_blackout[:, None])
+    costs = compute_deviation_costs(QWH_PER_WH * net_wh - terms.row_w, terms)
+    kinds = LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW
+    return [
+        Posting(kind, market, amounts_micros[:, market])
+        for market in range(MARKET_COUNT)
+        for kind, amounts_micros in zip(kinds, costs, strict=True)
+    ]
+
+
+def charge_interval(
+    network: MeterNetwork, terms: IntervalTerms, net_wh: Int64Array, is_blackout: Mask
+) -> IntervalCharges:
+    """`net_wh` is by site and market, and `is_blackout` by node. The trades are no part of the result."""
+    site_terms, metered_w = create_site_terms(network, terms), QWH_PER_WH * net_wh
+    postings = compute_own_lines(site_terms, net_wh, is_blackout[network.site_nodes[:, ELECTRICITY]])
+    missed_micros = np.stack(
+        [item.amounts_micros for item in postings if item.kind == LineKind.MISSED_ROW], 1
+    )
+    if terms.denials:
+        postings += charge_denials(terms.denials, metered_w, site_terms.prices)
+    rents_micros = _compute_grid_rents(terms, site_terms.row_w, metered_w)
+    # The connection buys back what missed rows leave unused. Only their premiums cover that negative rent,
+    # or a false tariff could draw on the members.
+    deficits_micros = (-rents_micros).clip(0)
+    refunds_micros = scale_amounts(
+        deficits_micros, sum_amounts(missed_micros[:, ELECTRICITY]), sum_amounts(deficits_micros)
+    )
+    postings.append(Posting(LineKind.RENT, ELECTRICITY, rents_micros.clip(0) - refunds_micros))
+    if terms.projected_deviations:
+        postings.append(_charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
+    rent_micros = sum_amounts(rents_micros.clip(0))
+    if terms.position.feeders:
+        shortfalls, feeder_rent_micros = _settle_feeder_rents(
+            network, terms, site_terms, metered_w, missed_micros
+        )
+        return IntervalCharges([*postings, shortfalls], rent_micros + feeder_rent_micros)
+    return IntervalCharges(postings, rent_micros)
+
+
+def sum_residuals(network: MeterNetwork, values: Int64Array) -> Int64Array:
+    """Return by node and market the upstream meter's item of `values` less the downstream ones'."""
+    residuals = np.zeros((network.node_count, MARKET_COUNT), np.int64)
+    add_by_node(residuals, network.downstream_nodes, -values)
+    signs = network.get_upstream_signs(np.arange(network.meter_count))[:, None]
+    add_by_node(residuals, network.upstream_nodes, signs * values)
+    return np.asarray(residuals * network.has_balance)
+
+
+def value_gaps(
+    network: MeterNetwork, terms: IntervalTerms, net_wh: Int64Array, gross_wh: Int64Array
+) -> GapValues:
+    """The energies are by meter and market. A balance has its own node's price."""
+    prices, parameters = get_last_prices(terms.position, network.tree), terms.plan.parameters
+    gaps_w, throughput_wh = QWH_PER_WH * sum_residuals(network, net_wh), np.zeros_like(prices)
+    add_by_node(throughput_wh, network.downstream_nodes, gross_wh)
+    premiums = compute_premiums(prices, terms.reference_prices, parameters.deviation_adder_micros_per_kwh)
+    throughput_wh[ROOT] = premiums[ROOT] = 0
+    return GapValues(
+        compute_values(gaps_w, prices),
+        compute_values(QWH_PER_WH * (throughput_wh * parameters.feeder_loss_ppm // PPM), prices),
+        compute_values(-gaps_w, premiums).clip(0),
+    )
+
+
+def _compute_grid_rents(terms: IntervalTerms, row_w: Int64Array, metered_w: Int64Array) -> Int64Array:
+    """Return by site the rent in its trades and in its deviation."""
+    rents_micros, price = np.zeros(len(row_w), np.int64), terms.position.prices_micros_per_kwh[ELECTRICITY]
+    for site, rent in terms.position.rents.items():
+        metered, scheduled = (
+            compute_rent_micros(rent.terms, price, int(item[site, ELECTRICITY]))
+            for item in (metered_w, row_w)
+        )
+        rents_micros[site] = rent.amount_micros + metered - scheduled
+    return rents_micros
+
+
+def _charge_unused_relief(
+    terms: IntervalTerms, site_terms: Terms, metered_w: Int64Array, deficits_micros: Int64Array
+) -> Posting:
+    """Cover `deficits_micros` with the premiums that unused relief would forfeit as missed rows."""
+    rows_w, deviations = np.zeros_like(metered_w), terms.projected_deviations
+    rows_w[[item.site for item in deviations], ELECTRICITY] = [item.corrected_row_w for item in deviations]
+    redispatch = Redispatch(
+        rows_w, 0 * rows_w, 0 * rows_w, {item.site: item.projected_w for item in deviations}
+    )
+    adder = terms.plan.parameters.deviation_adder_micros_per_kwh
+    premiums = compute_premiums(site_terms.prices[deficits_micros.argmax()], terms.reference_prices, adder)
+    unused_w = redispatch.compute_unused_relief(site_terms.row_w, metered_w)
+    values_micros = compute_values(unused_w, premiums[ELECTRICITY]).clip(0)
+    charges_micros = scale_amounts(values_micros, sum_amounts(deficits_micros), sum_amounts(values_micros))
+    refunds_micros = split_amount(sum_amounts(charges_micros), deficits_micros)
+    return Posting(LineKind.FEEDER_SHORTFALL, ELECTRICITY, charges_micros - refunds_micros)
+
+
+def _settle_feeder_rents(
+    network: MeterNetwork,
+    terms: IntervalTerms,
+    site_terms: Terms,
+    metered_w: Int64Array,
+    missed_micros: Int64Array,
+) -> tuple[Posting, int]:
+    """Return the shortfalls, and the sum of the positive rents: what sites pay beyond the district's prices.
+
+    A rent is negative if a feeder's sites sell back, or leave unused, more than they paid for, as when its
+    limit falls. Those whose positions gained by the price then cover it, so other feeders do not.
+    """
+    position, zones = terms.position, find_site_zones(terms.position, network.tree)
+    premiums = site_terms.prices - np.array(position.prices_micros_per_kwh)
+    rents_micros = sum_zones(compute_values(metered_w - site_terms.row_w, premiums), zones, position)
+    gains_micros = read_rows(terms.gains_micros, np.arange(network.site_count)) - missed_micros
+    covered_micros = sum_zones(missed_micros, zones, position)
+    charges_micros, total_micros = np.zeros(network.site_count, np.int64), 0
+    for index, trades in enumerate(position.feeders.values()):
+        rent_micros = trades.rent_micros + rents_micros[index]
+        total_micros += max(rent_micros, 0)
+        if (shortfall_micros := -rent_micros - covered_micros[index]) > 0:
+            bases_micros = (gains_micros * (zones == 1 + index)).sum(1).clip(0)
+            charges_micros += scale_amounts(bases_micros, shortfall_micros, sum_amounts(bases_micros))
+    return Posting(LineKind.FEEDER_SHORTFALL, None, charges_micros), total_micros

@@ -1,0 +1,113 @@
+"""What an interval's charges depend on, other than its energy. It is frozen at the provisional run."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arithmetic import pack_array
+from gridquorum.market.core.arrays import sum_rows
+from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
+from gridquorum.market.credit.ranges import Redispatch
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.reconciliation.meter_inputs import PlannedInterval
+from gridquorum.market.settlement.amounts import compute_values
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.uncertified_trades import Denial
+from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
+
+_LAST_PRICES: Final = 0
+
+
+class ProjectedDeviation(Record, frozen=True):
+    """A site's part of a `Redispatch`, for a deviation that its feeder could not carry as a trade."""
+
+    site: int
+    corrected_row_w: int
+    projected_w: int
+
+
+class IntervalTerms(Record, frozen=True):
+    plan: PlannedInterval
+    # Without its arrays by site, and without what only later plans need.
+    position: Position
+    reference_prices: tuple[int, ...]
+    # By site on a feeder with its own price: its row's value at that price, less what its trades have cost.
+    gains_micros: PackedTable
+    approved_peak_micros_per_kw: int
+    projected_deviations: tuple[ProjectedDeviation, ...]
+    denials: tuple[Denial, ...]
+    digest: Digest = ZERO_DIGEST
+
+    def load_position(self, site_count: int) -> Position:
+        """Return `position` with its rows."""
+        return replace(
+            self.position, packed_power_w=pack_array(read_rows(self.plan.rows_w, np.arange(site_count)))
+        )
+
+
+def freeze_terms(
+    network: MeterNetwork,
+    position: Position,
+    reference_prices: Sequence[int],
+    approved_peak_micros_per_kw: int,
+    height: int,
+    redispatch: Redispatch | None = None,
+    denials: Sequence[Denial] = (),
+    ruled_nodes: Sequence[int] = (),
+) -> IntervalTerms:
+    node_prices = get_last_prices(position, network.tree)
+    values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
+    is_congested = find_site_zones(position, network.tree) > 0
+    projected_deviations = (
+        tuple(
+            ProjectedDeviation(
+                site, int((redispatch.row_w[site] + redispatch.change_w[site])[ELECTRICITY]), power_w
+            )
+            for site, power_w in sorted(redispatch.projected_w.items())
+        )
+        if redispatch
+        else ()
+    )
+    terms = IntervalTerms(
+        PlannedInterval(
+            pack_table(position.power_w),
+            pack_table(node_prices),
+            network.parameters,
+            height,
+            tuple(ruled_nodes),
+        ),
+        replace(
+            position,
+            packed_power_w=b"",
+            packed_traded_micros=b"",
+            rents={site: replace(rent, trades=()) for site, rent in position.rents.items()},
+            tariffless_trades=(),
+            withdrawals=(),
+        ),
+        tuple(reference_prices),
+        pack_table((values_micros - position.traded_micros) * is_congested),
+        approved_peak_micros_per_kw,
+        projected_deviations,
+        tuple(denials),
+    )
+    return replace(terms, digest=hash_record(b"interval terms", terms))
+
+
+def find_site_zones(position: Position, tree: FeederTree) -> Int64Array:
+    """Return by site and market 1 plus the index of the item of `position.feeders` that prices it, or 0."""
+    return np.asarray(tree.find_zones(list(position.feeders))[tree.site_nodes])
+
+
+def sum_zones(values: Int64Array, site_zones: Int64Array, position: Position) -> list[int]:
+    """Return for each item of `position.feeders` the sum of `values`, which is like `site_zones`."""
+    sums: list[int] = sum_rows(values.ravel(), site_zones.ravel(), 1 + len(position.feeders))[1:].tolist()
+    return sums
+
+
+def get_last_prices(position: Position, tree: FeederTree) -> Int64Array:
+    """Return the last billed prices by node and market."""
+    return np.asarray(position.get_node_prices(tree)[_LAST_PRICES])

@@ -1,0 +1,204 @@
+"""The days that are not final yet: their readings, their terms, and when each one's final run starts.
+
+Days become final in order. A day's run starts once every meter has reported two hours beyond it, or at its
+deadline. A reading that arrives after that can still bring late energy into a later day.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec import field
+from msgspec.structs import replace
+
+from gridquorum.market.core.postings import Posting
+from gridquorum.market.metering import pages as page_rules
+from gridquorum.market.metering.installations import (
+    Installations,
+    NewMeter,
+    append_rows,
+    create_installations,
+    end_installation,
+)
+from gridquorum.market.metering.measurement import Window
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.pages import ReadingPage
+from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
+from gridquorum.market.reconciliation.day_validation import MeterHistory, start_validation
+from gridquorum.market.settlement.final_run import (
+    MAX_STEP_METER_COUNT,
+    FinalOutput,
+    FinalRun,
+    History,
+    advance_run,
+    start_run,
+)
+from gridquorum.market.settlement.interval_terms import IntervalTerms
+from gridquorum.market.settlement.pools import merge_postings
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
+
+# One more than the window of a run, so that a reading of the window that another has overtaken still counts.
+REPORTED_INTERVAL_COUNT: Final = MAX_GLITCH_INTERVAL_COUNT + 1
+# After a long halt, the meters have this long from a day's last provisional run to deliver their queues.
+MIN_DEADLINE_MS: Final = DAY_MS
+# Beyond the deadline's days: the day in progress, and the one whose run is about to start.
+_SPARE_DAY_COUNT: Final = 2
+
+
+class OpenDay(Record, frozen=True):
+    first_interval: int
+    end_interval: int
+    # The lines that do not depend on its energy, such as the trades.
+    postings: tuple[Posting, ...] = ()
+    # Of its last provisional run, and None until then.
+    network: MeterNetwork | None = None
+    provisional_ms: int = 0
+
+
+class OpenDays(Record, frozen=True):
+    # Those whose run has not started. The last is incomplete.
+    days: tuple[OpenDay, ...]
+    installations: Installations
+    # By installation: the time of its latest reading.
+    reported_until_ms: Int64Array
+    history: History
+    # The next interval that gets its provisional run.
+    next_interval: int
+    pages: dict[int, ReadingPage] = field(default_factory=dict)
+    # By interval, including those of `run`.
+    terms: dict[int, IntervalTerms] = field(default_factory=dict)
+    run: FinalRun | None = None
+
+    @property
+    def first_open_interval(self) -> int:
+        return self.days[0].first_interval
+
+
+def create_open_days(
+    meters: Sequence[NewMeter], first_interval: int, first_day_count: int = HORIZON
+) -> OpenDays:
+    """The first day has `first_day_count` intervals, so that the later ones can end with a billing period."""
+    if not 0 < first_day_count <= HORIZON:
+        raise ValueError(f"`first_day_count` = {first_day_count} is not between 1 and {HORIZON}")
+    installations, anchors = create_installations(meters)
+    days = (OpenDay(first_interval, first_interval + first_day_count),)
+    return OpenDays(
+        days, installations, 0 * installations.starts_ms, History(MeterHistory(anchors)), first_interval
+    )
+
+
+def install_meter(old: OpenDays, meter: NewMeter) -> OpenDays:
+    """Add an installation, whose index is the number of earlier ones. It may start in any open day."""
+    _check_open_time(old, meter.start_ms)
+    installations, anchors = create_installations([meter])
+    meters = replace(old.history.meters, anchors=append_rows(old.history.meters.anchors, anchors))
+    return replace(
+        old,
+        installations=append_rows(old.installations, installations),
+        reported_until_ms=np.append(old.reported_until_ms, 0),
+        history=replace(old.history, meters=meters),
+    )
+
+
+def remove_meter(
+    old: OpenDays, installation: int, end_ms: int, closing_registers_wh: Sequence[int] | None
+) -> OpenDays:
+    _check_open_time(old, end_ms)
+    return replace(
+        old, installations=end_installation(old.installations, installation, end_ms, closing_registers_wh)
+    )
+
+
+def get_end_interval(days: OpenDays, delay_day_count: int) -> int:
+    """Return the first interval that has no room yet. Its readings and its provisional run have to wait."""
+    return days.first_open_interval + (delay_day_count + _SPARE_DAY_COUNT) * HORIZON
+
+
+def add_readings(old: OpenDays, installations: Int64Array, readings: Int64Array) -> OpenDays:
+    """`readings` has the columns of `pages.py`, and ends before `get_end_interval`."""
+    reported_until_ms = old.reported_until_ms.copy()
+    np.maximum.at(reported_until_ms, installations, readings[:, page_rules.TIME_MS])
+    opening_wh = old.installations.opening_registers_wh[installations]
+    pages = page_rules.add_readings(old.pages, old.first_open_interval, installations, readings, opening_wh)
+    return replace(old, pages=pages, reported_until_ms=reported_until_ms)
+
+
+def record_interval(
+    old: OpenDays, network: MeterNetwork, terms: IntervalTerms, postings: Sequence[Posting], time_ms: int
+) -> OpenDays:
+    """Freeze `old.next_interval` at its provisional run. The final run keeps its `postings`."""
+    *days, day = old.days
+    day = replace(day, postings=merge_postings((*day.postings, *postings), network.site_count))
+    if (end_interval := old.next_interval + 1) == day.end_interval:
+        days.append(replace(day, network=network, provisional_ms=time_ms))
+        day = OpenDay(end_interval, end_interval + HORIZON)
+    return replace(
+        old, days=(*days, day), terms=old.terms | {old.next_interval: terms}, next_interval=end_interval
+    )
+
+
+def is_run_due(days: OpenDays, time_ms: int, delay_day_count: int) -> bool:
+    """Whether `advance_days` has work."""
+    if days.run is not None:
+        return True
+    day, installations = days.days[0], days.installations
+    if days.next_interval < day.end_interval + REPORTED_INTERVAL_COUNT:
+        return False
+    deadline_ms = day.end_interval * INTERVAL_MS + delay_day_count * DAY_MS
+    if time_ms >= max(deadline_ms, day.provisional_ms + MIN_DEADLINE_MS):
+        return True
+    end_ms = (day.end_interval + REPORTED_INTERVAL_COUNT) * INTERVAL_MS
+    is_awaited = (installations.starts_ms < end_ms) & (
+        installations.ends_ms > day.first_interval * INTERVAL_MS
+    )
+    return not (is_awaited & (days.reported_until_ms < installations.ends_ms.clip(max=end_ms))).any()
+
+
+def advance_days(
+    old: OpenDays, network: MeterNetwork, meter_count: int = MAX_STEP_METER_COUNT
+) -> tuple[OpenDays, FinalOutput]:
+    """Start the oldest day's run, or do its next step. `is_run_due` holds, and `network` is today's."""
+    if old.run is None:
+        return _start_day(old, network), FinalOutput()
+    window = old.run.validation.window
+    terms = [old.terms[window.first_interval + index] for index in window.indexes]
+    run, history, output = advance_run(old.run, old.history, terms, meter_count)
+    if output.summary is None:
+        return replace(old, run=run, history=history), output
+    open_terms = {
+        interval: item for interval, item in old.terms.items() if interval >= old.first_open_interval
+    }
+    return replace(old, run=None, history=history, terms=open_terms), output
+
+
+def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
+    day, window = (
+        old.days[0],
+        Window(old.first_open_interval, old.days[0].end_interval - old.first_open_interval),
+    )
+    end_interval = window.first_interval + len(window.indexes)
+    pages = {interval: page for interval, page in old.pages.items() if interval <= end_interval}
+    validation = start_validation(_rewind_network(old, network, window), old.installations, window, pages)
+    open_pages = {interval: page for interval, page in old.pages.items() if interval >= day.end_interval}
+    return replace(old, days=old.days[1:], pages=open_pages, run=start_run(validation, day.postings))
+
+
+def _rewind_network(days: OpenDays, network: MeterNetwork, window: Window) -> MeterNetwork:
+    """Return the oldest day's network, with the sites whose later join names a time within it."""
+    old, installations = days.days[0].network or network, days.installations
+    site_count = 1 + int(installations.sites[installations.starts_ms < window.end_ms].max(initial=0))
+    added = slice(old.site_count, site_count)
+    return replace(
+        old,
+        parents=np.concatenate((old.parents, network.parents[old.node_count :])),
+        site_nodes=np.vstack((old.site_nodes, network.site_nodes[added])),
+        connections_w=np.vstack((old.connections_w, network.connections_w[added])),
+    )
+
+
+def _check_open_time(days: OpenDays, time_ms: int) -> None:
+    if time_ms < days.first_open_interval * INTERVAL_MS:
+        raise ValueError(
+            f"`time_ms` = {time_ms} precedes the first open interval, {days.first_open_interval}"
+        )

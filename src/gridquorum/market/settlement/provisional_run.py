@@ -1,0 +1,84 @@
+"""An interval's provisional energy and bills, from the readings that have arrived two minutes after it.
+
+They feed credit, calls and the prompt gap tests, and are never corrected: the day's final run replaces them.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.postings import Posting
+from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors
+from gridquorum.market.metering.measurement import Window
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.series import Series
+from gridquorum.market.reconciliation.blackouts import count_interruptions, find_blackouts
+from gridquorum.market.reconciliation.gap_monitors import Observation
+from gridquorum.market.reconciliation.meter_inputs import MeterInputs, measure_meters
+from gridquorum.market.reconciliation.residuals import create_sums
+from gridquorum.market.settlement.charges import compute_own_lines, create_site_terms
+from gridquorum.market.settlement.interval_terms import IntervalTerms
+from gridquorum.market.settlement.open_days import OpenDays
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT
+
+
+class ProvisionalRun(NamedTuple):
+    # For `check_interval`. Its energy is the interval's.
+    observation: Observation
+    # The sites' own lines, without the trades.
+    postings: list[Posting]
+
+
+def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerms) -> ProvisionalRun:
+    """`terms` are those of `days.next_interval`."""
+    interval = days.next_interval
+    # The previous interval has the reading before a boundary that has none.
+    window, plans = Window(interval - 1, 2, 0), (days.terms.get(interval - 1, terms).plan, terms.plan)
+    inputs, anchors = MeterInputs(network, days.installations, window, plans), _create_anchors(days, window)
+    sums, counts, parts = create_sums(network.node_count, len(plans)), [], []
+    rows_wh, rounding_wh = (
+        inputs.load_rows_wh(np.arange(network.meter_count)),
+        np.zeros((network.meter_count, MARKET_COUNT), np.int64),
+    )
+    for meters in network.meter_levels:
+        measured = measure_meters(inputs, days.pages, anchors, sums, meters, rows_wh[meters])
+        sums, rounding_wh[meters] = measured.sums, measured.rounding_wh
+        parts.append(measured.series.get_interval(1))
+        if meters[0] < network.site_count:
+            counts.append(count_interruptions(network, meters, measured.series, rows_wh[meters]))
+    order = np.argsort(np.concatenate(network.meter_levels))
+    energy = Series._make(np.concatenate(items)[order] for items in zip(*parts, strict=True))
+    is_blackout = np.asarray(
+        find_blackouts(network, np.sum(counts, 0))[network.site_nodes[:, ELECTRICITY]].any(1)
+    )
+    is_serviced = days.installations.starts_ms // INTERVAL_MS == interval
+    observation = Observation(
+        # No later reading corrects these values.
+        energy._replace(is_lost=energy.is_lost | energy.is_unmeasured),
+        rows_wh[..., 1],
+        rounding_wh,
+        0 * rounding_wh,
+        None,
+        terms.plan.parameters,
+        terms.plan.height,
+        terms.plan.ruled_nodes,
+        days.installations.get_meters(network.site_count)[is_serviced].tolist(),
+    )
+    net_wh = energy.net_wh[: network.site_count]
+    return ProvisionalRun(
+        observation, compute_own_lines(create_site_terms(network, terms), net_wh, is_blackout)
+    )
+
+
+def _create_anchors(days: OpenDays, window: Window) -> Anchors:
+    """Only an installation that starts within `window` keeps its anchor, which is then its opening record."""
+    anchors = days.history.meters.anchors
+    is_new = (days.installations.starts_ms >= window.start_ms)[:, None, None]
+    return replace(
+        anchors,
+        times_ms=days.installations.starts_ms[:, None].repeat(MARKET_COUNT, 1),
+        registers_wh=np.where(is_new, anchors.registers_wh, UNKNOWN_REGISTER_WH),
+        billed_wh=0 * anchors.billed_wh,
+        is_estimated=np.zeros_like(anchors.is_estimated),
+    )
