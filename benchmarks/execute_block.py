@@ -171,11 +171,11 @@ def accept_signatures(table, indexes, district):
 def name_block(parent, transition):
     before, after = parent.solve, transition.state.solve
     if before is not None:
-        kind = "full round" if before.standing is None else "active round"
+        kind = "full round" if before.search.standing is None else "active round"
         if after is None:
             return "publishing round"
-        if (before.standing is None) != (after.standing is None):
-            return f"{kind}, then {'full' if after.standing is None else 'active'}"
+        if (before.search.standing is None) != (after.search.standing is None):
+            return f"{kind}, then {'full' if after.search.standing is None else 'active'}"
         return kind
     names = {
         "confirming": parent.schedule is not None and not parent.schedule.is_confirmed,

@@ -16,9 +16,11 @@
 
 **Result:** That price is at most 4.5% off, after 197 rounds. The cost of seed 61422 is 0.067% off, after one more round. Both constants were chosen on these seeds, and too few fresh ones were run to show that such misses are gone.
 
-**Still open:** A search that outlasts half of the strict time has neither check. In one process, seed 53037 had a price 26% off with rounds of 300 ms, and seed 61375 one 6.7% off with rounds of 100 ms.
+**Left open at first:** A search that outlasts half of the strict time has neither check. In one process, seed 53037 had a price 26% off with rounds of 300 ms, and seed 61375 one 6.7% off with rounds of 100 ms.
 With the checks for all of the strict time, the errors were 0.1% and within the bound, but then [a tiny site can prevent every retry](bug-noisy-site-prevents-range-retry.md).
 
 **Cost:** In 248 solves of the seeds 62000 and up, neither rule alone raised the mean of 36 rounds, and no solve missed a bound.
 
-**Test:** `test_long_search_meets_the_bounds` in `tests/oracle/test_differential.py`. `test_search_with_slow_rounds_meets_the_bounds` is expected to fail.
+**Test:** `test_long_search_meets_the_bounds` in `tests/oracle/test_differential.py`. `test_search_with_slow_rounds_meets_the_bounds` has the slow rounds.
+
+**Closed:** The [certificate](certificate.md) is the only stopping test, and does not depend on time. Both seeds meet the bounds with slow rounds.

@@ -11,7 +11,9 @@ that shed load, with a heat price of 3.00 instead of 0.07. It was in force for t
 
 **Cost:** Such a site can still make each solve last 7.5 s. A search of over 7.5 s lacks the check. In 208 honest solves that changed no round count, but slower rounds [can give wrong prices](bug-long-search-misses-bounds.md).
 
-**Still open:** Retries have half of their time beside such a site. With rounds of 300 ms, a solve that needed three published 827 of 950 kW of heat at 3.00, until its repeat 7.5 s later.
+**Left open at first:** Retries have half of their time beside such a site. With rounds of 300 ms, a solve that needed three published 827 of 950 kW of heat at 3.00, until its repeat 7.5 s later.
 With rounds of 200 ms, or without the noise, it was right. An earlier end of the check would give more honest searches a wrong price.
 
-**Test:** `tests/market/test_noisy_sites.py`. Its case with noise and three retries is expected to fail.
+**Test:** `tests/market/test_noisy_sites.py`.
+
+**Closed:** The [certificate](certificate.md) weighs a site by its room, so this one no longer prolongs a search, and no check expires.

@@ -8,7 +8,7 @@ from msgspec import structs
 from gridquorum import market
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.ranges import clip_to_range
-from gridquorum.market.solve.active_set import include_all_sites
+from gridquorum.market.solve.phases import include_all_rows
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32
@@ -177,9 +177,7 @@ class ObservedDistrict(InProcessDistrict):
         return self.agents[bid.site].sign_payload(bid)
 
     def _describe_contained_inputs(self, solve):
-        contained_w = clip_to_range(
-            include_all_sites(solve).bids.answers.power_w, solve.bids.limits.metered_w
-        )
+        contained_w = clip_to_range(include_all_rows(solve).bids.answers.power_w, solve.bids.limits.metered_w)
         sites = self.scenario.sites
         return PlanInputs(
             solve.task.first_interval,

@@ -95,7 +95,7 @@ class ReplicatedDistrict(District):
         for round_count in range(3 * MAX_ROUND_COUNT):
             if market.get_open_round(self.state) is None:
                 break
-            self.coverage["active round"] += self.state.solve.standing is not None
+            self.coverage["active round"] += self.state.solve.search.standing is not None
             for site in market.get_asked_sites(self.state):
                 if (delay := delays.get(site, 0)) is not None:
                     delayed_bids.setdefault(round_count + delay, []).append(self.create_bid(site))

@@ -28,7 +28,7 @@ def multiply(step_w, prices):
 
 
 def divide(power_w, step_w, prices):
-    limit = np.clip(abs(prices) // 2, 4 * PRICE_SCALE, 2**30)
+    limit = np.clip(abs(prices), 4 * PRICE_SCALE, 2**30)
     return clip(clip(power_w, 2**37) * PRICE_SCALE // np.maximum(step_w, 1), limit) * (step_w > 0)
 
 
@@ -78,7 +78,9 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     step_w, probe_w = (2 ** np.clip((offsets + item) // 16, 0, 35) * (width_w > 0) for item in (weights, 56))
     free_step_w = (step_w * ~is_held).sum(0)
     max_probe_w = 2 ** (get_logarithm(np.maximum(free_step_w // 2**exchange.probe_shift, 1)) // 16)
-    request_step_w = np.maximum(step_w, np.minimum(probe_w, max_probe_w) * (is_still & is_accepted))
+    request_step_w = np.maximum(
+        step_w, np.minimum(probe_w, max_probe_w) * np.where(is_accepted, is_still, exchange.weights.is_rigid)
+    )
 
     def respond(prices, step_w, width_w):
         return clip(multiply(step_w, clip(gradient + prices, 2**30)), np.minimum(4 * width_w, MAX_POWER_W))

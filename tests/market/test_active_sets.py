@@ -5,15 +5,15 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.solve import active_set
-from gridquorum.market.solve.active_set import MIN_OVERDUE_ROUND_COUNT
 from gridquorum.market.solve.participation import (
     FULL_ROUND_LENGTH,
     MAX_ACTIVE_ROUND_COUNT,
     MAX_LATE_ROUND_COUNT,
     MAX_STALE_ROUND_COUNT,
 )
+from gridquorum.market.solve.search import BALANCING_ACTIVE_ROUND_COUNT
 from gridquorum.protocol.encoding import encode_power_vector
-from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.entries import SIGNATURE_OFFSET, parse_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from tests.market.district import District
@@ -113,7 +113,7 @@ def test_bid_for_a_round_that_did_not_ask_its_site_is_rejected_then_and_later():
 
 
 def test_omitted_site_stays_asked_and_the_others_miss_no_round():
-    district, omitted_site = create_district(), SITE_COUNT - 2
+    district, omitted_site = create_district(grace_ms=4000), SITE_COUNT - 2
 
     def create_entries():
         round_number = district.outcome.open_solve.round
@@ -179,7 +179,7 @@ def test_overdue_solve_closes_with_few_full_rounds():
     asked_sets = run_rounds(district, district.create_bids)
 
     assert len(asked_sets) > 4
-    assert asked_sets.count(ALL_SITES) <= 1 + len(asked_sets) // MIN_OVERDUE_ROUND_COUNT
+    assert asked_sets.count(ALL_SITES) <= 1 + len(asked_sets) // BALANCING_ACTIVE_ROUND_COUNT
 
 
 def test_forged_standing_answer_is_not_published(monkeypatch):
@@ -190,8 +190,9 @@ def test_forged_standing_answer_is_not_published(monkeypatch):
     def create_entries():
         entries = district.create_bids(excluded=[forger])
         if forger in get_asked_sites(district):
-            data = district.create_bid(forger).data
-            entries.append(parse_entry(data[:-1] + bytes([data[-1] ^ 1])))
+            data = bytearray(district.create_bid(forger).data)
+            data[SIGNATURE_OFFSET] ^= 1
+            entries.append(parse_entry(bytes(data)))
             forged_rounds.append(district.outcome.open_solve.round)
         return entries
 

@@ -4,18 +4,12 @@ from collections import defaultdict
 
 import pytest
 
-from gridquorum.market.exchange import accuracy
+from gridquorum.market.exchange import certificate
 from gridquorum.validator.batches.dissemination import CENSORSHIP_BLOCK_COUNT, REPORT_BLOCK_COUNT
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error
 
 MAX_DELAY_ROUND_COUNT = REPORT_BLOCK_COUNT + CENSORSHIP_BLOCK_COUNT - 1
-
-
-@pytest.fixture(autouse=True)
-def close_like_a_large_district(monkeypatch):
-    """A small district converges so far before closing that a delay in closing has no effect."""
-    monkeypatch.setattr(accuracy, "LARGE_SITE_COUNT", 1)
 
 
 def open_solve_after_demand_change():
@@ -58,7 +52,10 @@ def test_rounds_without_bids_do_not_pass_for_convergence(get_commit_round):
     assert compute_max_price_error(district) < 0.003
 
 
-def test_delaying_the_bids_of_closing_changes_no_price():
+def test_delaying_the_bids_of_closing_changes_no_price(monkeypatch):
+    # This small district would otherwise converge so far that it needs no closing.
+    for name in ("REGRET_DIVISOR", "PRICE_CHANGE_DIVISOR", "OFFSET_DIVISOR", "CLOSING_COST_DIVISOR"):
+        monkeypatch.setattr(certificate, name, 16)
     honest, district = open_solve_after_demand_change(), open_solve_after_demand_change()
     run_delayed_solve(honest, lambda solve: solve.round)
     scales = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)

@@ -8,7 +8,6 @@ from numpy.testing import assert_array_equal
 
 from gridquorum.market.exchange import update as exchange
 from gridquorum.market.exchange import weights
-from gridquorum.market.exchange.accuracy import is_infeasibility_proven, measure_accuracy
 from gridquorum.market.exchange.convexity import (
     HISTORY_LENGTH,
     Answers,
@@ -16,6 +15,7 @@ from gridquorum.market.exchange.convexity import (
     find_non_convex,
 )
 from gridquorum.market.exchange.history import AnswerHistory
+from gridquorum.market.exchange.infeasibility import is_infeasibility_proven
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
@@ -104,30 +104,6 @@ def observe_answers(state, power_w, gradient):
     power_w, gradient = np.broadcast_to(power_w, shape), np.broadcast_to(gradient, shape)
     answers = create_answers(power_w.astype(np.int64), gradient.astype(np.int64), state.requests.step_bits)
     return exchange.observe_round(state, 0, answers, is_accepted, ~is_accepted)
-
-
-@pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**60, False), (-(2**60), False)])
-def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
-    state = start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**36), None, 0)
-    observation = observe_answers(state, 0, difference - state.requests.prices)
-    max_supply_w, estimate = np.full((60, 2), 2**35), state.requests.zone_prices
-    accuracy = measure_accuracy(state, observation, np.ones(60, bool), max_supply_w, estimate)
-    assert (accuracy.error_percent == 0) == is_accurate
-
-
-@pytest.mark.parametrize("difference", [0.001, 0.1, 100])
-def test_dominant_supplier_lowers_the_prices_by_a_bounded_amount_and_raises_the_error(difference):
-    width_w = np.full((100, 2, 1), 2**26)
-    width_w[0] = 1
-    state = start_exchange(MarketParameters(), width_w, None, 0)
-    prices, is_counted = state.requests.zone_prices, np.ones(100, bool)
-    gradient, max_supply_w = np.repeat(-prices, 100, 0), np.zeros((100, 2), np.int64)
-    gradient[0] += round(difference * PRICE_SCALE)
-    max_supply_w[0] = 2**30
-    accuracy = measure_accuracy(state, observe_answers(state, 0, gradient), is_counted, max_supply_w, prices)
-    reductions = (prices - accuracy.estimate) / PRICE_SCALE
-    assert reductions.min() > 0.0005 and reductions.max() < min(difference, 0.006)
-    assert (accuracy.error_percent > 100) == (difference > 0.01)
 
 
 def test_probe_that_moves_a_rigid_site_raises_its_weight_to_the_slope_at_once():

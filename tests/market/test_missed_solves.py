@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.exchange import accuracy
+from gridquorum.market.solve import failures
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
@@ -70,7 +70,7 @@ def test_solve_that_failed_without_a_site_is_repeated_and_costs_nothing():
 
 
 def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):
-    monkeypatch.setattr(accuracy, "DOMINANT_SHARE_DIVISOR", 0)  # No supplier is large.
+    monkeypatch.setattr(failures, "LARGE_SUPPLY_DIVISOR", 0)  # No supplier is large.
     district = start_engine_district(
         OUTAGE, SiteSilent(sites=("grid",), at_solve=3, at_round=2, duration_seconds=30)
     )

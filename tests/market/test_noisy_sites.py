@@ -9,7 +9,6 @@ from gridquorum.simulation import in_process
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.site_attacks.adaptive import Adaptive
 from gridquorum.site.specification import CurtailableLoad, HeatPump
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import create_boiler_site, create_grid_site, create_load, create_site
 from tests.market.test_imposed_limits import list_published_plans
 
@@ -54,9 +53,7 @@ def test_noise_does_not_use_up_the_time_for_a_retry_with_wider_ranges(plant, mon
     check_plans(monkeypatch, plant, 800, 120_000)
 
 
-@pytest.mark.parametrize(
-    "is_noisy", [False, pytest.param(True, marks=mark_known_bug("the noise takes half of the retries' time"))]
-)
+@pytest.mark.parametrize("is_noisy", [False, True])
 def test_noise_does_not_use_up_the_time_for_three_retries_with_slow_rounds(is_noisy, monkeypatch):
     monkeypatch.setattr(in_process, "ROUND_MS", 300)
     check_plans(monkeypatch, "boiler", 950, 1_000_000, is_noisy)

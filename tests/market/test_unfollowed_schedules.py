@@ -110,8 +110,8 @@ def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, with
     [
         (4000, None),
         (3000, 4),
-        pytest.param(4000, 3, marks=mark_known_bug("a restart has fewer overdue rounds than it needs")),
-        pytest.param(3000, 9, marks=mark_known_bug("a restart has fewer overdue rounds than it needs")),
+        (4000, 3),
+        (3000, 9),
     ],
 )
 def test_withdrawal_does_not_time_out_a_solve_with_slow_rounds(round_ms, withdrawal_round):

@@ -23,7 +23,7 @@ from tests.oracle.comparison import (
     measure_price_error,
     measure_schedule,
 )
-from tests.oracle.driver import KINDS
+from tests.oracle.driver import FAULTS, KINDS
 from tests.oracle.program import InfeasibleError
 from tests.oracle.stressed_districts import MAX_SITE_COUNT, StressedDistrict
 
@@ -42,6 +42,7 @@ class Verdict(NamedTuple):
     lost_opportunity: float = 0.0
     price_error: float = 0.0
     inexact_price_share: float = 0.0
+    is_certified: bool = False
 
     def list_violations(self):
         checks = {
@@ -59,18 +60,20 @@ def judge_solve(driver, is_published):
     tolerance_kw = driver.scenario.balance_tolerance_kw
     if not is_published:
         return is_feasible(driver), True
+    is_certified = driver.state.schedule.plan.is_certified
     try:
         cost_gap, lost_opportunity, errors = measure_schedule(driver)
     except InfeasibleError:
-        return False, is_feasible(driver, tolerance_kw)
+        return False, is_feasible(driver, tolerance_kw), 0.0, 0.0, 0.0, 0.0, is_certified
     price_error, inexact_share = measure_price_error(driver, errors), np.mean(errors > MAX_PRICE_ERROR)
-    return True, True, *map(float, (cost_gap, lost_opportunity, price_error, inexact_share))
+    return True, True, *map(float, (cost_gap, lost_opportunity, price_error, inexact_share)), is_certified
 
 
-def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT):
+def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none"):
     logging.disable(logging.WARNING)
     district, verdicts = StressedDistrict(seed, max_site_count), []
     driver = district.driver
+    driver.fault = fault
     for index in range(solve_count):
         result = driver.run_solve(district.change_inputs())
         kind = "disturbed" if district.is_disturbed else result.kind
@@ -95,6 +98,14 @@ def print_summary(verdicts):
                 f"{maximum:5.0f}{np.abs(columns.cost_gap).max():15.3%}{columns.lost_opportunity.max():11.3%}"
                 f"{columns.price_error.max():7.1%}{columns.inexact_price_share.mean():9.2%}"
             )
+    warm_counts = [verdict.round_count for verdict in verdicts if verdict.solve_index > 0] or [0]
+    print(
+        "rounds of all but the first solves: p50 {:.0f}, p99 {:.0f}".format(
+            *np.percentile(warm_counts, [50, 99])
+        )
+    )
+    published = [verdict for verdict in verdicts if verdict.is_published]
+    print(f"certified: {sum(verdict.is_certified for verdict in published)} of {len(published)} published")
     violations = [name for verdict in verdicts for name in verdict.list_violations()]
     print(f"violations: { ({name: violations.count(name) for name in sorted(set(violations))} or 'none') }")
 
@@ -105,11 +116,14 @@ def main():
     parser.add_argument("--districts", type=int, default=420)
     parser.add_argument("--solves", type=int, default=12, help="per district; the first is cold")
     parser.add_argument("--max-sites", type=int, default=MAX_SITE_COUNT)
+    parser.add_argument("--fault", choices=FAULTS, default="none")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.districts)
     with ProcessPoolExecutor(options.jobs) as pool:
-        run = partial(run_district, solve_count=options.solves, max_site_count=options.max_sites)
+        run = partial(
+            run_district, solve_count=options.solves, max_site_count=options.max_sites, fault=options.fault
+        )
         runs = pool.map(run, seeds)
         verdicts = [verdict for run in runs for verdict in run]
     print_summary(verdicts)

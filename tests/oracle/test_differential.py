@@ -110,12 +110,10 @@ def test_search_does_not_end_while_a_marginal_cost_differs_from_the_price(seed, 
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("closing may leave an imbalance within the tolerance that a costly device could remove")
 def test_small_shortage_that_is_costly_to_remove_is_not_left_as_free_energy():
     assert [verdict for verdict in run_district(61264, 10, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("sites could gain 0.22% by leaving this plan, and the bound is 0.2%")
 def test_cold_solve_leaves_no_gain_beyond_the_bound():
     assert [verdict for verdict in run_district(81041, 1, 40) if verdict.list_violations()] == []
 
@@ -129,7 +127,6 @@ def test_long_search_meets_the_bounds(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("the checks against a turning point end after half of the strict time")
 @pytest.mark.parametrize(("seed", "solve_count", "round_ms"), [(53037, 1, 300), (61375, 4, 100)])
 def test_search_with_slow_rounds_meets_the_bounds(seed, solve_count, round_ms, monkeypatch):
     monkeypatch.setattr(driver_module, "ROUND_MS", round_ms)

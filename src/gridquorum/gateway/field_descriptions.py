@@ -12,6 +12,7 @@ COMMON_FIELDS: Final = {
     "start": "The start of the 15-minute interval, or of the first one.",
     "is_held": "Whether the solve accepted no bid of the site, which therefore keeps its earlier plan.",
     "is_cut": "Whether the row draws or supplies all that the meter's history allows.",
+    "is_certified": "Whether the bids prove the plan's accuracy; false if provisional, null before 0.4.0.",
     "prices_per_kwh": "The district's shadow prices for 96 intervals from `start`, before any cap.",
     "feeder_prices_per_kwh": "The shadow prices of each congested feeder, by its name.",
     "price_per_kwh": "The price that bills use, which is the shadow price within its cap.",

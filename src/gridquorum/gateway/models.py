@@ -89,6 +89,7 @@ class PricesAnswer(Answer):
     start: datetime
     prices_per_kwh: ByMarket[list[float]]
     feeder_prices_per_kwh: dict[str, ByMarket[list[float]]]
+    is_certified: bool | None
 
 
 class Row(Struct):
@@ -143,6 +144,7 @@ class ScheduleInForce(Struct):
     held_site_ids: list[str]
     cut_site_count: int
     cut_site_ids: list[str]
+    is_certified: bool | None
 
 
 class PlanAnswer(Answer):

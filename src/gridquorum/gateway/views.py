@@ -44,6 +44,7 @@ def describe_prices(height: int, summary: ScheduleSummary, members: Members) -> 
         convert_interval(summary.first_interval),
         convert_prices(summary.prices, unit),
         feeder_prices,
+        summary.is_certified,
     )
 
 
@@ -111,6 +112,7 @@ def _describe_schedule_in_force(loaded: LoadedSchedule, members: Members) -> mod
         [members.sites[site].site_id for site in loaded.totals.first_held_sites],
         loaded.totals.cut_site_count,
         [members.sites[site].site_id for site in loaded.totals.first_cut_sites],
+        loaded.summary.is_certified,
     )
 
 

@@ -197,6 +197,8 @@ class ScheduleReference(Record, frozen=True):
     binding_interval: Counter | None = None
     # Of a correction: the interval that had begun, and whose values are means.
     corrected_interval: Counter | None = None
+    # As in its summary.
+    is_certified: bool | None = None
 
 
 class CappedPrice(Record, frozen=True):
@@ -342,6 +344,8 @@ class ScheduleSummary(Record, frozen=True):
     margins: tuple[Margin, ...] = ()
     # If set, the solve planned only this interval. The other values repeat the schedule before this one.
     amended_interval: Counter | None = None
+    # Whether the bids prove its accuracy. If not, it is provisional. None before rules version 4.
+    is_certified: bool | None = None
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

@@ -17,7 +17,8 @@ def describe_solve(solve: SolveReport) -> str:
         names = f"; names {', '.join(failure.site_ids[:MAX_PRINTED_SITE_COUNT])}" if failure.site_ids else ""
         return f"{text}; {failure.cause}: {location}{names}"
     held = f", {solve.held_site_count} sites held" if solve.held_site_count else ""
-    return f"{text}, imbalance {solve.max_imbalance_kw:.1f} kW{held}"
+    provisional = ", provisional" if solve.is_certified is False else ""
+    return f"{text}, imbalance {solve.max_imbalance_kw:.1f} kW{held}{provisional}"
 
 
 class PrintingListener(RunListener):

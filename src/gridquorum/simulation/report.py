@@ -38,6 +38,8 @@ class SolveReport(Struct, kw_only=True):
     first_interval_start: str
     failure: FailureReport | None = None
     held_site_count: int = 0
+    # None unless it was published.
+    is_certified: bool | None = None
     # Responsive honest sites that had no row when the launcher stopped waiting.
     missing_row_count: int = 0
     # It began before the run was resumed, so it has no duration and no device states.

@@ -113,6 +113,16 @@ function describeCutSites({ solve, cut_site_count: count, cut_site_ids: siteIds 
   };
 }
 
+function describeProvisionalPlan({ solve }) {
+  return {
+    title: "The plan is provisional",
+    paragraphs: [
+      `Solve ${solve} ran out of time, or lacked a site that could change its prices. Its plan balances and binds, but its prices are not proved.`,
+    ],
+    nextStep: "If this lasts, check the agents and links of the largest suppliers.",
+  };
+}
+
 export function renderNotices(state, problems, latestStreak, schedule, lacksHistory) {
   const remedy = problems.find(({ code }) => code === "solve_failed")?.remedy;
   const nextStep = remedy && formatSentence(remedy);
@@ -120,6 +130,7 @@ export function renderNotices(state, problems, latestStreak, schedule, lacksHist
     state.notice && createNotice("state", state.notice, state.tone),
     latestStreak?.recovery_solve === null &&
       createNotice("failure", { ...describeStreak(latestStreak), nextStep }, "bad"),
+    schedule?.is_certified === false && createNotice("provisional", describeProvisionalPlan(schedule), "warning"),
     schedule?.held_site_count > 0 && createNotice("held", describeHeldSites(schedule), "warning"),
     schedule?.cut_site_count > 0 && createNotice("cut", describeCutSites(schedule), "warning"),
     lacksHistory && createNotice("history", HISTORY_NOTICE, "neutral"),

@@ -67,6 +67,8 @@ class Plan(Record, frozen=True):
     is_cut: Annotated[Mask, BY_SITE] | None = None
     # The sites whose earlier trades a retry has refused.
     curtailed_sites: tuple[int, ...] = ()
+    # Whether the bids prove its accuracy. None before rules version 4.
+    is_certified: bool | None = None
 
     @property
     def amended_interval(self) -> int | None:
@@ -138,6 +140,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         power_w=merge_columns(old.power_w, new.power_w),
         premiums=tuple(item for item in premiums if item[1].any()),
         margins=old.margins,
+        is_certified=new.is_certified and old.is_certified,
         is_cut=is_cut if is_cut.any() else None,
     )
 

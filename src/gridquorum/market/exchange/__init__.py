@@ -1,1 +1,1 @@
-"""The integer arithmetic of one round. It knows nothing of phases, credit or the ledger."""
+"""The integer arithmetic of one round. It knows nothing of solves, credit or the ledger."""

@@ -42,6 +42,11 @@ class Answers(Struct, frozen=True, dict=True):
         total_w: Int64Array = self.power_w.sum(0)
         return total_w
 
+    @property
+    def has_bid(self) -> Mask:
+        """By site. A site whose bounds leave no choice has none."""
+        return np.asarray(self.step_bits[:, :, 0].any(1))
+
     def select(self, sites: Mask | Int64Array) -> "Answers":
         return Answers(*(array[sites] for array in structs.astuple(self)))
 

@@ -11,16 +11,13 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
 from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows
-from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.weights import Weights
-from gridquorum.market.exchange.zones import ArrayT
+from gridquorum.market.exchange.zones import ArrayT, Congestion
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
-# A standing site may have a cost that the price has passed, so this part of the change counts as an error.
-STANDING_DRIFT_DIVISOR: Final = 8
 _WHOLE_SHARE: Final = 1 << 30
 
 
@@ -31,17 +28,11 @@ class StandingSites(Struct, frozen=True):
     # Of all sites, after that round.
     exchange: Exchange
     answers: Answers
-    # Of the standing sites.
+    is_standing: Mask
+    # Of the standing sites. The last two are by zone.
     total_w: Int64Array
     total_step_w: Int64Array
-    sums: AnswerSums
-
-    def measure_error(self, accuracy: Accuracy) -> int:
-        """Return the part of `accuracy.error_percent` that these sites' answers cause."""
-        sums = self.sums.extrapolate(accuracy.sums.step_scale, accuracy.prices)
-        residual_w = accuracy.congestion.sum_pool(sums.residual_w)
-        drift = np.abs(accuracy.prices - self.sums.prices) // STANDING_DRIFT_DIVISOR
-        return compute_error(accuracy.congestion, accuracy.prices, accuracy.sums, residual_w, drift)
+    volume_w: Int64Array
 
     def merge_exchange(self, active: Exchange, sites: Int64Array) -> Exchange:
         """The inverse of `split_exchange`."""
@@ -66,12 +57,7 @@ class StandingSites(Struct, frozen=True):
 
 
 def split_exchange(
-    exchange: Exchange,
-    answers: Answers,
-    accuracy: Accuracy,
-    is_counted: Mask,
-    sites: Int64Array,
-    full_round: int,
+    exchange: Exchange, answers: Answers, sites: Int64Array, full_round: int
 ) -> tuple[Exchange, Answers, StandingSites]:
     """Return the exchange and the answers of `sites`. The other arguments are of all sites."""
     zones, requests, rows = exchange.zones, exchange.requests.select(sites), answers.select(sites)
@@ -87,24 +73,19 @@ def split_exchange(
         step_bits=exchange.step_bits[sites],
         total_step_w=row_zones.sum_steps(exchange.step_bits[sites]),
     )
-    sums = accuracy.sums
-    row_sums, _ = sum_answers(active, rows, sums.prices, accuracy.step_bits[sites], is_counted[sites])
+    is_standing = np.ones(len(exchange.width_w), np.bool_)
+    is_standing[sites] = False
     # The standing sites have answered their references, so their answers can serve as those.
     exchange = replace(exchange, requests=replace(exchange.requests, reference_w=answers.power_w))
-    total_step_w = exchange.total_step_w - active.total_step_w
-    standing_sums = sums.combine(row_sums, -1)
-    return (
-        active,
-        rows,
-        StandingSites(full_round, exchange, answers, standing_w.sum(0), total_step_w, standing_sums),
-    )
+    sums = exchange.total_step_w - active.total_step_w, zones.sum_magnitudes(answers.power_w, is_standing)
+    return active, rows, StandingSites(full_round, exchange, answers, is_standing, standing_w.sum(0), *sums)
 
 
-def compute_step_shares(accuracy: Accuracy) -> Int64Array:
+def compute_step_shares(step_bits: StepBits, congestion: Congestion) -> Int64Array:
     """Return each site's share of its pool's steps, to a power of two, summed over markets and intervals."""
-    shares, congestion = np.empty(len(accuracy.step_bits), np.int64), accuracy.congestion
-    total_bits = compute_step_bits(congestion.sum_pool(accuracy.sums.step_w))
-    _sum_step_shares(0, len(shares), congestion.zones.site_zones, accuracy.step_bits, total_bits, shares)
+    shares, zones = np.empty(len(step_bits), np.int64), congestion.zones
+    total_bits = compute_step_bits(congestion.sum_pool(zones.sum_steps(step_bits)))
+    _sum_step_shares(0, len(shares), zones.site_zones, step_bits, total_bits, shares)
     return shares
 
 

@@ -43,7 +43,6 @@ from gridquorum.kernels import kernel
 from gridquorum.market.core.arrays import (
     Mask,
     NewRows,
-    NewRowValues,
     RowMask,
     Rows,
     RowWidths,
@@ -82,7 +81,7 @@ from gridquorum.protocol.units import (
 
 MAX_PRICE: Final = 1 << 34
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
-# A round may change a price by this much, or by half of that price if that is more.
+# A round may change a price by this much, or by that price if that is more.
 BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
 # A late answer revealed its cost under a smaller step, which must not multiply its share in the price.
 MAX_RESPONSE_PER_WIDTH: Final = 4
@@ -154,9 +153,6 @@ class Responses(Struct, frozen=True):
 
     step_w: Int64Array
     response_w: Int64Array
-    # The sums of the responses' magnitudes, by zone and by site.
-    residual_w: Int64Array
-    site_residuals_w: Int64Array
 
 
 class Observation(Struct, frozen=True):
@@ -232,6 +228,19 @@ def start_exchange(
         total_step_w,
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(zones.shape, np.int64),
+    )
+
+
+def change_zones(exchange: Exchange, zones: Zones) -> Exchange:
+    """Return `exchange`, which has all sites, under other feeder limits."""
+    prices = zones.convert_prices(exchange.zones, exchange.requests.zone_prices)
+    return replace(
+        exchange,
+        requests=replace(exchange.requests, zone_prices=prices),
+        zones=zones,
+        total_step_w=zones.sum_steps(exchange.step_bits),
+        min_weights=np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
+        accepted_imbalance_w=np.zeros(zones.shape, np.int64),
     )
 
 
@@ -390,8 +399,7 @@ def sum_responses(
     exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
 ) -> Responses:
     """Sum the counted sites' responses to their zones' `prices`."""
-    step_w, response_w, residual_w = np.zeros((3, *exchange.zones.shape), np.int64)
-    sums = step_w, response_w, residual_w, np.zeros(len(step_bits), np.int64)
+    sums = np.zeros((2, *exchange.zones.shape), np.int64)
     rows = exchange.zones.site_zones, is_counted, exchange.width_w, answers.gradient, step_bits
     _sum_responses(0, len(step_bits), *rows, prices, *sums)
     return Responses(*sums)
@@ -409,13 +417,11 @@ def _sum_responses(
     prices: ZoneValues,
     total_step_w: ZoneSums,
     total_response_w: ZoneSums,
-    total_residual_w: ZoneSums,
-    site_residuals_w: NewRowValues,
 ) -> None:
     for row in range(start, stop):
         if not is_counted[row]:
             continue
-        zone, site_residual_w = zones[row], 0
+        zone = zones[row]
         for market in range(MARKET_COUNT):
             site_width_w = width_w[row, market, 0]
             for interval in range(HORIZON):
@@ -424,9 +430,6 @@ def _sum_responses(
                 response_w = _compute_response(gradient[index] + prices[zone_index], bits, site_width_w)
                 total_step_w[zone_index] += expand_steps(bits)
                 total_response_w[zone_index] += response_w
-                total_residual_w[zone_index] += abs(response_w)
-                site_residual_w += abs(response_w)
-        site_residuals_w[row] = site_residual_w
 
 
 @kernel
@@ -500,7 +503,7 @@ def _assume_change(power_w: int, reference_w: int, step_bits: int, request_bits:
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
     """Return the limited price change that moves sites with these steps by power_w in total."""
     change = (clip_values(power_w, MAX_IMBALANCE_W) << PRICE_BITS) // np.maximum(total_step_w, 1)
-    limit = np.minimum(np.maximum(np.abs(prices) >> 1, BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
+    limit = np.minimum(np.maximum(np.abs(prices), BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
     return np.where(total_step_w > 0, np.maximum(np.minimum(change, limit), -limit), 0)
 
 

@@ -250,6 +250,8 @@ def adapt_weights(
         weights,
     )
     _adapt_weights(0, len(weights), *arguments, adapted, is_rigid)
+    # Without its probes, a missing site's steps can be a few watts, and its next marginal values are noise.
+    is_rigid[~is_adapted] = last.is_rigid[~is_adapted]
     return Weights(adapted, is_rigid, last.searched if is_anchored else adapted)
 
 

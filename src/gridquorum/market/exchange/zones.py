@@ -86,6 +86,9 @@ class Zones(Struct, frozen=True):
     def sum_steps(self, step_bits: StepBits, is_selected: Mask | None = None) -> Int64Array:
         return self._sum_selected(_sum_steps, step_bits, is_selected)
 
+    def sum_magnitudes(self, rows: Int64Array, is_selected: Mask | None = None) -> Int64Array:
+        return self._sum_selected(_sum_magnitudes, rows, is_selected)
+
     def split_total(self, total: Int64Array, rows: Int64Array) -> Int64Array:
         """Like `sum_rows`, but reads only the limited feeders' rows, given the `total` of all."""
         if not self.feeders:
@@ -124,6 +127,10 @@ class Zones(Struct, frozen=True):
         premiums = zip(self.feeders, zone_prices[1:] - zone_prices[0], strict=True)
         return tuple((feeder, premium) for feeder, premium in premiums if premium.any())
 
+    def convert_prices(self, other: "Zones", zone_prices: Int64Array) -> Int64Array:
+        """Return `zone_prices` of `other` by these zones. A newly limited feeder has no premium."""
+        return self.add_premiums(zone_prices[0], other.list_premiums(zone_prices))
+
 
 @kernel
 def _sum_rows(
@@ -135,6 +142,18 @@ def _sum_rows(
             for market in range(MARKET_COUNT):
                 for interval in range(HORIZON):
                     sums[zone, market, interval] += rows[row, market, interval]
+
+
+@kernel
+def _sum_magnitudes(
+    start: int, stop: int, zones: RowZones, is_selected: RowMask, rows: Rows, sums: ZoneSums
+) -> None:
+    for row in range(start, stop):
+        if is_selected[row]:
+            zone = zones[row]
+            for market in range(MARKET_COUNT):
+                for interval in range(HORIZON):
+                    sums[zone, market, interval] += abs(rows[row, market, interval])
 
 
 @kernel

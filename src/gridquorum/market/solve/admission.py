@@ -68,10 +68,8 @@ class BidTable(Struct, frozen=True):
     rounds: dict[int, RoundRecord]
     # The sites that the open round asks, sorted. The fields below have one row for each.
     sites: Int64Array
-    # The last accepted answers, or else the held vectors, after the last round and before it.
+    # The last accepted answers, or else the held vectors.
     answers: Answers
-    previous: Answers
-    has_previous: Mask
     # By site: its earliest answer that a full round has ended with.
     first: Answers
     has_first: Mask
@@ -96,18 +94,13 @@ class BidTable(Struct, frozen=True):
             rounds={},
             sites=np.arange(len(held_w)),
             answers=held,
-            previous=held,
-            has_previous=zeros > 0,
             first=held,
             has_first=zeros > 0,
             is_single_interval=is_single_interval,
         )
 
     def replace_rows(self, sites: Int64Array, answers: Answers) -> "BidTable":
-        has_previous = np.zeros(len(sites), np.bool_)
-        return structs.replace(
-            self, sites=sites, answers=answers, previous=answers, has_previous=has_previous
-        )
+        return structs.replace(self, sites=sites, answers=answers)
 
     @property
     def is_contained(self) -> Mask:
@@ -175,7 +168,6 @@ class BidTable(Struct, frozen=True):
             accepted_rounds=self.accepted_rounds * is_kept,
             history=self.history.discard(~is_kept),
             answers=self.answers.replace_rows(is_discarded, held),
-            has_previous=self.has_previous & ~is_discarded,
         )
 
 
@@ -220,6 +212,9 @@ class Admission:
         The rounds from `first_open_round` on stay open to late bids, whatever their age.
         """
         heard_rounds = participation.heard_rounds.copy()
+        # An answer does not age while its site is not asked.
+        is_standing = (participation.skipped_rounds == self._round) & (self._accepted_rounds > 0)
+        self._accepted_rounds[is_standing] = self._round
         no_entries = SiteEntries.create(len(heard_rounds))
         self._rounds[self._round] = RoundRecord(self._table.sites, exchange.requests, no_entries)
         if len(submissions):
@@ -250,8 +245,6 @@ class Admission:
             history=self._history,
             rounds=self._rounds,
             answers=self._answers,
-            previous=table.answers,
-            has_previous=table.accepted_rounds[table.sites] > 0,
         ).record_first_answers()
         return bids.discard_vectors(self._discarded_sites) if self._discarded_sites else bids
 

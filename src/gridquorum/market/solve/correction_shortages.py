@@ -12,7 +12,7 @@ from gridquorum.protocol.outcome import SolveFailure
 
 def describe_shortage(topology: Topology, solve: Solve, time_ms: int) -> SolveFailure | None:
     """Return the failure of such a solve. None if it gives relief, and no retry could give as much."""
-    task, correction, prices = solve.task.correction, solve.correction, solve.progress.prices
+    task, correction, prices = solve.task.correction, solve.correction, solve.search.prices
     if task is None or correction is None or prices is None or solve.failure_cause is not None:
         return None
     zones, power_w = solve.exchange.zones, solve.bids.answers.power_w

@@ -16,8 +16,8 @@ SOLVE_COUNT: Final = 2
 # Strictness and the search end by these fractions of the timeout before the plan is due.
 STRICT_TIMEOUT_DIVISOR: Final = 4
 CLOSING_TIMEOUT_DIVISOR: Final = 6
-# Drift does not end a search with a larger error, whose prices and rows can be far from the optimum.
-MAX_SHORTENED_ERROR_PERCENT: Final = 3200
+# Drift does not end a search with a larger duality gap, whose prices and rows can be far from the optimum.
+MAX_SHORTENED_GAP_PERCENT: Final = 3200
 _NEVER_MS: Final = 1 << 62
 
 

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
-from gridquorum.market.exchange.accuracy import select_large_supplies
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.membership.declarations import SiteDeclarations
@@ -25,6 +24,8 @@ MAX_NAMED_SITE_COUNT: Final = 64
 RANGE_EXTENSION_FACTOR: Final = 2
 # A price that differs from the first by less than this fraction is as accurate as any other.
 CHANGED_PRICE_DIVISOR: Final = 20
+# A large supplier has this fraction of a market's supply bounds.
+LARGE_SUPPLY_DIVISOR: Final = 4
 # A site counts as ramping if its change is more than this fraction of the largest.
 RAMPING_SITE_DIVISOR: Final = 8
 # This many retries divide an imbalance among the sites that are still ramping.
@@ -121,14 +122,15 @@ def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()
     Prices that a grid connection's offer has kept do not count, since its own bids may differ.
     An infeasible solve also awaits those whose `standings` show a recent request for a solve.
     """
-    prices, participation = solve.progress.prices, solve.participation
+    prices, participation = solve.search.prices, solve.participation
     has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
     if prices is None or has_expired or not may_await_suppliers(solve):
         return ()
     limits = (np.abs(solve.first_prices) + PRICE_FLOOR) // CHANGED_PRICE_DIVISOR
     is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
     is_needed = is_changed | solve.is_at_offer[:, None]
-    is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_needed).any(1)
+    supply_w = solve.bids.bounds_w[..., SUPPLY]
+    is_large = (supply_w * (LARGE_SUPPLY_DIVISOR * supply_w >= supply_w.sum(0)) * is_needed).any(1)
     was_present = participation.is_expected | (participation.heard_rounds > 0)
     # A slow supplier stops being expected like a dead one, but it requests a solve whenever it is held.
     if standings and solve.failure_cause == FailureCause.INFEASIBLE:

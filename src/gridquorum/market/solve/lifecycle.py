@@ -49,7 +49,7 @@ from gridquorum.market.solve.grid_offers import create_grid_offer
 from gridquorum.market.solve.margin_retries import plan_margin_reduction, plan_margin_removal
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
-from gridquorum.market.solve.phases import advance_time, close_round
+from gridquorum.market.solve.phases import advance_time, close_round, create_search
 from gridquorum.market.solve.range_extensions import plan_scarcity_extension
 from gridquorum.market.solve.relief_prices import limit_relief_prices, record_first_values
 from gridquorum.market.solve.repaired_ranges import find_repaired_sites, project_repaired_ranges
@@ -219,7 +219,7 @@ def _open_solve(
         number=state.solve_count + 1,
         task=task,
         warm_start=warm_start,
-        exchange=exchange,
+        search=create_search(task, exchange, bids, parameters, is_cold=warm_start is None),
         bids=bids.contain_sites(contained_sites),
         participation=Participation.create(state.is_site_expected),
         term=block.term,
@@ -235,7 +235,6 @@ def _open_solve(
         margins=margins,
         correction=correction,
         grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
-        first_prices=exchange.requests.prices,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
 

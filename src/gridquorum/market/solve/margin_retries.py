@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.balancing.margins import MarginCuts
 from gridquorum.market.solve.shifts import compute_price_thresholds
-from gridquorum.market.solve.solve import Phase, Solve
+from gridquorum.market.solve.solve import Solve
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import SolveFailure
@@ -30,13 +30,8 @@ def plan_margin_removal(topology: Topology, solve: Solve) -> MarginCuts | None:
 
 def plan_margin_reduction(topology: Topology, solve: Solve) -> tuple[MarginCuts, SolveFailure] | None:
     """Return the cuts and the failure of a balanced solve, if an allowance binds in scarcity."""
-    prices = solve.progress.prices
-    if (
-        solve.progress.phase != Phase.PUBLISHED
-        or prices is None
-        or solve.correction
-        or not solve.has_time_for_retry
-    ):
+    prices = solve.search.prices
+    if not solve.is_published or prices is None or solve.correction or not solve.has_time_for_retry:
         return None
     return _plan_error_removal(topology, solve, prices) or _plan_slack_reduction(topology, solve, prices)
 

@@ -15,7 +15,7 @@ from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
 def limit_overdue_prices(solve: Solve, tolerance_w: int) -> Solve:
     """`solve` is balanced, and asks all sites. Intervals with a congested feeder stay unchanged."""
-    offer, prices, search = solve.grid_offer, solve.progress.prices, solve.unfinished_search
+    offer, prices, search = solve.grid_offer, solve.search.prices, solve.unfinished_search
     # A held vector reveals no marginal cost.
     if offer is None or prices is None or not solve.bids.answers.step_bits[offer.site, ELECTRICITY].any():
         return solve
@@ -29,8 +29,7 @@ def limit_overdue_prices(solve: Solve, tolerance_w: int) -> Solve:
 
     # A repeat would otherwise begin at the overshoot, and could then keep it.
     search = search and replace(search, prices=limit_prices(search.prices))
-    progress = replace(solve.progress, prices=limit_prices(prices))
-    return replace(solve, progress=progress, unfinished_search=search)
+    return replace(solve, search=replace(solve.search, prices=limit_prices(prices)), unfinished_search=search)
 
 
 def _compute_price_limits(solve: Solve, offer: GridOffer, tolerance_w: int) -> tuple[Int64Array, Int64Array]:

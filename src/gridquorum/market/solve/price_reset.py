@@ -2,7 +2,8 @@
 
 If every site is at a bound, a whole range of prices is optimal, and the search stops anywhere in it:
 
-1. After an overshoot. The price is reset if it has moved far, or at all where nothing is traded.
+1. After an overshoot. The price is reset if it has moved far, or at all where nothing is traded. A site
+   that has converged stands still too, so a price stays if the imbalance has changed its sign near it.
 2. At a scarcity price, if the marginal site is held and the others cannot remove a few watts. The price is
    reset, and the first round's imbalance stays if it is well within the tolerance.
 
@@ -15,7 +16,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.exchange.accuracy import Accuracy
+from gridquorum.market.exchange.certificate import ROUNDING_W, Tolerances
+from gridquorum.market.exchange.update import Observation
 from gridquorum.market.exchange.weights import (
     MIN_PERSISTENT_IMBALANCE_W,
     MIN_WEIGHT,
@@ -23,11 +25,13 @@ from gridquorum.market.exchange.weights import (
     SCARCITY_PRICE,
     compute_steps,
 )
-from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.search_state import RoundInput, Search
 from gridquorum.protocol.units import HEAT, Int64Array
 
 # A price has moved if it differs by this fraction of the first one and the floor, and far if by all of that.
 MOVED_PRICE_DIVISOR: Final = 200
+# A reversal supports the prices within this fraction of their scale.
+REVERSAL_DISTANCE_DIVISOR: Final = 16
 # The share of the tolerance that may stay to avoid a scarcity price, and to avoid any other.
 SCARCE_SLACK_EIGHTHS: Final = 7
 ORDINARY_SLACK_DIVISOR: Final = 16
@@ -35,23 +39,37 @@ ORDINARY_SLACK_DIVISOR: Final = 16
 HELD_WIDTH_DIVISOR: Final = 8
 
 
-def find_unsupported_prices(solve: Solve, accuracy: Accuracy, tolerance_w: int) -> tuple[Mask, Int64Array]:
-    """Return the prices to reset, and the imbalance to leave, by market and interval."""
-    first_prices, prices, exchange = solve.first_prices, accuracy.estimate, solve.exchange
-    distance, magnitude = np.abs(prices[0] - first_prices), np.abs(first_prices) + PRICE_FLOOR
-    has_moved = (distance > magnitude // MOVED_PRICE_DIVISOR) & ~accuracy.congestion.sides.any(0)
-    is_bidding = ((solve.bids.accepted_rounds > 0) | solve.is_at_offer)[solve.bids.sites]
-    is_rigid = exchange.weights.is_rigid[is_bidding].all(0)
-    is_idle = accuracy.sums.volume_w.sum(0) <= MIN_PERSISTENT_IMBALANCE_W
+def record_reversals(search: Search, observation: Observation) -> Search:
+    exchange = search.exchange
+    imbalances_w = np.stack((exchange.accepted_imbalance_w[0], observation.accepted_imbalance_w[0]))
+    is_reversed = (imbalances_w.min(0) < -ROUNDING_W) & (imbalances_w.max(0) > ROUNDING_W)
+    prices = np.where(is_reversed, exchange.requests.prices, search.reversal_prices)
+    return replace(search, reversal_prices=prices)
+
+
+def find_unsupported_prices(
+    search: Search, tolerances: Tolerances, volume_w: Int64Array, round_input: RoundInput
+) -> tuple[Mask, Int64Array]:
+    """Return the prices to reset, and the imbalance to leave, by market and interval.
+
+    `volume_w` is by zone.
+    """
+    first_prices, prices, exchange = search.first_prices[0], tolerances.prices[0], search.exchange
+    distance, magnitude = np.abs(prices - first_prices), np.abs(first_prices) + PRICE_FLOOR
+    has_moved = (distance > magnitude // MOVED_PRICE_DIVISOR) & ~tolerances.congestion.sides.any(0)
+    is_rigid = exchange.weights.is_rigid[search.answers.has_bid].all(0)
+    is_idle = volume_w.sum(0) <= MIN_PERSISTENT_IMBALANCE_W
     # A cold solve's first prices are only a guess.
-    is_far = (distance > magnitude) & (not solve.is_cold)
-    is_reset = has_moved & is_rigid & (is_idle | is_far) & (np.abs(prices[0]) < exchange.max_price)
-    slack_w = np.zeros_like(first_prices)
-    if (imbalance_w := solve.first_imbalance_w) is not None:
-        is_scarce = (np.abs(prices[0]) > SCARCITY_PRICE) & is_far
-        held_width_w = exchange.width_w[~is_bidding].sum(0)
-        # An offer covers only electricity.
-        held_width_w[HEAT] += exchange.width_w[solve.is_at_offer[solve.bids.sites], HEAT].sum(0)
+    is_far = (distance > magnitude) & (not search.is_cold)
+    is_supported = REVERSAL_DISTANCE_DIVISOR * np.abs(prices - search.reversal_prices) < tolerances.scales[0]
+    is_reset = (
+        has_moved & is_rigid & (is_idle | (is_far & ~is_supported)) & (np.abs(prices) < exchange.max_price)
+    )
+    slack_w, tolerance_w = np.zeros_like(first_prices), search.balance_tolerance_w
+    if (imbalance_w := search.first_imbalance_w) is not None:
+        is_scarce = (np.abs(prices) > SCARCITY_PRICE) & is_far
+        held_width_w = exchange.width_w[~search.answers.has_bid].sum(0)
+        held_width_w[HEAT] += exchange.width_w[round_input.is_at_offer[search.sites], HEAT].sum(0)
         is_wide = HELD_WIDTH_DIVISOR * held_width_w >= exchange.width_w.sum(0)
         ordinary_w = (is_rigid & is_wide) * (tolerance_w // ORDINARY_SLACK_DIVISOR)
         max_slack_w = np.where(is_scarce, tolerance_w * SCARCE_SLACK_EIGHTHS // 8, ordinary_w)
@@ -59,9 +77,9 @@ def find_unsupported_prices(solve: Solve, accuracy: Accuracy, tolerance_w: int) 
     return is_reset | (slack_w != 0), slack_w
 
 
-def reset_prices(solve: Solve, is_reset: Mask, slack_w: Int64Array) -> Solve:
+def reset_prices(search: Search, is_reset: Mask) -> Search:
     """Change the next requests, which ask all sites. A reset price gets a cold solve's weights."""
-    exchange, requests, first_prices = solve.exchange, solve.exchange.requests, solve.first_prices
+    exchange, requests, first_prices = search.exchange, search.exchange.requests, search.first_prices[0]
     prices = np.where(is_reset, first_prices, requests.zone_prices)
     weights = replace(exchange.weights, logarithms=exchange.weights.logarithms * ~is_reset)
     step_bits = compute_steps(
@@ -71,7 +89,7 @@ def reset_prices(solve: Solve, is_reset: Mask, slack_w: Int64Array) -> Solve:
     requests = replace(
         requests,
         zone_prices=prices,
-        reference_w=np.where(is_reset, solve.bids.answers.power_w, requests.reference_w),
+        reference_w=np.where(is_reset, search.answers.power_w, requests.reference_w),
         step_bits=np.where(is_reset, step_bits, requests.step_bits),
     )
     exchange = replace(
@@ -82,5 +100,4 @@ def reset_prices(solve: Solve, is_reset: Mask, slack_w: Int64Array) -> Solve:
         total_step_w=exchange.zones.sum_steps(step_bits),
         min_weights=np.where(is_reset, np.int16(MIN_WEIGHT), exchange.min_weights),
     )
-    progress = replace(solve.progress, step_count=0, search_step_count=0, strict_step_count=0, prices=None)
-    return replace(solve, exchange=exchange, progress=progress, slack_w=slack_w)
+    return replace(search, exchange=exchange, step_count=0)

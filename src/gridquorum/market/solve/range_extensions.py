@@ -7,7 +7,7 @@ import numpy as np
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import measure_range
-from gridquorum.market.solve.solve import Phase, Solve
+from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
 
@@ -60,8 +60,8 @@ def plan_scarcity_extension(
     No imbalance shows what is needed, so each retry multiplies those ranges. A site that `is_failing` has
     missed its rows, so its ranges only double, and unless it `is_repaired` only above `scarcity_price`.
     """
-    prices = solve.progress.prices
-    if solve.progress.phase != Phase.PUBLISHED or prices is None:
+    prices = solve.search.prices
+    if not solve.is_published or prices is None:
         return None
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():

@@ -22,7 +22,7 @@ def record_first_values(solve: Solve) -> Solve:
     if solve.correction is None:
         return solve
     asked = solve.bids.answers
-    answers = asked if solve.standing is None else solve.standing.answers
+    answers = asked if solve.search.standing is None else solve.search.standing.answers
     power_w, prices = answers.power_w[..., 0].copy(), -answers.gradient[..., 0]
     power_w[solve.bids.sites], prices[solve.bids.sites] = asked.power_w[..., 0], -asked.gradient[..., 0]
     if (old := solve.first_values) is not None:
@@ -33,7 +33,7 @@ def record_first_values(solve: Solve) -> Solve:
 
 def limit_relief_prices(topology: Topology, solve: Solve) -> Solve:
     """Limit the first interval's prices beyond the scarcity price, in the markets of threatened limits."""
-    task, values, prices = solve.task.correction, solve.first_values, solve.progress.prices
+    task, values, prices = solve.task.correction, solve.first_values, solve.search.prices
     if task is None or values is None or prices is None:
         return solve
     prices, site_zones = prices.copy(), solve.exchange.zones.site_zones
@@ -48,4 +48,4 @@ def limit_relief_prices(topology: Topology, solve: Solve) -> Solve:
             # No feeder's premium may change its sign.
             limits = np.maximum(limits, limits.max() if is_scarce[0] else limits[0])
             prices[is_scarce, market, 0] = sign * np.minimum(limits, zone_prices)[is_scarce]
-    return replace(solve, progress=replace(solve.progress, prices=prices))
+    return replace(solve, search=replace(solve.search, prices=prices))

@@ -23,15 +23,15 @@ class Repeat(Record, frozen=True):
 
 def save_search(solve: Solve) -> WarmStart:
     """The shrinking steps of an overdue solve move its vectors and weights away from the optimum."""
-    full = include_all_sites(solve)
+    full = include_all_sites(solve.search)
     exchange, prices = full.exchange, full.exchange.requests.zone_prices
     return WarmStart(
         solve.task.first_interval,
         prices[0],
-        full.bids.answers.power_w,
+        full.answers.power_w,
         exchange.weights.searched,
         exchange.zones.list_premiums(prices),
-        step_count=solve.total_step_count,
+        step_count=full.resumed_step_count + full.step_count,
     )
 
 

@@ -39,6 +39,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
         plan.margins,
         plan.amended_interval,
+        plan.is_certified,
     )
     site_count = len(plan.rounds)
     cells = (pack_indexes(np.flatnonzero(expand_cuts(plan)[site]).tolist()) for site in cut_sites)
@@ -54,7 +55,9 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
     )
     document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
     corrected_interval = None if plan.correction is None else plan.correction.interval
-    reference = ScheduleReference(plan.solve, height, document.root, None, corrected_interval)
+    reference = ScheduleReference(
+        plan.solve, height, document.root, None, corrected_interval, plan.is_certified
+    )
     return Schedule(plan, reference), document
 
 

@@ -7,7 +7,7 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
-from gridquorum.market.solve.solve import Phase, Solve, Task
+from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
@@ -29,7 +29,7 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
     the scarcity price or the price cap.
     """
     shift_w, is_harmful = solve.task.shift_w, np.zeros(VECTOR_SHAPE, np.bool_)
-    if solve.progress.phase != Phase.PUBLISHED or solve.correction or not shift_w.any():
+    if not solve.is_published or solve.correction or not shift_w.any():
         return is_harmful
     if solve.has_time_for_retry:
         is_harmful |= _find_passed_thresholds(topology, solve)
@@ -58,7 +58,7 @@ def find_unfollowed_shifts(topology: Topology, solve: Solve) -> Mask:
 def _find_passed_thresholds(topology: Topology, solve: Solve) -> Mask:
     """Return where a price has passed the scarcity price or the cap, in the direction of the shift."""
     signs = -np.sign(solve.task.shift_w)
-    prices = solve.first_prices if solve.progress.prices is None else solve.progress.prices[0]
+    prices = solve.first_prices if solve.search.prices is None else solve.search.prices[0]
     is_passed = np.zeros(VECTOR_SHAPE, np.bool_)
     for threshold in compute_price_thresholds(topology):
         is_passed |= (prices * signs > threshold) & (solve.first_prices * signs <= threshold)

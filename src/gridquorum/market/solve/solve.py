@@ -1,6 +1,5 @@
 """The state of one solve, and what it shows to sites and readers. `phases.py` changes it."""
 
-from enum import Enum, auto
 from functools import cached_property
 from typing import Final
 
@@ -11,10 +10,9 @@ from gridquorum.market.balancing.margins import MarginCuts, Margins
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.core.solve_task import CorrectionTask
-from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_ERROR_PERCENT, DriftDeadlines
+from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_GAP_PERCENT, DriftDeadlines
 from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.solve.pacing import MAX_UNPACED_ROUND_COUNT, Pacing
 from gridquorum.market.solve.participation import (
@@ -23,6 +21,7 @@ from gridquorum.market.solve.participation import (
     Participation,
 )
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
+from gridquorum.market.solve.search_state import Phase, Search, Verdict
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Trigger
@@ -33,14 +32,6 @@ from gridquorum.protocol.units import Int64Array
 # Pacing leaves this fraction of an attempt's time to a retry. A cold solve needs more rounds.
 RETRY_TIME_DIVISOR: Final = 5
 COLD_RETRY_TIME_DIVISOR: Final = 20
-
-
-class Phase(Enum):
-    SEARCHING = auto()
-    CLOSING = auto()
-    OVERDUE = auto()
-    PUBLISHED = auto()
-    FAILED = auto()
 
 
 class FirstValues(Struct, frozen=True):
@@ -116,14 +107,9 @@ class Task(Struct, frozen=True):
 
     @property
     def strict_deadline_ms(self) -> int:
-        """Half of the time until the closing deadline. After it, the search accepts a larger error."""
+        """Half of the time until the closing deadline. A later retry is less likely to finish."""
         own_ms = self.closing_deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 2
         return min(own_ms, self.drift_deadlines.strict_ms)
-
-    @property
-    def confirmation_deadline_ms(self) -> int:
-        """Until it, any one site can keep the search open. Half of the strict time is left for retries."""
-        return (self.start_ms + self.strict_deadline_ms) // 2
 
     @property
     def pacing_deadline_ms(self) -> int:
@@ -134,33 +120,11 @@ class Task(Struct, frozen=True):
         return max(parameters.min_round_count - self.withdrawn_round_count, 0)
 
 
-class Progress(Struct, frozen=True):
-    phase: Phase = Phase.SEARCHING
-    step_count: int = 0
-    # The round of the last step.
-    step_round: int = 0
-    # The step count when the search last ended, and how often closing has returned to it.
-    search_step_count: int = 0
-    reopening_count: int = 0
-    # How many of those returns have halved the step scale.
-    halving_count: int = 0
-    # The step count when the solve was last strict.
-    strict_step_count: int = 0
-    # Whether it was published from OVERDUE, whatever its error.
-    is_published_overdue: bool = False
-    # By zone: the prices to publish, once a round has closed.
-    prices: Int64Array | None = None
-    # The error of the round that gave them.
-    error_percent: int = 0
-    # How many of the latest steps in a row had an error within the ordinary target.
-    accurate_step_count: int = 0
-
-
 class Solve(Struct, frozen=True, dict=True):
     number: int
     task: Task
     warm_start: WarmStart | None
-    exchange: Exchange
+    search: Search
     bids: BidTable
     participation: Participation
     # Of the latest block.
@@ -174,18 +138,11 @@ class Solve(Struct, frozen=True, dict=True):
     margins: Margins
     correction: Correction | None
     grid_offer: GridOffer | None
-    # The district's prices in round 1, and in a warm solve the imbalance after it.
-    first_prices: Int64Array
-    first_imbalance_w: Int64Array | None = None
-    # The imbalance that the exchange leaves; None until `price_reset.py` has been applied.
-    slack_w: Int64Array | None = None
     # The last round that `grid_offer` has answered; 0 if none.
     offer_round: int = 0
     # The round that sites are to answer now.
     round: int = 1
-    progress: Progress = Progress()
-    # None in a full round. Otherwise `exchange` has only the rows of `bids.sites`.
-    standing: StandingSites | None = None
+    is_published: bool = False
     submission_count: int = 0
     is_interrupted: bool = False
     failure_cause: FailureCause | None = None
@@ -202,9 +159,14 @@ class Solve(Struct, frozen=True, dict=True):
         return self.warm_start is None
 
     @property
-    def total_step_count(self) -> int:
-        """Includes the steps of the search that it resumes."""
-        return self.progress.step_count + (self.task.search.step_count if self.task.search else 0)
+    def exchange(self) -> Exchange:
+        return self.search.exchange
+
+    @property
+    def first_prices(self) -> Int64Array:
+        """The district's prices in the first round."""
+        prices: Int64Array = self.search.first_prices[0]
+        return prices
 
     @property
     def is_slow(self) -> Mask:
@@ -220,11 +182,15 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def is_closing(self) -> bool:
-        return self.progress.phase in (Phase.CLOSING, Phase.OVERDUE)
+        return self.search.phase != Phase.SEARCHING and not self.has_ended
 
     @property
     def has_ended(self) -> bool:
-        return self.progress.phase in (Phase.PUBLISHED, Phase.FAILED)
+        return self.is_published or self.failure_cause is not None
+
+    @property
+    def is_certified(self) -> bool:
+        return self.is_published and self.search.verdict == Verdict.CERTIFIED
 
     @property
     def is_past_closing_deadline(self) -> bool:
@@ -240,7 +206,7 @@ class Solve(Struct, frozen=True, dict=True):
         """Whether drift has ended the search. A grace period, the defence against censors, goes first."""
         return (
             self.time_ms >= self.task.drift_deadlines.closing_ms
-            and self.progress.error_percent <= MAX_SHORTENED_ERROR_PERCENT
+            and self.search.gap_percent <= MAX_SHORTENED_GAP_PERCENT
             and not self.grace.is_active(self.time_ms, self.round)
         )
 
@@ -288,14 +254,9 @@ class Solve(Struct, frozen=True, dict=True):
         is_renewing = self.participation.find_renewing(self.round, self.bids.answered_rounds)
         return not (self.is_waiting or may_return or (is_renewing & ~self.bids.is_contained).any())
 
-    @property
-    def target_w(self) -> Int64Array:
-        """What the asked sites' vectors are to sum to."""
-        return self.task.shift_w if self.standing is None else self.task.shift_w - self.standing.total_w
-
     @cached_property
     def imbalance_w(self) -> Int64Array:
-        imbalance_w: Int64Array = self.bids.answers.total_w - self.target_w
+        imbalance_w: Int64Array = self.bids.answers.total_w - self.search.asked_target_w
         return imbalance_w
 
     @property
@@ -362,8 +323,8 @@ class Solve(Struct, frozen=True, dict=True):
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:
         """Return None unless the solve has ended in balance."""
-        task, prices, power_w = self.task, self.progress.prices, self.bids.answers.power_w
-        if prices is None or self.progress.phase != Phase.PUBLISHED:
+        task, prices, power_w = self.task, self.search.prices, self.bids.answers.power_w
+        if prices is None or not self.is_published:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
@@ -372,8 +333,9 @@ class Solve(Struct, frozen=True, dict=True):
             if self.bids.is_silent[site]:
                 is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
                 is_cut[site] |= cut_w != 0
-        terms = self.margins.published, self.correction, is_cut, curtailed_sites
-        overdue_count = (task.overdue_count + 1) * self.progress.is_published_overdue
+        terms = self.margins.published, self.correction, is_cut, curtailed_sites, self.is_certified
+        is_overdue = self.search.phase == Phase.BALANCING and not self.is_certified
+        overdue_count = (task.overdue_count + 1) * is_overdue
         return (
             Plan(
                 self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms

@@ -11,14 +11,14 @@ from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.failures import may_await_suppliers
 from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
-from gridquorum.market.solve.solve import Phase, Solve
+from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.units import ELECTRICITY
 
 
 def discard_stale_grid_bid(solve: Solve) -> Solve:
     """Call before the open round closes. The site then counts as silent."""
     offer, bids, participation = solve.grid_offer, solve.bids, solve.participation
-    if offer is None or solve.progress.phase != Phase.SEARCHING or may_await_suppliers(solve):
+    if offer is None or solve.is_closing or may_await_suppliers(solve):
         return solve
     site = offer.site
     if not bids.accepted_rounds[site] or bids.violation_counts[site] or solve.is_slow[site]:

@@ -9,7 +9,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.solve.pacing import LATE_BID_TIMEOUT_MS
-from gridquorum.market.solve.solve import Phase, Solve, Task
+from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.parameters import MarketParameters
 
@@ -32,8 +32,7 @@ def withdraw_bids(solve: Solve, time_ms: int, parameters: MarketParameters) -> S
     required_ms = min(max(_estimate_restart_ms(solve, parameters.min_round_count), min_ms), max_ms)
     if remaining_ms < required_ms or solve.task.withdrawal_count >= MAX_WITHDRAWAL_COUNT:
         return solve
-    progress = replace(solve.progress, phase=Phase.FAILED)
-    return replace(solve, progress=progress, failure_cause=FailureCause.WITHDRAWN)
+    return replace(solve, failure_cause=FailureCause.WITHDRAWN)
 
 
 def plan_restart(solve: Solve, time_ms: int) -> Task:

@@ -201,6 +201,7 @@ class Recorder:
     async def _write_schedule(self, report: SolveReport) -> Schedule:
         schedule = await self._read_schedule(report.height)
         report.held_site_count = sum(row.is_held for row in schedule.rows)
+        report.is_certified = schedule.summary.is_certified
         if not is_sampled(report.solve, self.options.sample_spacing):
             return schedule
         self.output.write_schedule(schedule)

@@ -1,0 +1,326 @@
+"""Proves from the bids alone that a plan and its prices are nearly optimal.
+
+A bid x to a request (price, reference z, step D) shows the site's marginal value m = price + (x - z) / D.
+For any prices p and the *offset* e = p - m, convexity bounds what the site could gain by leaving x:
+
+    regret(x) <= sum(|e| room)                      # room: from x to the trading limit that e favours
+    regret(y) <= regret(x) + (p - m_y) . (y - x)    # for any other bid y of the same site
+
+The regrets and the value of the imbalance r sum to the duality gap, which bounds the plan's excess cost. With
+the *scale* s = |p| + PRICE_FLOOR, the traded value V and the tolerance R of a search, the tests are:
+
+1. Per price, the sites with |e| > s / 64 have at most R / 4 of room.
+2. sum(min(|e|, s) room) <= V / 1024. By test 1 the minimum concerns only that little room. Without it, a site
+   of a few watts could fail this test with a false marginal value.
+3. Per price, |r| <= R, and r moves the price by at most s / 256 in a round. Where no site moves, r = 0.
+
+Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summed over the sites:
+
+4. sum(c) <= V / 4096.
+5. Per price with an |r| beyond the balance tolerance, c <= s |r| / 4. Otherwise r has hidden a shortage.
+6. The remaining imbalance is worth at most V / 16384, and at most V / 128 at MAX_REMOVAL_PRICE.
+
+A congested feeder has its own prices, and its limit as the target (see `zones.py`). Rounding is subtracted
+from e and from r. Values are in W times the unit of a price.
+journal/certificate.md has the evidence for the constants.
+"""
+
+from operator import mul
+from typing import Annotated, Final
+
+import numpy as np
+from msgspec import Struct
+
+from gridquorum.kernels import Indexes, Input, kernel
+from gridquorum.market.core.arrays import (
+    Mask,
+    NewRowValues,
+    RowMask,
+    Rows,
+    RowZones,
+    StepRows,
+    ZoneSums,
+    ZoneValues,
+    clamp,
+)
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, SCARCITY_PRICE
+from gridquorum.market.exchange.zones import Congestion, Zones, multiply_by_total_steps
+from gridquorum.protocol.steps import StepBits, compute_step_bits, expand_steps
+from gridquorum.protocol.units import (
+    HORIZON,
+    MARKET_COUNT,
+    PRICE_BITS,
+    PRICE_SCALE,
+    VECTOR_SHAPE,
+    Int64Array,
+)
+
+# A price of 0 has no relative error.
+PRICE_FLOOR: Final = PRICE_SCALE * 6 // 100
+# A scarcity price is mostly a transfer between sites, so only this fraction beyond SCARCITY_PRICE adds to V.
+SCARCITY_VALUE_DIVISOR: Final = 256
+# R is the balance tolerance, or this fraction of the price's traded volume if that is more.
+IMBALANCE_VOLUME_DIVISOR: Final = 512
+# The divisors of tests 1 to 6.
+OFFSET_DIVISOR: Final = 64
+EXEMPT_ROOM_DIVISOR: Final = 4
+REGRET_DIVISOR: Final = 1024
+PRICE_CHANGE_DIVISOR: Final = 256
+CLOSING_COST_DIVISOR: Final = 4096
+CLOSING_OFFSET_DIVISOR: Final = 4
+IMBALANCE_VALUE_DIVISOR: Final = 16_384
+REMOVAL_VALUE_DIVISOR: Final = 128
+MAX_REMOVAL_PRICE: Final = 256 * PRICE_SCALE
+# The error of a marginal value is this power divided by the step.
+OFFSET_ROUNDING_W: Final = 2
+# The rounding of an imbalance is this plus half a watt per site. Where no site moves, and at an ordinary
+# price in test 6, it is MIN_PERSISTENT_IMBALANCE_W instead, which no price would remove.
+ROUNDING_W: Final = 4
+# A site is wide with this fraction of a market's widths.
+WIDE_SITE_DIVISOR: Final = 8
+# Held sites may move a price by this fraction of its scale.
+HELD_SHIFT_DIVISOR: Final = 32
+
+# An offset is reduced to _OFFSET_BITS, and a room has 36 bits. The sum of 2^17 shifted products fits int64.
+_OFFSET_BITS: Final = 25
+_REGRET_SHIFT: Final = 16
+# A closing cost is shifted before and after its product, and saturates at 34 GW times a price of 1.
+_MAX_CLOSING_OFFSET: Final = 1 << 34
+_CLOSING_OFFSET_SHIFT: Final = 8
+_CLOSING_PRODUCT_SHIFT: Final = 6
+_MAX_CLOSING_TERM: Final = 1 << 45
+
+
+class Tolerances(Struct, frozen=True):
+    """The prices to certify, and the limits of the tests at them. Arrays are by zone."""
+
+    congestion: Congestion
+    prices: Int64Array
+    scales: Int64Array
+    traded_value: int
+    max_imbalance_w: Int64Array
+
+
+class Regrets(Struct, frozen=True):
+    """The sums of tests 1 and 2 over some sites."""
+
+    # By zone.
+    distant_room_w: Int64Array
+    total: int
+
+    def add(self, other: "Regrets") -> "Regrets":
+        return Regrets(self.distant_room_w + other.distant_room_w, self.total + other.total)
+
+
+def create_tolerances(
+    congestion: Congestion, prices: Int64Array, volume_w: Int64Array, balance_tolerance_w: int
+) -> Tolerances:
+    """`volume_w` has each zone's sum of the bids' magnitudes, which counts every trade twice."""
+    magnitudes = np.abs(prices)
+    ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
+    discounted_prices = ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR
+    max_imbalance_w = congestion.sum_pool(volume_w) // IMBALANCE_VOLUME_DIVISOR
+    return Tolerances(
+        congestion,
+        prices,
+        magnitudes + PRICE_FLOOR,
+        1 + multiply_exactly(discounted_prices, volume_w) // 2,
+        np.maximum(max_imbalance_w, balance_tolerance_w),
+    )
+
+
+def sum_regrets(
+    tolerances: Tolerances, site_zones: Int64Array, answers: Answers, limits_w: Int64Array, is_tested: Mask
+) -> tuple[Regrets, Int64Array]:
+    """Also returns a rank of each site's regret. `limits_w` has the largest supply and draw by market."""
+    scales = tolerances.scales
+    shifts = (compute_step_bits(scales).astype(np.int64) - _OFFSET_BITS).clip(0)
+    distant_room_w, regrets = np.zeros((2, *scales.shape), np.int64)
+    site_regrets = np.zeros(len(is_tested), np.int64)
+    rows = site_zones, is_tested, limits_w, answers.power_w, answers.gradient, answers.step_bits
+    by_zone = tolerances.prices, scales, scales // OFFSET_DIVISOR, shifts
+    _sum_regrets(0, len(is_tested), *rows, *by_zone, distant_room_w, regrets, site_regrets)
+    return Regrets(distant_room_w, multiply_exactly(regrets, 1 << shifts) << _REGRET_SHIFT), site_regrets
+
+
+def are_bids_optimal(tolerances: Tolerances, regrets: Regrets) -> bool:
+    """Apply tests 1 and 2."""
+    distant_room_w = tolerances.congestion.sum_pool(regrets.distant_room_w)
+    return REGRET_DIVISOR * regrets.total <= tolerances.traded_value and bool(
+        (EXEMPT_ROOM_DIVISOR * distant_room_w <= tolerances.max_imbalance_w).all()
+    )
+
+
+def limit_imbalances(
+    tolerances: Tolerances, step_w: Int64Array, is_moving: Mask, site_count: int
+) -> Int64Array:
+    """Return each pool's limit in test 3. `step_w` has the sum of its steps.
+
+    An imbalance against which no site moves is evidence of a wrong price, however small it is.
+    """
+    max_change_w = multiply_by_total_steps(tolerances.scales // PRICE_CHANGE_DIVISOR, step_w)
+    moving_w = np.maximum(max_change_w, ROUNDING_W + site_count // 2)
+    limit_w = np.where(is_moving, moving_w, MIN_PERSISTENT_IMBALANCE_W + site_count // 2)
+    return np.minimum(limit_w, tolerances.max_imbalance_w)
+
+
+def compute_gap_percent(tolerances: Tolerances, regrets: Regrets, imbalance_w: Int64Array) -> int:
+    """Return the regrets plus the value of each pool's `imbalance_w`, in percent of the limit of test 2."""
+    imbalance_w = np.abs(tolerances.congestion.count_pool_once(imbalance_w))
+    gap = regrets.total + multiply_exactly(tolerances.scales, imbalance_w)
+    return 100 * REGRET_DIVISOR * gap // tolerances.traded_value
+
+
+def sum_closing_costs(
+    tolerances: Tolerances,
+    site_zones: Int64Array,
+    answers: Answers,
+    is_tested: Mask,
+    sites: Int64Array,
+    searched_w: Int64Array,
+) -> Int64Array:
+    """Return c by zone, in a unit of its own. `answers` are of `sites`, and `searched_w` of all sites."""
+    costs = np.zeros(tolerances.prices.shape, np.int64)
+    rows = site_zones, is_tested, answers.power_w, answers.gradient, sites
+    _sum_closing_costs(0, len(sites), *rows, searched_w, tolerances.prices, costs)
+    return costs
+
+
+def is_closing_cheap(tolerances: Tolerances, costs: Int64Array) -> bool:
+    """Apply test 4."""
+    total: int = sum(costs.ravel().tolist()) << _CLOSING_OFFSET_SHIFT + _CLOSING_PRODUCT_SHIFT
+    return CLOSING_COST_DIVISOR * total <= tolerances.traded_value
+
+
+def find_hidden_shortages(
+    tolerances: Tolerances, costs: Int64Array, imbalance_w: Int64Array, balance_tolerance_w: int
+) -> Mask:
+    """Return by zone where test 5 fails. `imbalance_w` has each pool's at the end of the search."""
+    costs_per_w = tolerances.congestion.sum_pool(costs) // np.abs(imbalance_w).clip(1)
+    limits = tolerances.scales // CLOSING_OFFSET_DIVISOR >> _CLOSING_OFFSET_SHIFT + _CLOSING_PRODUCT_SHIFT
+    return np.asarray((costs_per_w > limits) & (np.abs(imbalance_w) > balance_tolerance_w))
+
+
+def is_imbalance_negligible(
+    tolerances: Tolerances, imbalance_w: Int64Array, removable_w: Int64Array, site_count: int
+) -> bool:
+    """Apply test 6. `imbalance_w` is by pool of `tolerances`, and `removable_w` by pool of the last round.
+
+    The pools differ once a feeder has left its limit. Its premium then prices the capacity that it leaves.
+    """
+    rounding_w = MIN_PERSISTENT_IMBALANCE_W + site_count // 2
+    imbalance_w = tolerances.congestion.count_pool_once(imbalance_w)
+    # At a scarcity price, even the imbalance that no price would remove can be worth too much.
+    free_w = np.where(np.abs(tolerances.prices) > SCARCITY_PRICE, ROUNDING_W + site_count // 2, rounding_w)
+    value = multiply_exactly(tolerances.prices, imbalance_w - imbalance_w.clip(-free_w, free_w))
+    removal_value = MAX_REMOVAL_PRICE * (int(np.abs(removable_w).max()) - rounding_w)
+    return tolerances.traded_value >= max(
+        IMBALANCE_VALUE_DIVISOR * abs(value), REMOVAL_VALUE_DIVISOR * removal_value
+    )
+
+
+def find_wide_sites(width_w: Int64Array) -> Mask:
+    """`width_w` and the result are by site and market."""
+    return np.asarray((WIDE_SITE_DIVISOR * width_w >= width_w.sum(0)) & (width_w > 0))
+
+
+def may_held_sites_move_prices(
+    tolerances: Tolerances,
+    zones: Zones,
+    answers: Answers,
+    limits_w: Int64Array,
+    is_wide: Mask,
+    step_bits: StepBits,
+    total_step_w: Int64Array,
+    first_prices: Int64Array,
+) -> bool:
+    """Whether answers of held sites could change the prices. The arguments by site have only their rows.
+
+    That is so if a wide one fails test 1, or if the last bids' responses at `step_bits` would shift a price.
+    A site without a bid has `first_prices`, at which it chose its held row, as its marginal values.
+    `total_step_w` is by zone, and includes all sites.
+    """
+    has_bid, scales = answers.step_bits > 0, zones.spread(tolerances.scales)
+    offsets = zones.spread(tolerances.prices) + np.where(
+        has_bid, answers.gradient, -zones.spread(first_prices)
+    )
+    room_w = np.where(offsets > 0, limits_w[..., :1] + answers.power_w, limits_w[..., 1:] - answers.power_w)
+    distances = np.abs(offsets) - _compute_rounding(answers.step_bits) * has_bid
+    if (is_wide[..., None] & (room_w > 0) & (distances > scales // OFFSET_DIVISOR)).any():
+        return True
+    response_w = np.minimum(multiply_by_total_steps(distances, expand_steps(step_bits)), room_w).clip(0)
+    congestion = tolerances.congestion
+    max_response_w = multiply_by_total_steps(
+        tolerances.scales // HELD_SHIFT_DIVISOR, congestion.sum_pool(total_step_w)
+    )
+    return bool((congestion.sum_pool(zones.sum_rows(response_w * has_bid)) > max_response_w).any())
+
+
+def multiply_exactly(first: Int64Array, second: Int64Array) -> int:
+    product: int = sum(map(mul, first.ravel().tolist(), second.ravel().tolist()))
+    return product
+
+
+def _compute_rounding(step_bits: StepBits) -> Int64Array:
+    """Kernels call this for single values."""
+    rounding: Int64Array = (OFFSET_ROUNDING_W << PRICE_BITS + 1) >> np.int64(step_bits)  # type: ignore[assignment]
+    return rounding
+
+
+@kernel
+def _sum_regrets(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_tested: RowMask,
+    limits_w: Annotated[Int64Array, Input(np.int64, "row", MARKET_COUNT, 2)],
+    power_w: Rows,
+    gradient: Rows,
+    step_bits: StepRows,
+    prices: ZoneValues,
+    scales: ZoneValues,
+    max_offsets: ZoneValues,
+    shifts: ZoneValues,
+    distant_room_w: ZoneSums,
+    regrets: ZoneSums,
+    site_regrets: NewRowValues,
+) -> None:
+    for row in range(start, stop):
+        zone, site_regret = zones[row], 0
+        for market in range(MARKET_COUNT):
+            max_supply_w, max_draw_w = limits_w[row, market, 0], limits_w[row, market, 1]
+            for interval in range(HORIZON * (is_tested[row] & (step_bits[row, market, 0] > 0))):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                offset = gradient[index] + prices[zone_index]
+                room_w = max(max_supply_w + power_w[index] if offset > 0 else max_draw_w - power_w[index], 0)
+                distance = min(max(abs(offset) - _compute_rounding(step_bits[index]), 0), scales[zone_index])
+                regret = (distance >> shifts[zone_index]) * room_w >> _REGRET_SHIFT
+                distant_room_w[zone_index] += room_w * (distance > max_offsets[zone_index])
+                regrets[zone_index] += regret
+                site_regret += regret
+        site_regrets[row] = site_regret
+
+
+@kernel
+def _sum_closing_costs(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_tested: RowMask,
+    power_w: Rows,
+    gradient: Rows,
+    sites: Annotated[Int64Array, Indexes("row", "site")],
+    searched_w: Annotated[Int64Array, Input(np.int64, "site", *VECTOR_SHAPE)],
+    prices: ZoneValues,
+    costs: ZoneSums,
+) -> None:
+    for row in range(start, stop):
+        zone, site = zones[row], sites[row]
+        for market in range(MARKET_COUNT * is_tested[row]):
+            for interval in range(HORIZON):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                offset = clamp(gradient[index] + prices[zone_index], _MAX_CLOSING_OFFSET)
+                change_w = power_w[index] - searched_w[site, market, interval]
+                cost = (offset >> _CLOSING_OFFSET_SHIFT) * change_w >> _CLOSING_PRODUCT_SHIFT
+                costs[zone_index] += clamp(cost, _MAX_CLOSING_TERM)

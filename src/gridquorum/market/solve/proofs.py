@@ -1,0 +1,199 @@
+"""Applies the tests of `exchange/certificate.py` to a search: rules 1 and 3 of `search.py`.
+
+A round's work is linear in the asked sites. The standing answers are read only when they decide what happens
+next: when the asked ones pass, and after every AUDIT_PERIOD active rounds.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import Mask, clip_values
+from gridquorum.market.exchange import certificate
+from gridquorum.market.exchange.certificate import Regrets, Tolerances
+from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
+from gridquorum.market.exchange.weights import compute_steps
+from gridquorum.market.solve.price_reset import find_unsupported_prices
+from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, RoundInput, Search
+from gridquorum.protocol.units import Int64Array
+
+MAX_CLOSING_STEP_COUNT: Final = 24
+# After each so many active rounds of a search, a full one follows unless all answers pass tests 1 and 2.
+AUDIT_PERIOD: Final = 3
+
+
+def check_search(search: Search, observation: Observation) -> Search:
+    """Return `search` with this round's prices, and with a proof if its bids pass tests 1 to 3."""
+    evaluation = search.get_evaluation()
+    exchange, answers, standing = search.exchange, search.answers, search.standing
+    round_input, imbalance_w = evaluation.input, observation.accepted_imbalance_w
+    is_tested = answers.has_bid & ~observation.is_held
+    volume_w = exchange.zones.sum_magnitudes(answers.power_w) + (0 if standing is None else standing.volume_w)
+    prices = _compute_mean_prices(exchange, observation, is_tested)
+    tolerances = certificate.create_tolerances(
+        observation.congestion, prices, volume_w, search.balance_tolerance_w
+    )
+    regrets, site_regrets = certificate.sum_regrets(
+        tolerances, exchange.zones.site_zones, answers, search.limits_w[search.sites], is_tested
+    )
+    evaluation = replace(evaluation, site_regrets=site_regrets)
+    gap_percent = certificate.compute_gap_percent(tolerances, regrets, imbalance_w)
+    if search.phase == Phase.BALANCING:
+        # Shrinking steps make the marginal values swing, and the gap does not cover a site that is held.
+        has_stale_site = (answers.has_bid & observation.is_held & round_input.is_awaited[search.sites]).any()
+        if gap_percent > search.gap_percent or has_stale_site:
+            return replace(search, evaluation=evaluation)
+        return replace(search, prices=prices, gap_percent=gap_percent, evaluation=evaluation)
+    has_two_rounds, search = (
+        search.prices is not None,
+        replace(search, prices=prices, gap_percent=gap_percent),
+    )
+    is_optimal = certificate.are_bids_optimal(tolerances, regrets)
+    may_close = is_optimal and has_two_rounds and round_input.may_close and search.failing_signs is None
+    may_close = may_close and _is_nearly_balanced(search, tolerances, observation, is_tested)
+    if standing is not None:
+        is_audit_due = (round_input.round - standing.full_round) % AUDIT_PERIOD == 0
+        if is_audit_due or may_close:
+            is_optimal = is_optimal and _are_all_bids_optimal(search, round_input, tolerances, regrets)
+            evaluation = replace(evaluation, needs_full_round=evaluation.needs_full_round or not is_optimal)
+    if not (is_optimal and may_close):
+        return replace(search, evaluation=evaluation)
+    if search.slack_w is None and search.step_count <= LONG_STEP_COUNT and not round_input.is_past_deadline:
+        is_reset, slack_w = find_unsupported_prices(search, tolerances, volume_w, round_input)
+        if is_reset.any():
+            evaluation = replace(evaluation, is_reset=is_reset, needs_full_round=True)
+            return replace(search, slack_w=slack_w, evaluation=evaluation)
+    proof = _create_proof(replace(search, evaluation=evaluation), round_input, tolerances, observation)
+    return replace(search, proof=proof, evaluation=evaluation)
+
+
+def _compute_mean_prices(exchange: Exchange, observation: Observation, is_tested: Mask) -> Int64Array:
+    """A site's last answer stands in for a missing one, so omitting a bid cannot hide a disagreement."""
+    prices, congestion = exchange.requests.zone_prices, observation.congestion
+    step_bits = compute_steps(
+        exchange.width_w, exchange.weights.logarithms, exchange.step_scale, prices, exchange.zones
+    )
+    responses = sum_responses(exchange, observation.answers, prices, step_bits, is_tested)
+    prices = average_costs(
+        congestion, prices, responses.response_w, responses.step_w, observation.is_exhausted
+    )
+    return congestion.order_prices(clip_values(prices, exchange.max_price))
+
+
+def _is_nearly_balanced(
+    search: Search, tolerances: Tolerances, observation: Observation, is_tested: Mask
+) -> bool:
+    """Apply test 3. It covers two rounds, since one can be the turning point of a price that swings."""
+    exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
+    moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
+    is_moving = observation.congestion.sum_pool(moving_step_w) > 0
+    limit_w = certificate.limit_imbalances(tolerances, observation.free_step_w, is_moving, search.site_count)
+    previous_limit_w = np.where(is_moving, limit_w, tolerances.max_imbalance_w)
+    if ((np.abs(imbalance_w) > limit_w) | (np.abs(exchange.accepted_imbalance_w) > previous_limit_w)).any():
+        return False
+    if search.max_imbalance_w is None or (np.abs(imbalance_w) <= search.max_imbalance_w).all():
+        return True
+    # After a failed closing, a larger imbalance passes only if it needs no closing.
+    return not search.find_excesses().any() and certificate.is_imbalance_negligible(
+        tolerances, imbalance_w, imbalance_w, search.site_count
+    )
+
+
+def _are_all_bids_optimal(
+    search: Search, round_input: RoundInput, tolerances: Tolerances, asked_regrets: Regrets
+) -> bool:
+    if (standing := search.standing) is not None:
+        is_tested = standing.is_standing & ~round_input.is_held
+        site_zones = standing.exchange.zones.site_zones
+        regrets, _ = certificate.sum_regrets(
+            tolerances, site_zones, standing.answers, search.limits_w, is_tested
+        )
+        asked_regrets = asked_regrets.add(regrets)
+    return certificate.are_bids_optimal(tolerances, asked_regrets)
+
+
+def _find_tested_sites(search: Search, round_input: RoundInput) -> Mask:
+    has_bid = search.answers.has_bid
+    if (standing := search.standing) is not None:
+        has_bid = standing.answers.has_bid.copy()
+        has_bid[search.sites] = search.answers.has_bid
+    return has_bid & ~round_input.is_held
+
+
+def _create_proof(
+    search: Search, round_input: RoundInput, tolerances: Tolerances, observation: Observation
+) -> Proof:
+    exchange, power_w, is_tested = (
+        search.exchange,
+        search.answers.power_w,
+        _find_tested_sites(search, round_input),
+    )
+    width_w, total_step_w = exchange.width_w, exchange.total_step_w
+    if (standing := search.standing) is not None:
+        width_w, total_step_w = standing.exchange.width_w, total_step_w + standing.total_step_w
+        power_w = standing.answers.power_w.copy()
+        power_w[search.sites] = search.answers.power_w
+    # Every round asks a site without a recent answer.
+    rows = np.flatnonzero((round_input.is_awaited & ~is_tested)[search.sites])
+    sites = search.sites[rows]
+    is_complete = not rows.size or not certificate.may_held_sites_move_prices(
+        tolerances,
+        replace(exchange.zones, site_zones=exchange.zones.site_zones[rows]),
+        search.answers.select(rows),
+        search.limits_w[sites],
+        certificate.find_wide_sites(width_w[..., 0])[sites],
+        exchange.step_bits[rows],
+        total_step_w,
+        search.first_prices,
+    )
+    imbalances = observation.accepted_imbalance_w, observation.is_exhausted
+    return Proof(tolerances, search.step_count, power_w, is_tested, *imbalances, is_complete, search)
+
+
+def check_closing(search: Search, proof: Proof, observation: Observation) -> Search:
+    """Return `search` without its proof if that no longer holds."""
+    round_input = search.get_evaluation().input
+    is_new = _find_tested_sites(search, round_input) & ~proof.is_tested
+    is_discarded = proof.is_tested[search.sites] & ~search.answers.has_bid
+    if is_new.any() or is_discarded.any() or not round_input.may_close:
+        return replace(search, proof=None)
+    tolerances, tolerance_w = proof.tolerances, search.balance_tolerance_w
+    has_closed = is_closed(search, proof, observation)
+    rows = search.exchange.zones.site_zones, search.answers, proof.is_tested[search.sites], search.sites
+    costs = certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
+    if has_closed and (standing := search.standing) is not None:
+        # They may have moved in a full round of this closing.
+        is_tested = proof.is_tested & standing.is_standing
+        rows = standing.exchange.zones.site_zones, standing.answers, is_tested, np.arange(search.site_count)
+        costs += certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
+    is_hidden = certificate.find_hidden_shortages(tolerances, costs, proof.imbalance_w, tolerance_w)
+    has_failed = (
+        not certificate.is_closing_cheap(tolerances, costs)
+        or bool((observation.is_exhausted & ~proof.is_exhausted & (observation.free_step_w > 0)).any())
+        or search.failing_signs is not None
+        or (search.step_count - proof.step_count > MAX_CLOSING_STEP_COUNT and not has_closed)
+    )
+    if not (has_failed or is_hidden.any()):
+        return search
+    limit_w = tolerances.max_imbalance_w if search.max_imbalance_w is None else search.max_imbalance_w
+    limit_w = np.where(is_hidden, np.minimum(limit_w, tolerance_w), limit_w)
+    if has_failed:
+        limit_w = np.minimum(limit_w, np.abs(proof.imbalance_w).max() // 2)
+    evaluation = replace(search.get_evaluation(), resumed=proof.search)
+    return replace(search, proof=None, max_imbalance_w=limit_w, evaluation=evaluation)
+
+
+def is_closed(search: Search, proof: Proof, observation: Observation) -> bool:
+    """Whether the vectors balance within the feeders' limits, and pass test 6."""
+    if search.find_excesses().any():
+        return False
+    # The limits of an active round's zones are less what the standing sites draw.
+    congestion = replace(proof.tolerances.congestion, zones=search.exchange.zones)
+    imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, observation.target_w)
+    return certificate.is_imbalance_negligible(
+        proof.tolerances,
+        imbalance_w * ~proof.is_exhausted,
+        observation.accepted_imbalance_w,
+        search.site_count,
+    )
