@@ -16,7 +16,7 @@ a move of files (04317c39), the feeder tree (335d93af), and the split of `Accoun
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | Where does code go that needs several packages? | A package `transition/` of ten modules, none over 170 lines | One `transition.py` would have had about 900 lines. Leaving each stage in the package that it mostly concerns is how `members/` came to import `State`. |
-| What do limits and corrections read? | One record, `BalancingInput`, of nine fields | Passing the parts singly gave the projections six parameters each, which every caller repeated. |
+| What do limits and corrections read? | One record, `BalancingInput`, of nine fields | Passing the parts singly gave the projections five or six parameters each, which every caller repeated. |
 | Is balancing above settlement, or below it? | Neither. Balancing sees positions through the protocol `ScheduledInterval`, and tariffs moved to `core`. | Either order lets one rewrite reach into the other. |
 | Where do margins and verdicts go? | `balancing` and `membership` | I had planned `topology` and `core`. A margin is measured from meters, and a verdict needs the roster, so both would have imported upwards. |
 | What does the solve controller read? | Still the whole `State`, in five modules that the contract names | A narrow input would have had nearly every field, and the controller was about to be replaced. |
