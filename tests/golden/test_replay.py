@@ -8,7 +8,9 @@ from gridquorum import kernels
 from gridquorum.kernels import calls
 from tests.golden import ledgers, sources
 from tests.golden.mutations import Mutation, copy_package, parse_modules
-from tests.golden.recorder import SCENARIO_DIRECTORY, record_ledgers, run_python, run_scenarios
+from tests.golden.recorder import SCENARIO_DIRECTORY, list_seeds, record_ledgers, run_python, run_scenarios
+from tests.market_scenarios.district import District
+from tests.market_scenarios.sites import create_grid, create_load, create_site
 
 # By the name of a constant or function: the constant's new value or what the function returns at once, and
 # the scenario that must detect it.
@@ -30,6 +32,16 @@ def ledgers_path(tmp_path_factory):
     arguments = [SCENARIO_DIRECTORY, "-k", "test_dispatch or test_flexible_load_keeps_the_limit"]
     ledgers.write_ledgers(path, record_ledgers(arguments))
     return path
+
+
+def test_replay_reproduces_its_scenario():
+    """An input of a block that no ledger records could leave every replayed solve without bids."""
+    district = District(create_grid(500), create_site("works", create_load(300)))
+    district.run_until(20)
+    ledger = ledgers.create_ledger("", district.genesis, list_seeds(district.keys), district.blocks)
+    *_, last = ledgers.execute_ledger(ledger)
+    assert last.header.outcome.bills is not None and district.list_failures() == []
+    assert last.header.outcome == district.outcome
 
 
 def test_replay_is_independent_of_its_environment(ledgers_path, monkeypatch):
