@@ -14,5 +14,8 @@ again. Other repetitions are still ignored.
 0.2.0. The agent receives the same bytes in both cases, so no rule can get both right. The new end is the likelier case,
 since a repetition needs a snapshot of the broker while the end was queued.
 
+**Second fix:** An override may have an `id`, and an end that names one applies only to that override. A sender that uses
+identifiers has neither fault. Ends without one stay ambiguous, since nothing distinguishes them.
+
 **Test:** `tests/deployment/test_live_faults.py`, `test_overrides_that_a_restored_broker_has_queued`. Its case `repeated
-end` is expected to fail.
+end` uses identifiers.

@@ -260,13 +260,10 @@ def test_device_without_a_stored_definition_keeps_its_inputs_until_its_column_ar
     ("inputs", "queued_count", "expected_source"),
     [
         pytest.param([OVERRIDE_END, OVERRIDE], 1, "local", id="new end with a reused identifier"),
-        pytest.param(
-            [OVERRIDE_END, OVERRIDE],
-            1,
-            "override",
-            id="repeated end",
-            marks=pytest.mark.xfail(strict=True, reason="a repeated end cannot be told from a new one"),
-        ),
+        pytest.param([OVERRIDE_END | {"id": "a"}, OVERRIDE | {"id": "b"}], 1, "override", id="repeated end"),
+        ([OVERRIDE_END | {"id": "a"}, OVERRIDE], 1, "override"),
+        ([OVERRIDE | {"id": "a"}, OVERRIDE_END | {"id": "a"}], 1, "local"),
+        ([OVERRIDE | {"id": "a"}, OVERRIDE_END], 0, "local"),
         ([OVERRIDE_END, OVERRIDE], 2, "override"),
         ([OVERRIDE_END, OVERRIDE_END, OVERRIDE], 3, "override"),
         ([OVERRIDE_END, OVERRIDE, OVERRIDE_END], 2, "local"),

@@ -209,6 +209,9 @@ class Controller:
         index, record = self.find_device(source, override.device)
         location = f"{source}, device {override.device!r}"
         controls = device_inputs.check_override(location, self._site.devices[index], override, time_ms)
+        if (current := record.override) is not None and not override.replaces(current.id):
+            _logger.info("%s: ignored the end of `id` = %r, which is not in force", location, override.id)
+            return
         self._exceptions.record_exceptions(index, self.interval, time_ms)
         record.override = controls
         if record.override is None:

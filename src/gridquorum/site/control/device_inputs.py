@@ -4,6 +4,8 @@ import math
 from collections.abc import Sequence
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS
@@ -100,7 +102,7 @@ def check_override(location: str, device: Device, override: Override, time_ms: i
     if override.until is None or convert_to_ms(override.until) <= time_ms:
         raise InputError(f"{location}: `until` must be a time in the future")
     controls_kw = {name: override.controls_kw.get(name, 0.0) for name in names}
-    return TimedControls(controls_kw, convert_to_ms(override.until), time_ms)
+    return TimedControls(controls_kw, convert_to_ms(override.until), time_ms, override.id)
 
 
 def limit_override(device: Device, override: TimedControls) -> TimedControls:
@@ -109,7 +111,7 @@ def limit_override(device: Device, override: TimedControls) -> TimedControls:
     if total_kw <= max_kw:
         return override
     controls_kw = {name: kw * max_kw / total_kw for name, kw in override.controls_kw.items()}
-    return TimedControls(controls_kw, override.expiry_ms, override.start_ms)
+    return replace(override, controls_kw=controls_kw)
 
 
 def _get_rating_kw(device: Device) -> float:

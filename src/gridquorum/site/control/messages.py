@@ -1,11 +1,14 @@
 """What a site's devices report to the agent, and the set-points that they get."""
 
 from enum import StrEnum
+from typing import Annotated, Final
 
 import msgspec
 
 from gridquorum.config.times import Timestamp
 from gridquorum.site.specification import NonNegative, Number, PowerKw, Sessions
+
+MAX_OVERRIDE_ID_LENGTH: Final = 64
 
 
 class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,6 +34,12 @@ class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # None ends the device's override.
     controls_kw: dict[str, PowerKw] | None
     until: Timestamp | None = None
+    # Chosen by the sender. An end that has one applies only to the override with the same.
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_OVERRIDE_ID_LENGTH)] | None = None
+
+    def replaces(self, current_id: str | None) -> bool:
+        """Whether this message replaces or ends the override that has `current_id`."""
+        return self.controls_kw is not None or self.id in (None, current_id)
 
 
 class Source(StrEnum):

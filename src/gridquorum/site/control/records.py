@@ -65,6 +65,8 @@ class TimedControls(msgspec.Struct, frozen=True):
     controls_kw: dict[str, float]
     expiry_ms: int
     start_ms: int = 0
+    # An override's, if its sender has set one.
+    id: str | None = None
 
 
 class IssuedControls(msgspec.Struct, frozen=True):

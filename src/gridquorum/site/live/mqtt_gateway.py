@@ -50,7 +50,7 @@ class MqttGateway:
                 self._session.set_outputs(self._collect_outputs())
 
     def _accepts_duplicate_override(self, data: bytes) -> bool:
-        """All ends are equal and a restored broker reuses identifiers, so a duplicate end may be new.
+        """Ends without `id` are equal and a restored broker reuses identifiers, so a duplicate may be new.
 
         If the override that it ends is delivered again after it, both were repetitions.
         """
@@ -59,7 +59,8 @@ class MqttGateway:
         except InputError:
             return False
         if override.controls_kw is None:
-            if (current := self._site.get_override(override.device)) is not None:
+            current = self._site.get_override(override.device)
+            if current is not None and override.replaces(current.id):
                 self._ended_overrides[override.device] = current
             return True
         ended = self._ended_overrides.get(override.device)
