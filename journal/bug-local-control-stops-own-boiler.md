@@ -12,9 +12,9 @@ balances, but the suppliers of heat only [repeat their last rows](bug-local-cont
 **Fix:** Heat above the site's repeated row costs slightly more than its own dearest source. A site without a source is
 planned as before. Tracking the row was rejected, since that [sheds load](bug-heat-supplier-sheds-locally.md).
 
-**Still open:** Before a site's first row, a CHP with `ramp_kw` is left out; all other sources run. When it was included, it ran at 640 kW before the start, so the first
+**Second fix:** [Ordered penalties](local-control.md) replaced that surcharge, and ended an exception: before a site's first row, a CHP with `ramp_kw` was left out. When it was included, it ran at 640 kW before the start, so the first
 interval imported 1,142 kW instead of 1,672, and the load step of `tests/deployment/test_trial.py` no longer reached the contract.
 
-**Cost:** Such a site sheds a heat load that is worth less than its own heat, as 13 of 1,200 random sites did.
+**Cost of the first fix:** Such a site shed a heat load that is worth less than its own heat, as 13 of 1,200 random sites did.
 
-**Test:** `tests/site/test_local_heat.py`. Its case with only such a CHP is expected to fail.
+**Test:** `tests/site/test_local_heat.py`.

@@ -1,12 +1,12 @@
 """Under local control, a site takes heat that no supplier repeats only if its own sources lack it."""
 
+import numpy as np
 import pytest
 
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.units import HEAT, HORIZON
 from gridquorum.site import specification as spec
 from gridquorum.site.control.records import Commitment
-from tests.known_bugs import mark_known_bug
 from tests.site.builders import create_planner, create_steps, create_vector, set_outage
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.test_control import Site
@@ -39,15 +39,7 @@ def test_site_without_a_row_makes_its_own_heat(source, has_left):
     assert planner.list_controls(range(START, START + HORIZON))[0] == pytest.approx(200, abs=0.01)
 
 
-@pytest.mark.parametrize(
-    "sources",
-    [
-        [RAMPED_CHP, BOILER],
-        pytest.param(
-            [RAMPED_CHP], marks=mark_known_bug("before the first row, a CHP with a ramp stays idle")
-        ),
-    ],
-)
+@pytest.mark.parametrize("sources", [[RAMPED_CHP, BOILER], [RAMPED_CHP]])
 def test_site_with_a_ramped_chp_makes_its_own_heat_before_its_first_row(sources):
     assert get_heat_draw_kw(create_planner(LOAD, *sources), START) == pytest.approx(0, abs=0.01)
 
@@ -100,9 +92,37 @@ def test_supplier_without_a_source_pauses_its_zone_for_the_supply():
     assert get_heat_draw_kw(planner, START)[8:10] == pytest.approx(-60, abs=0.1)
 
 
-@mark_known_bug("a plan must refill the store, so discharging it saves no heat")
 def test_store_replaces_a_tripped_boiler_before_any_unsupplied_draw():
     planner = create_planner(LOAD, BOILER, spec.Storage("heat", 400, 100, 200, 0.95))
     planner.repeat_row = lambda _: create_vector()
     set_outage(planner, "generator", START, True)
     assert get_heat_draw_kw(planner, START)[0] == pytest.approx(100, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_goals_keep_their_order_whatever_the_costs(seed):
+    generator = np.random.default_rng(seed)
+    load_cost, fuel_cost, cycle_cost = 10 ** generator.uniform(-3, 0.5, 3)
+    source_kw, supply_kw, efficiency = generator.uniform((20, 0, 0.7), (280, 100, 1)).tolist()
+    planner = create_planner(
+        spec.CurtailableLoad("heat", 1.0, 200, 0.0, load_cost),
+        spec.Generator("heat", source_kw, fuel_cost),
+        spec.Storage("heat", 400, 300, 200, efficiency, cost_per_kwh=cycle_cost),
+    )
+    planner.repeat_row = lambda _: create_vector(heat=-1000 * supply_kw)
+    load_kw, output_kw, _ = planner.list_controls(range(START, START + HORIZON))
+    draw_kw, stored_kwh = get_heat_draw_kw(planner, START), planner.project_states(START + HORIZON)[2]
+    assert load_kw == pytest.approx(200, abs=0.01)
+    # The store covers a deficit until it is empty, and its final level stays if there is none.
+    deficit_kwh = 24 * (200 + supply_kw - source_kw)
+    assert (draw_kw + supply_kw).sum() / 4 == pytest.approx(max(deficit_kwh - 200 * efficiency, 0), abs=0.1)
+    assert stored_kwh == pytest.approx(np.clip(200 - deficit_kwh / efficiency, 0, 200), abs=0.1)
+    assert output_kw == pytest.approx(min(source_kw, 200 + supply_kw), abs=0.01)
+    if source_kw < 200:
+        assert draw_kw.min() >= -0.01 and draw_kw[0] == pytest.approx(0, abs=0.01)
+        assert np.diff(draw_kw).min() >= -0.01
+
+
+def test_heat_that_no_site_takes_is_dumped():
+    planner = create_planner(spec.Generator("heat", 300, 0.05, min_kw=100), spec.HeatDump(200, 0.01))
+    assert get_heat_draw_kw(planner, START) == pytest.approx(0, abs=0.01)

@@ -32,6 +32,17 @@ def test_local_control_keeps_the_connection_limits_if_a_repeated_supply_is_unrea
     assert_draw_within_connection(planner)
 
 
+@pytest.mark.parametrize("seed", [398, 2953])
+def test_local_control_keeps_its_constraints_if_the_penalties_are_ill_conditioned(seed):
+    generator = np.random.default_rng(seed)
+    planner = create_random_planner(generator)
+    supply_w = -planner.specification.heat.lower_w * (seed % 2 or 0.1)
+    heat_w = np.rint(generator.uniform(-1, 0.3, HORIZON) * supply_w)
+    plan = planner._build_problem(START, repeated_heat_kw=heat_w / 1000).find_self_schedule()
+    planner.adopt_plan(START, plan)
+    assert planner.compute_draw_w(START) == pytest.approx(plan.power_w, abs=1)
+
+
 @pytest.mark.parametrize("seed", [5527, 6777, 7143, 7163])
 def test_set_points_draw_the_power_of_the_nearest_plan_after_an_outage(seed):
     generator = np.random.default_rng(seed)

@@ -1,39 +1,54 @@
-"""The plan that a site follows while no schedule applies."""
+"""Local control: the site's ordinary problem, with penalties that rank its goals while no schedule applies.
 
-from collections.abc import Callable, Sequence
+Device limits are constraints. The goals follow in this order:
+
+1. Serve the site's own loads.
+2. Draw no heat beyond the repeated row, since no other site supplies it. Earlier intervals weigh more,
+   because a schedule or a repaired source may still cover the later ones.
+3. Repeat the row's supply of heat, on which other sites depend, and supply no more than that.
+4. Return each store to its final level.
+5. Minimize the devices' costs.
+
+Electricity is free, since the grid balances it.
+"""
+
+from collections.abc import Iterable
+from typing import Final
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, FloatArray, Int64Array
-from gridquorum.site.problem import W_PER_KW, LocalPlan, LocalProblem
-from gridquorum.site.specification import Chp, CurtailableLoad, Device, ThermalZone
+from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.devices.model import PlanContext
+from gridquorum.site.solver.program import Term
 
-# Its arguments are the `free_heat_kw` and the `fixed_controls_kw` of a `PlanContext`.
-ProblemBuilder = Callable[[FloatArray | None, dict[int, FloatArray]], LocalProblem]
-
-
-def plan_local_control(
-    build_problem: ProblemBuilder, devices: Sequence[Device], heat_w: Int64Array | None
-) -> LocalPlan:
-    """`heat_w` is the trade of heat that the site repeats, or None before its first row."""
-    if heat_w is None:
-        heat_w = np.zeros(HORIZON, np.int64)
-        # A running CHP would change the output from which the first row ramps.
-        mask = [isinstance(device, Chp) and device.ramp_kw is not None for device in devices]
-        fixed_controls_kw = _plan_devices(build_problem, mask, None)
-    else:
-        # A supply is tracked at any cost, so the loads that it could displace are planned first.
-        is_supplier = bool(heat_w.min() < 0)
-        mask = [is_supplier and isinstance(device, CurtailableLoad | ThermalZone) for device in devices]
-        fixed_controls_kw = _plan_devices(build_problem, mask, heat_w / W_PER_KW)
-    return build_problem(heat_w.clip(0) / W_PER_KW, fixed_controls_kw).find_self_schedule(heat_w)
+# Per kWh, in multiples of the site's highest marginal cost. Each ratio exceeds the factor by which a
+# store's losses or a heat pump's COP convert one goal's energy into the next one's.
+FINAL_LEVEL_PENALTY: Final = 4.0
+TRADE_PENALTY: Final = 16.0
+UNSUPPLIED_HEAT_PENALTIES: Final = np.linspace(96.0, 48.0, HORIZON)
+UNSERVED_LOAD_PENALTY: Final = 1024.0
+# In units of account per kWh. It outweighs the smoothing of a self-schedule.
+MIN_MARGINAL_COST: Final = 0.05
 
 
-def _plan_devices(
-    build_problem: ProblemBuilder, mask: Sequence[bool], free_heat_kw: FloatArray | None
-) -> dict[int, FloatArray]:
-    """Return by index the set-points of the devices in `mask`, in a self-schedule that tracks no supply."""
-    if not any(mask):
-        return {}
-    controls_kw = build_problem(free_heat_kw, {}).find_self_schedule().get_controls()
-    return {index: controls_kw[index] for index, is_selected in enumerate(mask) if is_selected}
+def add_penalties(
+    context: PlanContext, draw_terms: Iterable[Term], heat_exchange: int | None, heat_row_kw: FloatArray
+) -> None:
+    """`draw_terms` are those of all devices in both markets. `heat_exchange` is None if heat is fixed."""
+    builder = context.builder
+    scale = max(
+        [MIN_MARGINAL_COST * context.account_unit_value, *map(builder.compute_max_marginal_cost, draw_terms)]
+    )
+    for term in context.unserved_load_terms:
+        builder.add_cost(term, UNSERVED_LOAD_PENALTY * scale)
+    for term in context.final_deficit_terms:
+        builder.add_cost(term, FINAL_LEVEL_PENALTY * scale)
+    if heat_exchange is None:
+        return
+    supply_kw = (-heat_row_kw).clip(0)
+    repeated = builder.add_variable(-supply_kw, heat_row_kw)
+    shortfall = builder.add_variable(0.0, supply_kw, TRADE_PENALTY * scale)
+    surplus = builder.add_variable(0.0, np.inf, TRADE_PENALTY * scale)
+    unsupplied = builder.add_variable(0.0, np.inf, UNSUPPLIED_HEAT_PENALTIES * scale)
+    parts = [Term(variable, -1.0) for variable in (repeated, shortfall, unsupplied)]
+    builder.add_row([Term(heat_exchange, 1.0), Term(surplus, 1.0), *parts], 0.0)

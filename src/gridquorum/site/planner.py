@@ -14,14 +14,12 @@ from gridquorum.protocol.units import (
     HORIZON,
     MARKET_COUNT,
     PRICE_SCALE,
-    VECTOR_SHAPE,
     FloatArray,
     Int64Array,
 )
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
-from gridquorum.site.local_control import plan_local_control
 from gridquorum.site.problem import (
     FALLBACK_STEP_PER_WIDTH,
     W_PER_KW,
@@ -286,13 +284,12 @@ class SitePlanner:
         margins_w: Int64Array | None = None,
         remainder: Remainder | None = None,
         is_ramp_relaxed: bool = False,
-        free_heat_kw: FloatArray | None = None,
-        fixed_controls_kw: dict[int, FloatArray] | None = None,
+        repeated_heat_kw: FloatArray | None = None,
     ) -> LocalProblem:
         context = PlanContext(
             self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
         )
-        context.free_heat_kw, context.fixed_controls_kw = free_heat_kw, fixed_controls_kw or {}
+        context.repeated_heat_kw = repeated_heat_kw
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
@@ -344,14 +341,9 @@ class SitePlanner:
 
     def _plan_local_control(self, first_interval: int) -> LocalPlan:
         """Old prices would repeat a past shortage. Heat has no other source, so its trade goes on."""
-        power_w = np.zeros(VECTOR_SHAPE, np.int64) if self.has_left else self.repeat_row(first_interval)
-        return plan_local_control(
-            lambda free_kw, fixed_kw: self._build_problem(
-                first_interval, free_heat_kw=free_kw, fixed_controls_kw=fixed_kw
-            ),
-            self.specification.devices,
-            None if power_w is None else power_w[HEAT],
-        )
+        power_w = None if self.has_left else self.repeat_row(first_interval)
+        heat_kw = np.zeros(HORIZON) if power_w is None else power_w[HEAT] / W_PER_KW
+        return self._build_problem(first_interval, repeated_heat_kw=heat_kw).find_self_schedule()
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction

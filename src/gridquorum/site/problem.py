@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -22,7 +23,7 @@ from gridquorum.protocol.units import (
     Int64Array,
 )
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
-from gridquorum.site.local_heat import add_excess_heat_cost
+from gridquorum.site.local_control import add_penalties
 from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
@@ -35,7 +36,8 @@ W_PER_KW = 1000.0
 CONNECTION_PENALTY = 1e5
 TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
 MIN_TRACKING_STEPS_W = (TRACKING_STEP_W, 10.0, 1e3, 1e5)  # By attempt.
-SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
+# By attempt. In the first, costs above 0.001 per kWh outweigh the smoothing.
+SELF_SCHEDULE_STEPS_PER_WIDTH = (1024.0, 32.0, 1.0)
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
 # By default, repaying excess draw may raise the price by this share of the import price.
 DEMAND_RESPONSE_COST_PER_TARIFF = 0.6
@@ -151,13 +153,8 @@ class LocalProblem:
                 self.warnings.append(_describe_relaxation(description))
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
-        if context.free_heat_kw is not None and HEAT in exchanges:
-            available = (
-                item.model.device
-                for index, item in enumerate(devices)
-                if item.outage_length < HORIZON and index not in context.fixed_controls_kw
-            )
-            add_excess_heat_cost(context, available, exchanges[HEAT], context.free_heat_kw)
+        if context.repeated_heat_kw is not None:
+            add_penalties(context, chain(*terms), exchanges.get(HEAT), context.repeated_heat_kw)
         for warning in self.warnings:
             _logger.warning("site %s: %s", self._site_id, warning)
 
@@ -207,34 +204,30 @@ class LocalProblem:
 
     def find_nearest_plan(self, power_w: Int64Array) -> LocalPlan:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
-        return self._track_reference(power_w, np.full(power_w.shape, TRACKING_STEP_W))
+        return self._solve_until_feasible(
+            power_w, [np.full(power_w.shape, item) for item in MIN_TRACKING_STEPS_W]
+        )
 
-    def find_self_schedule(self, heat_w: Int64Array | None = None) -> LocalPlan:
-        """Return a smooth plan that serves the site's own loads and earns nothing from the markets.
-
-        Where `heat_w` is negative, the plan also supplies that heat.
-        """
-        reference_w = np.zeros((MARKET_COUNT, HORIZON), dtype=np.int64)
-        if heat_w is not None:
-            reference_w[HEAT] = heat_w.clip(max=0)
-        smooth_step_w = np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH
-        step_w = np.where(reference_w < 0, TRACKING_STEP_W, smooth_step_w)
-        return self._track_reference(reference_w, step_w, may_earn=False)
+    def find_self_schedule(self) -> LocalPlan:
+        """Return a smooth plan that serves the site's own loads and earns nothing from the markets."""
+        width_w = np.tile(np.maximum(self.width_w, 1.0), HORIZON)
+        steps_w = [width_w * factor for factor in SELF_SCHEDULE_STEPS_PER_WIDTH]
+        return self._solve_until_feasible(np.zeros(width_w.shape, np.int64), steps_w, may_earn=False)
 
     def compute_cost(self, values: FloatArray) -> float:
         objective = float((self._program.cost + self._program.curvature * values / 2) @ values)
         return INTERVAL_HOURS * (objective * self._unit_value + self._constant_cost)
 
-    def _track_reference(
-        self, reference_w: Int64Array, step_w: FloatArray, may_earn: bool = True
+    def _solve_until_feasible(
+        self, reference_w: Int64Array, steps_w: Sequence[FloatArray], may_earn: bool = True
     ) -> LocalPlan:
-        """A small step to an unreachable reference is ill-conditioned, so a failure raises the step."""
-        for min_step_w in MIN_TRACKING_STEPS_W[:-1]:
+        """An extreme step can be ill-conditioned, so a failure leads to the next of `steps_w`."""
+        for step_w in steps_w[:-1]:
             with suppress(ArithmeticError):
-                plan = self._solve_proximal(reference_w, step_w.clip(min_step_w), None, may_earn)
+                plan = self._solve_proximal(reference_w, step_w, None, may_earn)
                 if self._solver is None or not self._solver.has_failed:
                     return plan
-        return self._solve_proximal(reference_w, step_w.clip(MIN_TRACKING_STEPS_W[-1]), None, may_earn)
+        return self._solve_proximal(reference_w, steps_w[-1], None, may_earn)
 
     def _solve_proximal(
         self,
@@ -268,14 +261,13 @@ class LocalProblem:
         fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
-        for device_index, device in enumerate(devices):
+        for device in devices:
             model, state, outage_length, context.controls_kw = device
             if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
             context.outage_length = outage_length
-            kept_kw = context.fixed_controls_kw.get(device_index)
-            controls = model.add_controls(context, state) if kept_kw is None else list(kept_kw)
+            controls = model.add_controls(context, state)
             if outage_length:
                 controls = [context.builder.zero_first_values(item, outage_length) for item in controls]
             if (fraction := _get_fraction(device, context.first_fraction)) < 1:

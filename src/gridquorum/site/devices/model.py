@@ -55,10 +55,11 @@ class PlanContext:
     ramp_excesses_kw: FloatArray | None = None
     # By market: each generator's share of that amount.
     ramp_excess_terms: dict[int, list[Term]] = field(default_factory=dict)
-    # Under local control: by interval, the site's repeated row of heat, above which no other site supplies.
-    free_heat_kw: FloatArray | None = None
-    # By device index: set-points that the plan must keep, by control and interval.
-    fixed_controls_kw: dict[int, FloatArray] = field(default_factory=dict)
+    # Under local control: by interval, the row of heat that the site repeats. None in any other plan.
+    repeated_heat_kw: FloatArray | None = None
+    # For local control's penalties. Up to a constant, each term is energy that a load or a store lacks.
+    unserved_load_terms: list[Term] = field(default_factory=list)
+    final_deficit_terms: list[Term] = field(default_factory=list)
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.

@@ -7,6 +7,7 @@ import numpy as np
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS, FloatArray
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.solver.program import Term
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, HeatDump, HeatPump, Pv
 
 
@@ -32,7 +33,9 @@ class CurtailableLoadModel(DeviceModel[CurtailableLoad]):
         )
         context.constant_cost += float((linear_cost + quadratic_cost * demand_kw) @ demand_kw)
         cost = -linear_cost - 2 * quadratic_cost * demand_kw
-        return [context.builder.add_variable(lower_kw, demand_kw, cost, 2 * quadratic_cost)]
+        served = context.builder.add_variable(lower_kw, demand_kw, cost, 2 * quadratic_cost)
+        context.unserved_load_terms.append(Term(served, -1.0))
+        return [served]
 
 
 class PvModel(DeviceModel[Pv]):

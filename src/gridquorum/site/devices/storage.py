@@ -56,15 +56,20 @@ class StorageModel(DeviceModel[Storage]):
 
         lowest_kwh = self._compute_lowest_levels(context, kept_kwh)
         energy = builder.add_variable(lowest_kwh / INTERVAL_HOURS, store.capacity_kwh / INTERVAL_HOURS)
-        builder.add_row(
-            [
-                Term(energy, 1.0),
-                Term(energy, -self._retention, lag=1),
-                Term(charge, -self._charge_gain),
-                Term(discharge, -self._discharge_gain),
-            ],
-            create_first_interval_values(kept_kwh / INTERVAL_HOURS),
-        )
+        terms = [
+            Term(energy, 1.0),
+            Term(energy, -self._retention, lag=1),
+            Term(charge, -self._charge_gain),
+            Term(discharge, -self._discharge_gain),
+        ]
+        max_deficit_kwh = np.zeros(HORIZON)
+        if context.repeated_heat_kw is not None:
+            # The last level counts `deficit` as stored, so the final level is a goal and not a limit.
+            max_deficit_kwh = (lowest_kwh - store.min_kwh).clip(0)
+            deficit = builder.add_variable(0.0, max_deficit_kwh / INTERVAL_HOURS)
+            terms.append(Term(deficit, -1.0))
+            context.final_deficit_terms.append(Term(deficit, 1.0))
+        builder.add_row(terms, create_first_interval_values(kept_kwh / INTERVAL_HOURS))
         # Only its losses may take the store below `min_kwh`, since its set-points never do.
         idle_kwh = np.minimum(kept_kwh * self._retention ** np.arange(HORIZON), store.min_kwh)
         builder.bound_relaxations.append(
@@ -72,7 +77,7 @@ class StorageModel(DeviceModel[Storage]):
                 "the storage's `min_kwh` or final level" if store.min_kwh else "the storage's final level",
                 energy,
                 -1,
-                (lowest_kwh - idle_kwh).clip(0) / INTERVAL_HOURS,
+                (lowest_kwh - max_deficit_kwh - idle_kwh).clip(0) / INTERVAL_HOURS,
                 ENERGY_SHORTFALL_PENALTY / HORIZON,
             )
         )

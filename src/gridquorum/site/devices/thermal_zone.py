@@ -54,6 +54,9 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         right_side = zone.conductance_kw_per_k * (context.get_series(zone.ambient_c) - start_c)
         right_side[0] *= context.first_fraction
         builder.add_row(terms, right_side)
+        if zone.gain and zone.violation_cost:
+            # Only the side that the zone's power relieves is a lack of energy.
+            context.unserved_load_terms.append(Term(above if zone.gain < 0 else below, 1 / abs(zone.gain)))
         if self._has_hard_limit and zone.gain:
             # The zone may lack power, but its own power never drives it past a limit.
             excess, penalty = above if zone.gain < 0 else below, HARD_LIMIT_PENALTY / abs(zone.gain)

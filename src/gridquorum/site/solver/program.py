@@ -102,6 +102,17 @@ class ProgramBuilder:
         self._variables.append((lower, upper, cost, curvature))
         return len(self._variables) - 1
 
+    def add_cost(self, term: Term, cost: float) -> None:
+        """Add `cost` times `term` to the objective."""
+        lower, upper, old_cost, curvature = self._variables[term.variable]
+        self._variables[term.variable] = (lower, upper, old_cost + cost * term.coefficient, curvature)
+
+    def compute_max_marginal_cost(self, term: Term) -> float:
+        """Return the highest cost of raising the variable of `term`, per unit of `term`'s magnitude."""
+        _, upper, cost, curvature = self._variables[term.variable]
+        marginal_cost = cost + curvature * np.where(curvature, upper, 0.0)
+        return float(np.max(marginal_cost / np.where(term.coefficient, np.abs(term.coefficient), np.inf)))
+
     def zero_first_values(self, control: int | FloatArray, count: int) -> int | FloatArray:
         """Return a variable, or fixed values, that is 0 in the first `count` intervals."""
         is_zero = np.arange(HORIZON) < count
