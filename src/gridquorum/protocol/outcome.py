@@ -352,6 +352,15 @@ class ScheduleSummary(Record, frozen=True):
         return {feeder: _add_vectors(self.prices, premiums) for feeder, premiums in self.premiums}
 
 
+class RestPower(Record, frozen=True):
+    """What a corrected row asks of a site, so that an agent needs no state of its own to follow it."""
+
+    start_ms: Counter
+    # By market: the draw of the set-points from `start_ms` on. It is the row before the interval's first
+    # correction plus each correction's change, without the deviations that the row's mean includes.
+    power_w: tuple[int, int]
+
+
 class ScheduleRow(Record, frozen=True):
     site: Index
     first_interval: Counter
@@ -363,6 +372,8 @@ class ScheduleRow(Record, frozen=True):
     # Where the site bid all the draw or supply that its request allowed, and may have more. Each is
     # market * HORIZON + the column.
     cut_cells: IndexSet = ()
+    # Only in a correction, from rules version 4 on.
+    rest: RestPower | None = None
 
     @property
     def is_held(self) -> bool:

@@ -15,7 +15,7 @@ from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RequestId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
@@ -30,8 +30,9 @@ from gridquorum.protocol.units import (
 )
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.commitments import create_commitment
 from gridquorum.site.control.controller import Controller
-from gridquorum.site.control.records import Commitment, CorrectionBid
+from gridquorum.site.control.records import CorrectionBid
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
@@ -49,25 +50,6 @@ MAX_HELD_REQUEST_COUNT_PER_INTERVAL: Final = 3
 HELD_REQUEST_SPACING_MS: Final = 5000
 
 _logger: Final = logging.getLogger(__name__)
-
-
-def create_commitment(
-    schedule: ScheduleReference, row: ScheduleRow, plan: LocalPlan | None, bid: CorrectionBid | None
-) -> Commitment:
-    """`schedule` must bind. `plan` is the one behind the site's bid, if the site has it."""
-    binding_interval, rest_power_w = schedule.binding_interval or row.first_interval, None
-    if binding_interval == schedule.corrected_interval:
-        if plan is not None:
-            rest_power_w = tuple(plan.problem.compute_rest_power_w(plan.power_w).tolist())
-        elif bid is not None and bid.solve == schedule.solve and not row.is_held:
-            mean_w = decode_power_vector(row.power_w)[:, binding_interval - row.first_interval]
-            rest_power_w = bid.compute_rest_power_w(mean_w)
-        else:
-            # A held site's mean stands for its set-points in force.
-            binding_interval += 1
-    return Commitment(
-        schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w, rest_power_w
-    )
 
 
 class AgentCore:
@@ -253,7 +235,7 @@ class AgentCore:
             # `revise_tariff` has no plan to declare, so a new solve must replace the terms of the first bid.
             self.controller.record.needs_solve = True
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            commitment = create_commitment(schedule, row, plan, self.controller.record.correction_bid)
+            commitment = create_commitment(schedule, row, plan, self.controller)
             self.controller.adopt_commitment(commitment, plan)
         power_w, prices = decode_power_vector(row.power_w), None if plan is None else plan.prices
         if outcome.open_solve is None:

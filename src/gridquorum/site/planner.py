@@ -35,6 +35,8 @@ from gridquorum.site.timeline import DeviceTimeline
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long past intervals stay accessible.
+# A shorter part of an interval would magnify the rounding of its mean.
+MIN_PLANNED_FRACTION = 0.02
 
 
 class _PricedRow(NamedTuple):
@@ -163,14 +165,28 @@ class SitePlanner:
         if plan.prices is not None:
             self.record_prices(first_interval, plan.power_w, plan.prices)
 
-    def adopt_row(self, first_interval: int, power_w: Int64Array) -> LocalPlan:
-        """Adopt and return the feasible plan nearest to a published row."""
-        plan = self._build_problem(first_interval).find_nearest_plan(power_w)
+    def adopt_row(
+        self, first_interval: int, power_w: Int64Array, row_length: int = HORIZON, fraction: float = 1.0
+    ) -> LocalPlan:
+        """Adopt and return a plan that follows the first `row_length` values of `power_w` as far as it can.
+
+        The first value is the power in the last `fraction` of its interval.
+        """
+        # A grid's set-point is the mean of the whole interval, so it cannot balance a part of one.
+        fraction = 1.0 if self.has_grid else max(fraction, MIN_PLANNED_FRACTION)
+        plan = self._build_problem(first_interval, fraction=fraction).follow_power(power_w, row_length)
         self.adopt_plan(first_interval, plan)
         return plan
 
-    def follow_row(self, first_interval: int, power_w: Int64Array, plan: LocalPlan | None) -> None:
-        """`plan` is behind the site's bid. Where the row is another, the nearest plan to it applies."""
+    def follow_row(
+        self,
+        first_interval: int,
+        power_w: Int64Array,
+        plan: LocalPlan | None,
+        row_length: int = HORIZON,
+        fraction: float = 1.0,
+    ) -> None:
+        """`plan` is behind the site's bid. Where the row is another, `adopt_row` applies."""
         if (
             plan is None
             or plan.problem.first_interval != first_interval
@@ -179,15 +195,15 @@ class SitePlanner:
             plan = None
         self.bid_problem = None if plan is None else plan.problem
         if plan is None:
-            self.adopt_row(first_interval, power_w)
+            self.adopt_row(first_interval, power_w, row_length, fraction)
         elif (remainder := plan.problem.remainder) is not None:
             self.adopt_plan(first_interval, plan)
             if remainder.later_terms is not None:
-                self.adopt_row(first_interval + 1, rotate_profile(power_w, 1))
+                self.adopt_row(first_interval + 1, rotate_profile(power_w, 1), max(row_length - 1, 1))
         elif np.array_equal(plan.power_w, power_w):
             self.adopt_plan(first_interval, plan)
         else:
-            self.adopt_row(first_interval, power_w)
+            self.adopt_row(first_interval, power_w, row_length, fraction)
 
     def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
         """Base later fallbacks on a published row and its prices."""
@@ -285,16 +301,20 @@ class SitePlanner:
         remainder: Remainder | None = None,
         is_ramp_relaxed: bool = False,
         repeated_heat_kw: FloatArray | None = None,
+        fraction: float = 1.0,
     ) -> LocalProblem:
         context = PlanContext(
             self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
         )
-        context.repeated_heat_kw = repeated_heat_kw
+        context.repeated_heat_kw, context.first_fraction = repeated_heat_kw, fraction
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
             context.grid_margins_kw = margins_w / W_PER_KW
-        devices = self._list_devices(first_interval, None if remainder is None else remainder.fraction)
+        if remainder is None:
+            devices = self._list_devices(first_interval, fraction)
+        else:
+            devices = self._list_corrected_devices(first_interval, remainder.fraction)
         problem = LocalProblem(
             self.specification, context, devices, rescheduling, trading_limits_w, remainder
         )
@@ -302,23 +322,38 @@ class SitePlanner:
             problem.start_from(self._last_plan)
         return problem
 
-    def _list_devices(self, interval: int, fraction: float | None = None) -> list[DeviceInput]:
-        """Return the inputs of a plan from `interval` on. A correction plans the last `fraction` of that."""
+    def _list_devices(self, interval: int, fraction: float = 1.0) -> list[DeviceInput]:
+        """Return the inputs of a plan that begins with the last `fraction` of `interval`."""
         interval = self._limit_interval(interval)
         devices = [
             DeviceInput(timeline.model, state, timeline.get_outage_length(interval))
             for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
-        if fraction is not None:
-            self.cover_intervals(interval + 1)
-            for index, timeline in enumerate(self.timelines):
-                state = timeline.project_within(self.forecast, interval, 1 - fraction)
-                device = devices[index]._replace(
-                    state=devices[index].state if state is None else state,
-                    controls_kw=timeline.get_controls(self.forecast, interval),
-                )
-                devices[index] = self.apply_exceptions(index, device, interval, 1 - fraction)
-        return devices
+        return devices if fraction == 1 else self._advance_devices(devices, interval, fraction)
+
+    def _advance_devices(
+        self, devices: list[DeviceInput], interval: int, fraction: float
+    ) -> list[DeviceInput]:
+        self.cover_intervals(interval + 1)
+        states = (item.project_within(self.forecast, interval, 1 - fraction) for item in self.timelines)
+        return [
+            device if state is None else device._replace(state=state)
+            for device, state in zip(devices, states, strict=True)
+        ]
+
+    def _list_corrected_devices(self, interval: int, fraction: float) -> list[DeviceInput]:
+        """A correction also starts from the set-points in force."""
+        interval = self._limit_interval(interval)
+        devices = self._advance_devices(self._list_devices(interval), interval, fraction)
+        return [
+            self.apply_exceptions(
+                index,
+                device._replace(controls_kw=timeline.get_controls(self.forecast, interval)),
+                interval,
+                1 - fraction,
+            )
+            for index, (device, timeline) in enumerate(zip(devices, self.timelines, strict=True))
+        ]
 
     def _limit_interval(self, interval: int) -> int:
         """A ledger that is ahead of the site's clock can ask for a plan any number of days later."""
@@ -347,12 +382,13 @@ class SitePlanner:
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction
+        list_devices = self._list_devices if plan.problem.remainder is None else self._list_corrected_devices
         # A measurement or an outage may have come since the problem was built.
         for timeline, controls_kw, frozen, current in zip(
             self.timelines,
             plan.get_controls(),
             plan.problem.devices,
-            self._list_devices(first_interval, None if plan.problem.remainder is None else fraction),
+            list_devices(first_interval, fraction),
             strict=True,
         ):
             # The set-points so far are about to be replaced, so their effect is recorded.

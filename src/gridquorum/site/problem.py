@@ -4,6 +4,7 @@ import logging
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from enum import Enum, auto
 from functools import partial
 from itertools import chain
 from typing import NamedTuple
@@ -34,8 +35,12 @@ _logger = logging.getLogger(__name__)
 W_PER_KW = 1000.0
 # A device's energy requirement, or a whole day past a hard limit, gives way before the connection limit does.
 CONNECTION_PENALTY = 1e5
-TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
-MIN_TRACKING_STEPS_W = (TRACKING_STEP_W, 10.0, 1e3, 1e5)  # By attempt.
+# By attempt. In the first, a marginal cost of 5 per kWh moves the result by less than its rounding.
+TRACKING_STEPS_W = (0.1, 10.0, 1e3, 1e5)
+MAX_TRACKING_ERROR_W = 2
+# For a row that is out of reach: by interval, and past the row's end, where the plan only repeats it.
+PROJECTION_STEPS_W = np.linspace(1e2, 1e6, HORIZON)
+UNBOUND_STEP_W = 1e9
 # By attempt. In the first, costs above 0.001 per kWh outweigh the smoothing.
 SELF_SCHEDULE_STEPS_PER_WIDTH = (1024.0, 32.0, 1.0)
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
@@ -46,6 +51,14 @@ RESCHEDULING_COST_PER_TARIFF = 0.15
 # In units of account. A lower tariff counts as this, or the grid would take every shift at no cost.
 MIN_RESCHEDULING_TARIFF = 0.05
 _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
+
+
+class Costs(Enum):
+    """Which of the devices' costs a step minimizes."""
+
+    ALL = auto()
+    WITHOUT_TARIFFS = auto()
+    NONE = auto()
 
 
 class DeviceInput(NamedTuple):
@@ -115,7 +128,9 @@ class LocalProblem:
     ) -> None:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.specification, self.first_interval = specification, context.first_interval
-        self.first_fraction = context.first_fraction = 1.0 if remainder is None else remainder.fraction
+        if remainder is not None:
+            context.first_fraction = remainder.fraction
+        self.first_fraction = context.first_fraction
         self.devices, self.remainder, self.forecast = devices, remainder, context.forecast
         # In a correction, by market: the part of the first mean that no set-point can still change.
         self.uncontrolled_kw = np.zeros(MARKET_COUNT)
@@ -204,44 +219,61 @@ class LocalProblem:
 
     def find_nearest_plan(self, power_w: Int64Array) -> LocalPlan:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
-        return self._solve_until_feasible(
-            power_w, [np.full(power_w.shape, item) for item in MIN_TRACKING_STEPS_W]
-        )
+        steps_w = [np.full(power_w.shape, item) for item in TRACKING_STEPS_W]
+        return self._solve_until_feasible(power_w, steps_w, Costs.ALL)
+
+    def follow_power(self, power_w: Int64Array, row_length: int) -> LocalPlan:
+        """Return the cheapest plan that draws `power_w`, of which only the first `row_length` values bind.
+
+        What the devices cannot follow moves to later intervals, which the next solve plans again.
+        """
+        reference_w = np.rint(power_w * create_durations(self.first_fraction)).astype(np.int64)
+        plan = self.find_nearest_plan(reference_w)
+        if np.abs(plan.power_w - reference_w)[:, :row_length].max() <= MAX_TRACKING_ERROR_W:
+            return plan
+        # An error is divided among the intervals in proportion to their steps.
+        step_w = np.tile(PROJECTION_STEPS_W, (MARKET_COUNT, 1))
+        step_w[:, row_length:] = UNBOUND_STEP_W
+        uniform_step_w = np.full(step_w.shape, PROJECTION_STEPS_W[-1])
+        projection = self._solve_until_feasible(reference_w, [step_w, uniform_step_w], Costs.NONE)
+        return self.find_nearest_plan(projection.power_w)
 
     def find_self_schedule(self) -> LocalPlan:
         """Return a smooth plan that serves the site's own loads and earns nothing from the markets."""
         width_w = np.tile(np.maximum(self.width_w, 1.0), HORIZON)
         steps_w = [width_w * factor for factor in SELF_SCHEDULE_STEPS_PER_WIDTH]
-        return self._solve_until_feasible(np.zeros(width_w.shape, np.int64), steps_w, may_earn=False)
+        return self._solve_until_feasible(np.zeros(width_w.shape, np.int64), steps_w, Costs.WITHOUT_TARIFFS)
 
     def compute_cost(self, values: FloatArray) -> float:
         objective = float((self._program.cost + self._program.curvature * values / 2) @ values)
         return INTERVAL_HOURS * (objective * self._unit_value + self._constant_cost)
 
     def _solve_until_feasible(
-        self, reference_w: Int64Array, steps_w: Sequence[FloatArray], may_earn: bool = True
+        self, reference_w: Int64Array, steps_w: Sequence[FloatArray], costs: Costs
     ) -> LocalPlan:
         """An extreme step can be ill-conditioned, so a failure leads to the next of `steps_w`."""
         for step_w in steps_w[:-1]:
             with suppress(ArithmeticError):
-                plan = self._solve_proximal(reference_w, step_w, None, may_earn)
+                plan = self._solve_proximal(reference_w, step_w, None, costs)
                 if self._solver is None or not self._solver.has_failed:
                     return plan
-        return self._solve_proximal(reference_w, steps_w[-1], None, may_earn)
+        return self._solve_proximal(reference_w, steps_w[-1], None, costs)
 
     def _solve_proximal(
         self,
         reference_w: Int64Array,
         step_w: Int64Array | FloatArray,
         prices: Int64Array | None,
-        may_earn: bool = True,
+        costs: Costs = Costs.ALL,
     ) -> LocalPlan:
         power_w = self._fixed_power_w.copy()
         if self._solver is None:
             return LocalPlan(power_w, prices, self, None)
         markets, exchanges = self._markets, self._exchanges
         cost, curvature = self._program.cost.copy(), self._program.curvature.copy()
-        if not may_earn:
+        if costs is Costs.NONE:
+            cost[:] = curvature[:] = 0.0
+        elif costs is Costs.WITHOUT_TARIFFS:
             for variable in self._grid_variables:
                 cost[variable * HORIZON : (variable + 1) * HORIZON] = 0.0
         inverse_step = 1.0 / step_w[markets].ravel()

@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from msgspec import field
 
 from gridquorum.market.balancing.drift_trigger import SiteArray
 from gridquorum.market.core.arithmetic import ZERO_PAIR
@@ -33,6 +34,8 @@ class CorrectedRows(Record, frozen=True):
     changes: tuple[SetPointChange, ...] = ()
     # By market: what they, and any earlier ones, have added to that interval's shift.
     added_shift_w: tuple[int, ...] = ZERO_PAIR
+    # For the current interval, if it is corrected: the draw of each site's latest set-points.
+    set_points_w: dict[int, SiteArray] = field(default_factory=dict)
 
     @property
     def time_ms(self) -> int:
@@ -40,17 +43,27 @@ class CorrectedRows(Record, frozen=True):
         return self.changes[-1].time_ms if self.changes else 0
 
     def add_correction(
-        self, interval: int, offsets_w: Int64Array, change: SetPointChange, added_shift_w: Int64Array
+        self,
+        interval: int,
+        offsets_w: Int64Array,
+        change: SetPointChange,
+        added_shift_w: Int64Array,
+        set_points_w: Int64Array,
     ) -> "CorrectedRows":
         return CorrectedRows(
             self.offsets_w | {interval: offsets_w},
             (*self.changes, change)[-MAX_CHANGE_COUNT:],
             tuple((added_shift_w + self.added_shift_w).tolist()),
+            {interval: set_points_w},
         )
 
     def get_rest_power_w(self, interval: int, row_w: Int64Array) -> Int64Array:
         """Return the power that is due in the rest of `interval`, whose rows are `row_w`."""
         return row_w - self.offsets_w.get(interval, 0)
+
+    def get_set_points_w(self, interval: int, row_w: Int64Array) -> Int64Array:
+        """Like `get_rest_power_w`, but without the deviations that corrections have traded."""
+        return self.set_points_w.get(interval, self.get_rest_power_w(interval, row_w))
 
     def compute_offsets_qwh(
         self, interval: int, sites: Int64Array, from_ms: Int64Array, to_ms: Int64Array

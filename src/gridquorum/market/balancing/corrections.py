@@ -198,7 +198,8 @@ def plan_correction(
     added_shift_w = returned_w - shifted_w @ DIRECTION_SIGNS
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
     margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
-    correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
+    set_points_w = corrected_rows.get_set_points_w(interval, row_w)
+    correction = Correction(start_ms, deadline_ms, expected_w, power_w, set_points_w, task.is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
         untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
         correction = replace(

@@ -186,12 +186,14 @@ def record_correction(
     interval, position = drift.interval, positions[drift.interval]
     old_row_w, row_w = old_position.power_w.astype(np.int64), position.power_w.astype(np.int64)
     rest_ms = (interval + 1) * INTERVAL_MS - correction.start_ms
-    changes_w = (row_w - correction.expected_w) * INTERVAL_MS // rest_ms
+    changes_w = correction.compute_changes_w(row_w)
     traded_power_w = correction.power_w - drift.corrected_rows.get_rest_power_w(interval, old_row_w)
     old_qwh = sum_deviations_qwh(drift, spans, shifts_wh, old_position)
     offsets_w, change = row_w - correction.power_w - changes_w, SetPointChange(time_ms, changes_w)
     added_shift_w = np.subtract(position.shift_w, old_position.shift_w)
-    corrected_rows = drift.corrected_rows.add_correction(interval, offsets_w, change, added_shift_w)
+    corrected_rows = drift.corrected_rows.add_correction(
+        interval, offsets_w, change, added_shift_w, correction.set_points_w + changes_w
+    )
     drift = replace(drift, corrected_rows=corrected_rows)
     new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position), drift.counted_qwh
     is_traded = correction.expected_w != old_row_w

@@ -40,6 +40,8 @@ class Correction(Record, frozen=True):
     # The interval's mean, and the power in the rest of it, if the site changes nothing.
     expected_w: Annotated[Int64Array, BY_SITE]
     power_w: Annotated[Int64Array, BY_SITE]
+    # The part of `power_w` that the set-points in force account for.
+    set_points_w: Annotated[Int64Array, BY_SITE]
     # Whether the plan's other intervals, and its horizon, are those of the plan before it.
     is_single_interval: bool = False
     # By site of a given-up feeder: its projected deviation, which the grid's margin takes instead of its row.
@@ -48,6 +50,11 @@ class Correction(Record, frozen=True):
     @property
     def interval(self) -> int:
         return self.start_ms // INTERVAL_MS
+
+    def compute_changes_w(self, row_w: Int64Array) -> Int64Array:
+        """Return the changes of power from `start_ms` on that give the interval the means `row_w`."""
+        rest_ms = (self.interval + 1) * INTERVAL_MS - self.start_ms
+        return (row_w - self.expected_w) * INTERVAL_MS // rest_ms
 
 
 class Plan(Record, frozen=True):

@@ -21,7 +21,7 @@ from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, 
 from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.index_sets import pack_indexes
 from gridquorum.protocol.merkle import Document, hash_leaf
-from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import RestPower, ScheduleReference, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 
@@ -52,6 +52,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         PowerVectors(plan.power_w),
         _encode_site_premiums(topology.tree, plan),
         Encoded.from_values(((), *cells)).select(cut_indexes),
+        _encode_rest_powers(plan),
     )
     document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
     corrected_interval = None if plan.correction is None else plan.correction.interval
@@ -59,6 +60,14 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         plan.solve, height, document.root, None, corrected_interval, plan.is_certified
     )
     return Schedule(plan, reference), document
+
+
+def _encode_rest_powers(plan: Plan) -> Encoded:
+    if (correction := plan.correction) is None:
+        return Encoded.from_values([None]).select(np.zeros(len(plan.rounds), np.int64))
+    row_w = plan.power_w[:, :, correction.interval - plan.first_interval].astype(np.int64)
+    power_w = correction.set_points_w + correction.compute_changes_w(row_w)
+    return Encoded.from_values(RestPower(correction.start_ms, item) for item in power_w.tolist())
 
 
 def _encode_site_premiums(tree: FeederTree, plan: Plan) -> Encoded:

@@ -163,7 +163,7 @@ class Controller:
             self._plan_commitment(commitment, plan)
         else:
             with self._keep_present_states(binding_interval), self._record_late_offset(plan is None):
-                self._plan_commitment(commitment, plan)
+                self._plan_commitment(commitment, plan, self._get_elapsed_fraction())
         is_consecutive = record.commitments and commitment.solve == record.commitments[-1].solve + 1
         if is_consecutive and record.height == record.complete_height:
             record.complete_height = commitment.height
@@ -186,7 +186,7 @@ class Controller:
             record.commitments = _append_commitment(record.commitments, by_height[height])
         if inserted := [item for item in record.commitments if item not in previous]:
             with self._keep_present_states(inserted[0].binding_interval), self._record_late_offset(True):
-                self._plan_commitments(inserted[0].binding_interval)
+                self._plan_commitments(inserted[0].binding_interval, self._get_elapsed_fraction())
         self.on_change()
 
     def set_exit_interval(self, interval: int) -> None:
@@ -372,20 +372,27 @@ class Controller:
     def _get_elapsed_fraction(self) -> float:
         return compute_elapsed_fraction(self.interval, self._time_ms)
 
-    def _plan_commitments(self, min_binding_interval: int = 0) -> None:
+    def _plan_commitments(self, min_binding_interval: int = 0, elapsed_fraction: float = 0.0) -> None:
         """Without the plans behind the rows, as after an edit of the devices, take the nearest ones."""
         current = self.record.find_commitment(self.interval)
         for item in self.record.commitments:
             is_due = item is current or item.binding_interval > self.interval
             if is_due and item.binding_interval >= min_binding_interval:
-                self._plan_commitment(item, None)
+                self._plan_commitment(item, None, elapsed_fraction)
 
-    def _plan_commitment(self, commitment: Commitment, plan: LocalPlan | None) -> None:
-        # A row that arrives late does not change the past.
+    def _plan_commitment(
+        self, commitment: Commitment, plan: LocalPlan | None, elapsed_fraction: float = 0.0
+    ) -> None:
+        """A late row changes neither past intervals, nor `elapsed_fraction` of the current one."""
         first_interval = max(commitment.binding_interval, self.interval)
         exit_interval = self.record.exit_interval or sys.maxsize
         if first_interval <= self.interval + HORIZON and first_interval < exit_interval:
-            self.planner.follow_row(first_interval, commitment.compute_power_w(first_interval), plan)
+            power_w, row_length = (
+                commitment.compute_power_w(first_interval),
+                commitment.end_interval - first_interval,
+            )
+            fraction = 1 - elapsed_fraction * (first_interval == self.interval)
+            self.planner.follow_row(first_interval, power_w, plan, max(row_length, 1), fraction)
             self.planner.discard_plan(exit_interval)
 
     def _advance_interval(self, interval: int) -> None:

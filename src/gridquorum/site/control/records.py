@@ -50,7 +50,7 @@ class Commitment(msgspec.Struct, frozen=True):
 
 
 class CorrectionBid(msgspec.Struct, frozen=True):
-    """What tells the power that a correction's row stands for, if the plan behind the bid is lost."""
+    """Tells the power that a correction's row stands for, with what only the site knows, such as outages."""
 
     solve: int
     # The part of the interval that it plans, and by market the part of the mean that it cannot change.

@@ -11,7 +11,7 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.site.agent import SiteAgent
-from gridquorum.site.agent_core import create_commitment
+from gridquorum.site.commitments import create_commitment
 from gridquorum.site.control.controller import Controller
 
 RETRY_DELAY_S: Final = 2.0
@@ -30,7 +30,7 @@ async def fetch_missed_schedules(reader: Reader, controller: Controller, join_he
         schedule = result.proof.header.outcome.schedule
         if result.value is None or schedule is None or schedule.height <= min_height:
             break
-        missed.append(create_commitment(schedule, result.value[1], None, controller.record.correction_bid))
+        missed.append(create_commitment(schedule, result.value[1], None, controller))
         if missed[-1].binding_interval <= controller.interval:
             break
         height = schedule.height

@@ -11,11 +11,11 @@ from typing import Protocol
 import numpy as np
 
 from gridquorum.protocol.errors import ServiceError
-from gridquorum.protocol.units import MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
-from gridquorum.site.problem import W_PER_KW, Remainder, expand_limits
+from gridquorum.site.problem import W_PER_KW, Costs, Remainder, expand_limits
 from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import SiteSpecification
 
@@ -101,7 +101,14 @@ class OptimizerPlanner(SitePlanner):
         problem.uncontrolled_kw = uncontrolled_kw
         return problem
 
-    def follow_row(self, first_interval: int, power_w: Int64Array, plan: LocalPlan | None) -> None:
+    def follow_row(
+        self,
+        first_interval: int,
+        power_w: Int64Array,
+        plan: LocalPlan | None,
+        row_length: int = HORIZON,
+        fraction: float = 1.0,
+    ) -> None:
         power_w = power_w.clip(self._limits_w[:, :1], self._limits_w[:, 1:])
         self._power_w = {key: item for key, item in self._power_w.items() if key == first_interval - 1}
         self._power_w |= dict(enumerate(power_w.T, first_interval))
@@ -132,7 +139,7 @@ class _OptimizerProblem(LocalProblem):
         reference_w: Int64Array,
         step_w: Int64Array | FloatArray,
         prices: Int64Array | None,
-        may_earn: bool = True,
+        costs: Costs = Costs.ALL,
     ) -> LocalPlan:
         step_kw, scale = step_w / (W_PER_KW * self._unit_value), PRICE_SCALE / self._unit_value
         power_kw = self._step(reference_w / W_PER_KW, step_kw, np.asarray(prices) / scale)

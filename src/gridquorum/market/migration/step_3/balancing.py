@@ -1,11 +1,14 @@
 """The drift, and each limit's usual error and allowance for corrections."""
 
 from gridquorum.market.balancing.balancing import Balancing
+from gridquorum.market.balancing.corrected_rows import CorrectedRows
+from gridquorum.market.balancing.drift import Drift
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_fields, copy_record
 
 
 def migrate_balancing(old: layout_3.State) -> Balancing:
-    return copy_record(
-        old, Balancing, **copy_fields(old.accounts.metering, Balancing, "drift", "flow_errors_w")
-    )
+    metering = old.accounts.metering
+    corrected_rows = copy_record(metering.drift.corrected_rows, CorrectedRows, set_points_w={})
+    drift = copy_record(metering.drift, Drift, corrected_rows=corrected_rows)
+    return copy_record(old, Balancing, drift=drift, **copy_fields(metering, Balancing, "flow_errors_w"))
