@@ -11,6 +11,7 @@ import sys
 import time
 from contextlib import ExitStack, closing, suppress
 
+import msgspec
 import pytest
 
 from gridquorum.client import Observer, Verifier
@@ -31,6 +32,8 @@ from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
 from tests.scenario.builders import NIGHT_LOAD, build_document, build_rows, build_scenario, format_rows
 
 SITE_COUNT = 5
+# The first interval imports about 1,140 kW, since the CHP already runs under local control.
+LOAD_STEP_KW = 930
 # Longer than the spacing of the readings that open a drift solve or a correction.
 IDLE_DURATION_S = 6
 # A drift solve that is due at an outage serves its request. The later ones are between two periodic readings.
@@ -121,7 +124,9 @@ async def wait_until_idle(genesis, key):
 def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
     generate_scenario(tmp_path, SITE_COUNT)
     scenario, directory = load_scenario(tmp_path), tmp_path / "trial"
-    scenario = add_events(tmp_path, [create_load_step(scenario, 0.2, 60), *OUTAGES])
+    load_step = create_load_step(scenario, 0.2, 60)
+    load_step = msgspec.structs.replace(load_step, delta_kw=LOAD_STEP_KW / len(load_step.sites))
+    scenario = add_events(tmp_path, [load_step, *OUTAGES])
     first_port = find_port_range(4 + 1 + SITE_COUNT)
     trial = found_trial(scenario, directory, ["127.0.0.1"], 4, first_port, time.time_ns() // 1_000_000)
     (tmp_path / "sitecustomize.py").write_text(CLOCK_MODULE)
@@ -198,7 +203,7 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         set_minute(0)
         # The step takes the import past the contract.
         [step] = wait_for_set_points(0.2, "correction")["load_steps"]
-        assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
+        assert (step["delta_kw"], step["duration_seconds"] > 0) == (LOAD_STEP_KW, True)
         triggers = [plan_outage(OUTAGES[0], idle_minute=3)]
         for outage in OUTAGES[1:]:
             if "request" not in triggers:
