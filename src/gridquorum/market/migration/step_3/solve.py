@@ -5,19 +5,20 @@ from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.solve.round_views import RoundViews
+from gridquorum.protocol.outcome import ScheduleReference
 
 
-def _migrate_plan(old: layout_3.Plan) -> Plan:
-    item = old.correction
-    return copy_record(
-        old, Plan, correction=item and copy_record(item, Correction, set_points_w=item.power_w)
-    )
+def _migrate_schedule(old: layout_3.Schedule) -> Schedule:
+    item = old.plan.correction
+    correction = item and copy_record(item, Correction, set_points_w=item.power_w)
+    plan = copy_record(old.plan, Plan, correction=correction, is_certified=None)
+    reference = copy_record(old.reference, ScheduleReference, is_certified=None)
+    return copy_record(old, Schedule, plan=plan, reference=reference)
 
 
 def migrate_state_fields(old: layout_3.State) -> Fields:
     return {
-        "schedule": old.schedule
-        and copy_record(old.schedule, Schedule, plan=_migrate_plan(old.schedule.plan)),
+        "schedule": old.schedule and _migrate_schedule(old.schedule),
         "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
         "round_views": RoundViews(),
     }
