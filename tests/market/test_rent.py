@@ -75,7 +75,9 @@ def test_single_interval_correction_counts_only_its_own_interval_as_scarce():
     for index in range(8):
         plan.prices[0, index] = 3 * PRICE_SCALE
         start_ms = district.start_ms + index * 900_000
-        plan = replace(plan, correction=Correction(start_ms, start_ms, zeros, zeros, zeros, is_single_interval=True))
+        plan = replace(
+            plan, correction=Correction(start_ms, start_ms, zeros, zeros, zeros, is_single_interval=True)
+        )
         state = district.state
         settlement, credit = book_plan(
             district.topology, state.settlement, state.credit, plan, START_INTERVAL + index
