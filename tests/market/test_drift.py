@@ -112,7 +112,8 @@ def test_sites_physically_repay_a_load_step():
     assert district.solve_ends[-1].trigger == Trigger.DRIFT
     district.run_until(180)
     import_kwh = [-bills[3].metered_wh[0] / 1000 for _, bills in district.bills]
-    extra_kwh = np.array(import_kwh) - import_kwh[0]
+    # The optimum imports 45 MW.
+    extra_kwh = np.array(import_kwh) - 45_000 / 4
     assert extra_kwh[1] == pytest.approx(2_000 / 6, abs=3)
     assert extra_kwh[3:10] == pytest.approx([-500 / 8] * 7, abs=6)
     account = district.state.balancing.drift.accounts[0]
@@ -162,7 +163,9 @@ def test_only_the_infeasible_shift_is_dropped():
     scenario = create_scenario([10_000, 10_000], extra_devices=devices, events=steps)
     first, second, grid = (replace(site, heat=ConnectionLimits(9_000, 9_000)) for site in scenario.sites)
     second = replace(second, devices=(*second.devices[:2], boiler))
-    district = InProcessDistrict(replace(scenario, sites=(first, second, grid)))
+    # Rows that still approach the optimum would add their own changes to the drift.
+    parameters = MarketParameters(min_round_count=20)
+    district = InProcessDistrict(replace(scenario, sites=(first, second, grid)), parameters)
     district.run_until(16)
     assert any(end.is_retried for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None

@@ -111,8 +111,8 @@ def test_feeder_reverses_as_far_as_an_island_takes_its_supply(load_kw):
     ends = list_corrections(run_until(district, 30, spacing_s=10))[old_count:]
     failures = [end.failure for end in ends if end.failure and not end.is_retried]
     assert len(ends) < 15 and {failure.feeder_name for failure in failures} == {"feeder"}
-    # The departed site draws 400 kW, and the losses are about 33 kW.
-    assert failures[0].imbalance_w == pytest.approx(1000 * (233 - load_kw), abs=5000)
+    # The departed site draws 400 kW, and the losses are about 34 kW. The island takes 96% of its load.
+    assert failures[0].imbalance_w == pytest.approx(234_000 - 960 * load_kw, abs=2500)
 
 
 def test_checker_accepts_the_shift_beside_a_reversed_feeder():
