@@ -21,3 +21,5 @@ A replaced validator that still has its data, but is unreachable throughout, loo
 
 **Tests.** `test_ledger_resumes_from_a_backup_that_predates_a_replacement` in `tests/deployment/test_live_successors.py`, and `tests/validator/test_seat_substitution.py`. On real processes the ledger
 also resumed from two copies and from none, and kept the blocks of an intact successor that started late, and those of an intact replaced validator.
+
+**Closed in 0.4.0.** The latest committee signs a [recovery block](witnesses.md#the-recovery-block), which replaces `accept-loss` and the substitution. The test passes for up to three of four replaced seats.

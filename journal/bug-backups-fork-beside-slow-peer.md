@@ -1,4 +1,4 @@
-# A quorum that started from backups forked beside a slow or absent peer (open for snapshots)
+# A quorum that started from backups forked beside a slow or absent peer
 
 **Found by** the recovery tester, a model, in the fix of [a fork beside a successor](bug-backups-fork-beside-successor.md).
 
@@ -27,3 +27,5 @@ An earlier fix remains for undetected rollbacks. After the greeting timeout, a v
 The quorum has the same disks, clocks and messages in both, as long as no client with a later proof reaches it. In the first run the brief requires it to resume, so it resumes in the second too. Only state that the snapshot does not cover could tell them apart, such as a hardware counter or the owner's knowledge. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../docs/validator-guide.md#restoring-a-backup), `touch last-run`, supplies that knowledge.
 
 **Tests.** `tests/deployment/test_copied_directory.py`, `tests/validator/test_greeting_wait.py`, and `test_detected_copies_wait_for_the_validator_with_later_blocks` in `tests/simulator/test_joint_recovery.py`. There, `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` rolls back whole disks, and is expected to fail.
+
+**Closed in 0.4.0.** The copy detection is gone. A starting validator [asks agents and meters](witnesses.md) for their latest proof, and `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` passes. Only a run in which no such client is reachable either stays indistinguishable.

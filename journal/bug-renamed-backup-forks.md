@@ -25,3 +25,5 @@ Each rule reads one inode, so a power loss cannot trigger it. A valid witness st
   With `tar`, real validators showed that in 3 of 3 such starts. If a quorum does it at once, the ledger halts with `loss_possible`.
 
 **Tests.** `test_fresh_backup_that_is_renamed_into_place_is_detected` and `test_backup_that_is_swapped_in_after_later_updates_is_detected` in `tests/deployment/test_copied_directory.py`. One test there for each open case is expected to fail.
+
+**Closed in 0.4.0.** [Witnesses](witnesses.md) do not depend on how a copy was made, so the inode times and their tests are gone. `tests/deployment/test_restore_marker.py` shows that `chmod -R` and `tar` change nothing.

@@ -1,4 +1,4 @@
-"""Clients that have seen blocks which an accepted loss has discarded."""
+"""Clients that have seen blocks of another branch."""
 
 import asyncio
 from contextlib import closing

@@ -259,8 +259,7 @@ def test_unreachable_port_and_duplicate_key_are_reported(district, root):
     assert district.wait_for_metric("gridquorum_validator_up", "validator-3") == 0
 
     last.stop()
-    # Without `last-run` the standby is not detected as a copy, so only the duplicate key stops its votes.
-    ignore = shutil.ignore_patterns("*.sock", "log", "last-run*")
+    ignore = shutil.ignore_patterns("*.sock", "log")
     shutil.copytree(last.config.parent, root / "standby", ignore=ignore)
     last.config.write_text(founders.VALIDATOR_CONFIG)
     last.start()

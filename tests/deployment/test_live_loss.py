@@ -1,4 +1,4 @@
-"""The manual's steps after the validators have accepted a loss of blocks."""
+"""The manual's steps after the validators have lost all blocks."""
 
 import json
 from contextlib import ExitStack
@@ -8,8 +8,8 @@ import pytest
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
-from tests.deployment.test_live_membership import PARAMETERS, apply_change, get_height, read
-from tests.deployment.test_live_successors import lose_disk, wait_for_health
+from tests.deployment.test_live_membership import PARAMETERS, apply_change, read
+from tests.deployment.test_live_successors import get_health, get_problems, lose_disk
 
 
 def get_site_status(site):
@@ -17,7 +17,8 @@ def get_site_status(site):
 
 
 @pytest.mark.district
-def test_site_bids_again_after_an_accepted_loss(tmp_path):
+@pytest.mark.parametrize("is_agent_restarted", [False, True])
+def test_site_bids_again_after_a_recovery_that_discards_its_rows(tmp_path, is_agent_restarted):
     founders.create_cards(root := tmp_path, parameters=PARAMETERS)
     founders.create_genesis(root)
     validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
@@ -34,7 +35,9 @@ def test_site_bids_again_after_an_accepted_loss(tmp_path):
         # That opens another solve.
         apply_change(root, "leave", "--site", "cold-store")
         lost_solve = wait_until(lambda: (solve := get_site_status(grid)["solve"]) > 1 and solve)
-        grid.stop()
+        assert "Saved at height" in founders.sign_reading(root, "M-grid", 5, "--submit")
+        if is_agent_restarted:
+            grid.stop()
 
         for validator in validators:
             validator.kill()
@@ -42,19 +45,26 @@ def test_site_bids_again_after_an_accepted_loss(tmp_path):
             lose_disk(validator)
             validator.start()
         for validator in validators:
-            wait_until(lambda validator=validator: "loss_possible" in str(validator.read_log()))
-        for path in (root / "grid" / "state").glob("solve-*"):
-            path.unlink()
-        run_command("site", "init", grid.config)
+            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
+        if not is_agent_restarted:
+            wait_until(lambda: "is final, but" in get_problems(validators[0])["loss_possible"])
+        for validator in validators:
+            wait_until(lambda validator=validator: "not accepted" in get_problems(validator)["loss_possible"])
+            assert "Accepted height 0" in run_command("validator", "recover", validator.config, "--height", 0)
+        wait_until(lambda: all(get_health(validator).is_voting for validator in validators))
+        assert "nothing to recover" in run_command(
+            "validator", "recover", validators[0].config, "--height", 0, exit_code=2
+        )
+        if is_agent_restarted:
+            grid.start()
+        assert grid.process.wait(TIMEOUT_S) == 1
+        assert "recovered from height 0" in grid.read_log()[-1]["message"]
+        # As its service manager does.
         grid.start()
-        for validator in validators:
-            (validator.config.parent / "data" / "accept-loss").touch()
-        for validator in validators:
-            wait_for_health(validator)
 
-        # A validator answers no read before its first block.
-        wait_until(lambda: get_height(validators[0]))
         summary, rows = wait_until(lambda: read(root, "read_schedule"))
-        assert summary.solve <= lost_solve
+        assert summary.solve > lost_solve
         assert rows[[card.site_id for card in read(root, "read_members").sites].index("grid")].round > 0
         wait_until(lambda: get_site_status(grid)["solve"] == read(root, "read_schedule").summary.solve)
+        assert "Saved at height" in founders.sign_reading(root, "M-grid", 6, "--submit")
+        assert "Saved at height" in founders.sign_reading(root, "M-grid", 7, "--submit")

@@ -3,15 +3,16 @@
 import asyncio
 import json
 import shutil
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 
 from gridquorum.cli.district import load_credentials
 from gridquorum.client import DistrictMonitor, Verifier
+from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 from gridquorum.network import SystemClock
-from gridquorum.protocol.errors import ServiceError
-from gridquorum.validator.hosting.service import query_health
+from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.validator.hosting.service import accept_recovery, query_health
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
@@ -194,6 +195,26 @@ def get_problems(validator):
         return {}
 
 
+def accept_loss(validators):
+    """Return the height, once all `validators` report that only the owners' consent is missing."""
+
+    def find_height():
+        if all("not accepted" in get_problems(item).get("loss_possible", "") for item in validators):
+            heights = {get_health(validator).recovery_height for validator in validators}
+            return len(heights) == 1 and heights
+        return None
+
+    (height,) = wait_until(find_height)
+    assert "latest block" in run_command(
+        "validator", "recover", validators[0].config, "--height", height + 1, exit_code=2
+    )
+    for validator in validators:
+        # The last owners' consent is not needed if their validators have their votes.
+        with suppress(InputError):
+            accept_recovery(validator.config.parent / "data", height)
+    return height
+
+
 @pytest.mark.district
 def test_successor_initializes_while_no_founder_admits_clients(tmp_path):
     with start_district(root := tmp_path, successor_count=3) as (validators, successors, _):
@@ -215,46 +236,56 @@ def test_successor_initializes_while_no_founder_admits_clients(tmp_path):
 
 
 @pytest.mark.district
-def test_ledger_resumes_from_a_backup_that_predates_a_replacement(tmp_path):
-    with start_district(root := tmp_path, successor_count=1) as (validators, (successor,), grid):
-        replaced, *remaining = validators
-        height = get_height(remaining[0])
+def test_ledger_resumes_from_a_backup_that_predates_replacements(tmp_path):
+    """No quorum of the backup's keys exists, and only the successors' markers show the handovers."""
+    with start_district(root := tmp_path, successor_count=2) as (validators, successors, grid):
+        height = get_height(holder := validators[2])
         digest = read_digest(root, height)
-        remaining[0].stop()
-        data_directory = remaining[0].config.parent / "data"
+        holder.stop()
+        data_directory = holder.config.parent / "data"
         shutil.copytree(data_directory, root / "backup", ignore=shutil.ignore_patterns("*sock*"))
-        remaining[0].start()
-        wait_for_health(remaining[0])
-        replace_seat(root, 0, successor)
+        holder.start()
+        wait_for_health(holder)
+        for index, successor in enumerate(successors):
+            replace_seat(root, index, successor)
+            validators[index].kill()
         # A roll without the agent fails, and no validator is healthy until it has returned.
         grid.stop()
-        for validator in (*validators, successor):
+        for validator in (committee := [*successors, *validators[2:]]):
             validator.kill()
+        for validator in committee:
             lose_disk(validator)
-        shutil.rmtree(replaced.config.parent)
         shutil.copytree(root / "backup", data_directory)
 
-        for validator in remaining:
+        for validator in validators[2:]:
             validator.start()
-        for validator in remaining:
-            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
-            (validator.config.parent / "data" / "accept-loss").touch()
-            wait_until(lambda validator=validator: "all_validators_needed" in get_problems(validator))
-        successor.start()
-        wait_until(lambda: "loss_possible" in get_problems(successor))
-        (successor.config.parent / "data" / "accept-loss").touch()
-        for validator in remaining:
+        wait_until(lambda: "no_quorum" in get_problems(holder))
+        for successor in successors:
+            successor.start()
+        assert accept_loss(committee) >= height
+        for validator in committee:
             wait_until(lambda validator=validator: get_health(validator).is_voting)
-        for path in (root / "grid" / "state").glob("solve-*"):
-            path.unlink()
-        run_command("site", "init", grid.config)
-        grid.start()
-        assert min(map(get_height, remaining)) >= height
-        # The agent's bids would raise a new ledger to that height too.
         assert read_digest(root, height) == digest
-        assert not read(root, "read_members").changes
+        assert [card.name for card in read(root, "read_members").validators[:2]] == [
+            "successor-0",
+            "successor-1",
+        ]
+        assert "recovery" in run_member(root, "list")
 
-        (root / "0.proposal").unlink()
-        approve_replacement(root, 0, successor)
-        initialize_successor(successor)
-        wait_until(lambda: get_health(successor).is_voting)
+        grid.start()
+        # The agent exits once if it has seen a discarded block.
+        wait_until(
+            lambda: (
+                (grid.process.poll() and grid.start()) or read(root, "read_schedule").summary.solve > 10**6
+            )
+        )
+        # A validator with an empty disk follows the recovery too.
+        lose_disk(holder)
+        holder.start()
+        wait_for_health(holder)
+        options = ("--output", root / "genesis.handovers")
+        assert "successor-1" in run_command("validator", "export-handovers", holder.config, *options)
+        holder.stop()
+        fingerprint = format_fingerprint(read_genesis_file(root / "genesis.json").fingerprint)
+        trust = ("--genesis", root / "genesis.json", "--fingerprint", fingerprint)
+        assert "OK: whole and right" in run_command("audit", data_directory, *trust, "--jobs", 1)

@@ -8,7 +8,7 @@ import pytest
 
 from gridquorum.validator.hosting.config import load_validator_setup
 from gridquorum.validator.hosting.service import ValidatorService
-from tests.validator.test_seat_substitution import connect_peer
+from gridquorum.validator.messages import Status
 
 
 @contextmanager
@@ -24,8 +24,11 @@ def open_service(root, voting_peers):
 
 
 def report_voting_peers(service, voting_peers):
-    for peer in service.process.node.peers.by_index:
-        connect_peer(service.process, peer, voting_floor=0 if peer in voting_peers else None)
+    for index, peer in service.process.node.peers.by_index.items():
+        peer.is_connected, peer.status = (
+            True,
+            Status(0, 1, None, 0 if index in voting_peers else None, 0, None),
+        )
     service.process.node.joint_recovery.step()
 
 
@@ -40,7 +43,7 @@ def test_backup_that_counts_as_voting_until_its_greeting_does_not_end_the_need_f
     with open_service(root, [1]) as service:
         report_voting_peers(service, [1, 2, 3])
         report_voting_peers(service, [1, 2])
-        assert service.process.node.joint_recovery.needs_consent
+        assert service.process.node.joint_recovery.is_loss_possible
 
 
 @pytest.mark.parametrize("has_rejoined", [False, True])
@@ -53,4 +56,4 @@ def test_need_for_consent_survives_a_restart_until_the_rejoin(root, has_rejoined
             poll_health(service)
             service.process.node.recovery.set_voting_floor(None)
     with open_service(root, [1, 2]) as service:
-        assert service.process.node.joint_recovery.needs_consent != has_rejoined
+        assert service.process.node.joint_recovery.is_loss_possible != has_rejoined

@@ -14,6 +14,7 @@ from multiprocessing import Pool
 from tests.simulator.handover import run_handover_seed
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import ADVERSARIES, run_seed
+from tests.simulator.witnesses import run_witness_seed
 
 # Times the square of the validator count: about a hundred times a typical seed.
 CPU_LIMIT_SECONDS = 3
@@ -51,14 +52,19 @@ def main():
     parser.add_argument("--seeds", type=parse_seeds, default="0:100", help="A, or A:B without B")
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--handover", action="store_true", help="replace validators during each seed")
+    parser.add_argument(
+        "--witnesses",
+        action="store_true",
+        help="roll back a quorum, and restart one, beside hostile witnesses",
+    )
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
     parser.add_argument(
         "--adversary", choices=ADVERSARIES_BY_NAME, help="of the last f validators in every seed"
     )
     arguments = parser.parse_args()
-    if arguments.adversary and arguments.handover:
-        parser.error("--adversary and --handover exclude each other")
-    run = run_handover_seed if arguments.handover else run_seed
+    if bool(arguments.adversary) + arguments.handover + arguments.witnesses > 1:
+        parser.error("--adversary, --handover and --witnesses exclude each other")
+    run = run_handover_seed if arguments.handover else run_witness_seed if arguments.witnesses else run_seed
     if arguments.adversary:
         indexes = range(arguments.validators - (arguments.validators - 1) // 3, arguments.validators)
         run = partial(run, adversaries=dict.fromkeys(indexes, ADVERSARIES_BY_NAME[arguments.adversary]))
@@ -72,6 +78,7 @@ def main():
                 failed_seeds.append(seed)
                 command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
                 command += " --handover" if arguments.handover else ""
+                command += " --witnesses" if arguments.witnesses else ""
                 command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
                 command += f" --adversary {arguments.adversary}" if arguments.adversary else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)

@@ -31,6 +31,8 @@ class Host:
         self.memory = MemoryChecker(self)
         # The latest that this host knows, which decides its connections.
         self.committee = self.initial_committee = cluster.committee
+        # The owner's consent to a recovery, which a file keeps.
+        self.accepted_height = None
         self.links = {}
         self.sessions = {}
         # Since the last boot: each greeting with its sender.
@@ -50,6 +52,10 @@ class Host:
     def attack_next_solve(self):
         """Called before the solve that must succeed."""
 
+    def accept_height(self, height):
+        self.node.loss_recovery.accepted_height = self.accepted_height = height
+        self.cluster.ledger.consents.add((self.key.public_key, height))
+
     def boot(self):
         if self.node is not None:
             return
@@ -57,7 +63,8 @@ class Host:
         self.greetings = []
         self._call_node(self.create_node)
         if self.node:
-            self.committee = max(self.initial_committee, self.node.committee, key=lambda item: item.epoch)
+            known = self.node.handovers.epochs.committee
+            self.committee = max(self.initial_committee, known, key=lambda item: item.epoch)
             self.cluster.network.dial_peers(self)
             self.queue_step()
             self._call_node(self._maintain_store, self.node)
@@ -160,7 +167,25 @@ class Host:
         is_reachable = self.cluster.network.is_reachable(self, session.client)
         if is_reachable and self.node and self.node.recovery.is_ready:
             self.sessions[session] = None
+        elif is_reachable and self.node and self.node.is_asking_witnesses:
+            self._ask_witness(session)
         return session in self.sessions
+
+    def _ask_witness(self, session):
+        answer = session.client.answer_witness_request(self.node.witnesses.create_request())
+        if answer is not None:
+            delay_ms = max(
+                2 * self.cluster.settings.latency_ms, self.paused_until_ms - self._scheduler.now_ms
+            )
+            self._scheduler.call_later(delay_ms, self._receive_answer, self.node, session, encode(answer))
+
+    def _receive_answer(self, node, session, frame):
+        if node is self.node:
+            try:
+                self._handle_input(node.receive_from_client, session, decode_union(frame, ClientMessage))
+            except DecodeError as error:
+                if session.remote_key not in self.cluster.dishonest_keys:
+                    raise CheckError(f"{self.name} refused an honest witness: {error}") from error
 
     def receive_from_client(self, session, frame):
         if session in self.sessions:
@@ -197,7 +222,7 @@ class Host:
         wake_ms = self._call_node(self.step_node)
         if self.node is None:
             return
-        if self.node.committee.epoch > self.committee.epoch:
+        if self.node.witnesses.known_epoch > self.committee.epoch:
             self._connect_committee()
         if self.is_honest:
             self.cluster.check_step(self)
@@ -208,7 +233,7 @@ class Host:
         self.queue_step(max(delay_ms, 1.0) if delay_ms > 0 else None)
 
     def _connect_committee(self):
-        self.committee, network = self.node.committee, self.cluster.network
+        self.committee, network = self.node.handovers.epochs.committee, self.cluster.network
         for peer, link in list(self.links.items()):
             if not self.accepts(link.hosts[link.hosts[0] is self]):
                 del self.links[peer]
@@ -237,6 +262,7 @@ class Host:
         self.node = Node(
             cluster.genesis, self.index, self.key, store, self.clock, nonce, worker_count=worker_count
         )
+        self.node.loss_recovery.accepted_height = self.accepted_height
         for record in store.recovered_records:
             self._check_output(record)
 

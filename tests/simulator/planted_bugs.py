@@ -23,7 +23,7 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.node import Node
 from gridquorum.validator.voting import voter
-from gridquorum.validator.voting.recovery import Recovery
+from gridquorum.validator.voting.recovery import VoteRecovery
 
 PLANTED_BUGS = {}
 
@@ -125,7 +125,7 @@ def commit_on_notarization():
 
 @register
 def vote_from_empty_disk():
-    return patch.object(Recovery, "check_votes", lambda recovery: recovery._simplex.set_voting_floor(0))
+    return patch.object(VoteRecovery, "check_votes", lambda recovery: recovery._simplex.set_voting_floor(0))
 
 
 @register
@@ -133,7 +133,7 @@ def ignore_votes_in_greetings():
     def receive_greeting(original, recovery, peer, greeting):
         original(recovery, peer, replace(greeting, votes=()))
 
-    return wrap_method(Recovery, "receive_greeting", receive_greeting)
+    return wrap_method(VoteRecovery, "receive_greeting", receive_greeting)
 
 
 @register
@@ -142,7 +142,7 @@ def trust_disk_after_first_greeting():
         recovery._greeted_peers.update(range(recovery._simplex.committee.size))
         original(recovery, peer, greeting)
 
-    return wrap_method(Recovery, "receive_greeting", receive_greeting)
+    return wrap_method(VoteRecovery, "receive_greeting", receive_greeting)
 
 
 @register

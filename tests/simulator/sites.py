@@ -7,6 +7,7 @@ import numpy as np
 
 from gridquorum.client.notarizations import InvalidTagsError, NotarizedHeaders
 from gridquorum.client.open_round import OpenRoundTracker
+from gridquorum.client.verifier import Verifier
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.client_messages import (
     EarlyRequest,
@@ -99,6 +100,7 @@ class Site:
         # The relay, then f standbys.
         self.sessions = []
         self.epochs = Epochs.from_genesis(cluster.genesis)
+        self.witness = Verifier(cluster.genesis)
         self._cluster = cluster
         self._next_host_index = index
         self._draw_w = 10_000 * index - 20_000
@@ -122,6 +124,12 @@ class Site:
         self.epochs = self.epochs.follow_handovers(message.handovers)
         header = self.epochs.verify_proof(message.proof)
         cluster.ledger.check_header(header, f"site {self.index}")
+        self.witness.follow_handovers(message.handovers)
+        if self.witness.discarded_height is not None:
+            # As after the restart of an agent.
+            self._height, self.witness.discarded_height = 0, None
+            self._open_round, self._notarized_headers = OpenRoundTracker(), NotarizedHeaders()
+        self.witness.keep_proof(message.proof)
         if isinstance(message, ReadResult):
             return
         for receipt in message.receipts:
@@ -131,6 +139,9 @@ class Site:
             self._open_round.record_finalized(header)
         if message.request:
             self._answer_request(header, message.request, is_early=False)
+
+    def answer_witness_request(self, request):
+        return self.witness.answer_witness_request(request)
 
     def submit_entry(self, entry, sessions):
         authenticator = create_authenticator(self.mac_keys if entry is self._bid else (), entry.digest)

@@ -202,6 +202,9 @@ def lose_logs(create_cluster, host_count):
 
 def test_validators_that_all_lost_their_logs_stand_at_their_last_stored_block(create_cluster):
     cluster = lose_logs(create_cluster, 4)
+    # A witness's certificate would take the place of the last block's.
+    for site in cluster.sites:
+        site.answer_witness_request = lambda request: None
     cluster.network.connect_all()
     cluster.scheduler.run_for(3000)
     for node in (host.node for host in cluster.hosts):

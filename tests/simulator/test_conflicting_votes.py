@@ -12,8 +12,8 @@ from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import PortProbe
 from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers.progress import check_progress
+from tests.simulator.losses import lose_disks
 from tests.simulator.scripting import drop_messages, get_kind, heal_network, run_to_height
-from tests.simulator.test_joint_recovery import lose_disks
 
 
 def test_joint_recovery_flags_no_honest_validator(create_cluster):

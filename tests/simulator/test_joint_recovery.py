@@ -11,29 +11,18 @@ from msgspec.structs import replace
 
 from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import GREETING_TIMEOUT_S, PortProbe
-from tests.known_bugs import mark_known_bug
-from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.district import get_key
 from tests.simulator.faults import delay_messages
 from tests.simulator.handover import Replacement
+from tests.simulator.losses import accept_loss, list_causes, lose_disks
 from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
-
-
-def lose_disks(cluster, hosts, backups=None):
-    for host in hosts:
-        host.crash(restart_delay_ms=500 * cluster.random.random())
-        host.disk.restore(backups[host]) if backups and host in backups else host.disk.wipe()
-        cluster.votes.record_damage(host, may_go_unnoticed=False)
-
-
-def list_causes(host):
-    return {problem.code: problem.cause for problem in HealthTracker(host.node).list_problems(1 << 40)}
 
 
 def check_halt(cluster):
@@ -106,8 +95,9 @@ def test_quorum_of_lost_disks_resumes_only_with_consent(create_cluster):
     check_halt(cluster)
     for host in wiped:
         assert "loss_possible" in list_causes(host)
-        host.node.joint_recovery.is_loss_accepted = True
+    accept_loss(cluster, wiped)
     check_progress(cluster)
+    assert len(cluster.ledger.recoveries) == 1 and not cluster.coverage["discarded_blocks"]
 
 
 @pytest.mark.parametrize(("validator_count", "lost_count"), [(4, 3), (4, 4), (7, 5)])
@@ -124,14 +114,14 @@ def test_recovery_waits_for_an_owner_who_has_not_accepted_the_loss(
     lose_disks(cluster, wiped)
     heal_network(cluster)
     cluster.scheduler.run_for(2000)
-    for host in consenting:
-        host.node.joint_recovery.is_loss_accepted = True
+    accept_loss(cluster, consenting)
     check_halt(cluster)
     for host in consenting:
         assert list_causes(host)["loss_possible"].endswith(f": {cluster.committee.cards[holder.index].name}")
     lose_disks(cluster, [holder], {holder: intact_disk})
     # `intact_disk` has every vote of `holder`.
     cluster.votes.record_restored_votes(holder)
+    accept_loss(cluster)
     check_progress(cluster)
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
@@ -155,40 +145,67 @@ def test_restored_backup_does_not_end_the_need_for_consent(create_cluster, resta
         assert all("loss_possible" in list_causes(host) for host in wiped)
         lose_disks(cluster, wiped[1:], {wiped[1]: intact_disk})
         cluster.scheduler.run_for(5000)
-        for host in cluster.hosts:
-            host.node.joint_recovery.is_loss_accepted = "loss_possible" in list_causes(host)
+        accept_loss(cluster)
         check_progress(cluster)
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
 
-@pytest.mark.parametrize(
-    "replaced_count", [1, pytest.param(2, marks=mark_known_bug("no quorum of the backup's keys exists"))]
-)
+@pytest.mark.parametrize("replaced_count", [1, 2, 3])
 def test_voting_resumes_from_a_backup_that_predates_replacements(create_cluster, replaced_count):
     cluster = create_cluster()
     check_progress(cluster)
-    founders = cluster.hosts[replaced_count:]
-    backups = {founders[0]: founders[0].disk.device.copy()}
+    backups, height = {cluster.hosts[-1]: cluster.hosts[-1].disk.device.copy()}, cluster.ledger.height
+    header = cluster.ledger.headers[height - 2]
     for replaced in cluster.hosts[:replaced_count]:
         replacement = Replacement(cluster, replaced.index)
         wait_until(cluster, "the handover", 30_000, lambda replacement=replacement: replacement.is_final)
         replaced.crash(restart_delay_ms=FOREVER_MS)
         replacement.start_successor()
         check_progress(cluster)
-    # As in a seat substitution, the founders connect to the successors.
-    for host in founders:
-        host.initial_committee = cluster.epochs.committee
+    cards = cluster.epochs.committee.cards
     lose_disks(cluster, cluster.hosts, backups)
-    # After the accepted loss, votes may contradict the lost ones.
-    with mock.patch.object(cluster.votes, "_find_violation", return_value=None):
-        cluster.scheduler.run_for(2000)
-        for host in cluster.hosts:
-            host.node.joint_recovery.is_loss_accepted = True
-        for host in founders:
-            host.node.joint_recovery.substituted_seats = frozenset(range(replaced_count))
-        with suppress(CheckError):
-            wait_until(cluster, "the rejoin", 30_000, lambda: founders[-1].node.simplex.is_voting)
-    assert founders[-1].node.simplex.is_voting
+    check_halt(cluster)
+    accept_loss(cluster)
+    wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
+    check_progress(cluster)
+    for host in cluster.hosts:
+        assert (host.node.committee.epoch, host.node.committee.cards) == (replaced_count + 1, cards)
+        assert host.node.store.read_header(height - 2) == header
+    # A validator with an empty disk follows the recovery too.
+    lose_disks(cluster, cluster.hosts[:1])
+    check_progress(cluster)
+
+
+def test_consent_is_void_once_a_later_block_turns_up(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    backups = {host: host.disk.device.copy() for host in cluster.hosts}
+    run_to_height(cluster, 20)
+    holder, *restored = cluster.hosts
+    holder.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, restored, backups)
+    cluster.scheduler.run_for(2000)
+    for host in restored:
+        host.accept_height(host.node.loss_recovery.surviving_context.height)
+    holder.boot()
+    check_halt(cluster)
+    assert all("have not accepted" in list_causes(host)["loss_possible"] for host in restored)
+
+
+def test_validator_that_returns_with_discarded_blocks_stops(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 20)
+    late_disk = (host := cluster.hosts[0]).disk.device.copy()
+    lose_disks(cluster, cluster.hosts)
+    accept_loss(cluster)
+    wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
+    check_progress(cluster)
+    lose_disks(cluster, [host], {host: late_disk})
+    with (
+        mock.patch.object(cluster, "check_step"),
+        pytest.raises(SafetyError, match="recovered from height 0"),
+    ):
+        cluster.scheduler.run_for(5000)
 
 
 def test_validator_votes_again_after_each_of_many_lost_disks(create_cluster):
@@ -208,8 +225,7 @@ def test_peer_that_has_yet_to_execute_its_blocks_is_waited_for(create_cluster):
     with mock.patch.object(slow.node.catch_up, "_finish_deferred_replay"):
         slow.node.chain.is_replay_deferred = True
         cluster.scheduler.run_for(2000)
-        for host in wiped:
-            host.node.joint_recovery.is_loss_accepted = True
+        accept_loss(cluster, wiped)
         check_halt(cluster)
     slow.node.chain.is_replay_deferred = False
     check_progress(cluster)
@@ -234,7 +250,7 @@ def test_validators_without_votes_are_no_quorum_that_knows_the_handovers(create_
     cluster = create_cluster()
     run_to_height(cluster, 10)
     intact, down, *wiped = cluster.hosts
-    exchange = HandoverExchange(intact.node, intact.node.chain.epochs, intact.key, lambda _: None)
+    exchange = HandoverExchange(intact.node, intact.node.chain.epochs, intact.key, lambda: None)
     assert exchange.authorize(exchange._shared_key.public_key) is None
     down.crash(restart_delay_ms=FOREVER_MS)
     lose_disks(cluster, wiped)
@@ -246,7 +262,7 @@ def test_starting_validator_accepts_handovers_although_a_quorum_is_connected(cre
     cluster = create_cluster()
     run_to_height(cluster, 2)
     node, key = cluster.hosts[0].node, cluster.hosts[0].key
-    exchange = HandoverExchange(node, node.chain.epochs, key, lambda _: None)
+    exchange = HandoverExchange(node, node.chain.epochs, key, lambda: None)
     PortProbe(node, key, HealthTracker(node))
     assert exchange.authorize(exchange._shared_key.public_key) is not None
 
@@ -255,7 +271,7 @@ def test_handovers_are_resent_within_the_greeting_timeout_while_a_connection_han
     cluster = create_cluster()
     run_to_height(cluster, 2)
     node = cluster.hosts[0].node
-    exchange = HandoverExchange(node, node.chain.epochs, get_key("tls", 0), lambda _: None)
+    exchange = HandoverExchange(node, node.chain.epochs, get_key("tls", 0), lambda: None)
     # The committee must differ from the founders.
     node.genesis = replace(node.genesis, validators=node.genesis.validators[::-1])
     node.disconnect_peer(3)
@@ -267,7 +283,7 @@ def test_handovers_are_resent_within_the_greeting_timeout_while_a_connection_han
             attempts.put_nowait((card, frames))
             await asyncio.Event().wait()
 
-        with mock.patch.multiple(exchange, _exchange=block_exchange, _frames=[b"proof"]):
+        with mock.patch.multiple(exchange, _exchange=block_exchange, _read_frames=lambda: [b"proof"]):
             task = asyncio.create_task(exchange.run())
             assert await asyncio.wait_for(attempts.get(), 10) == (node.committee.cards[3], [b"proof"])
             await asyncio.sleep(GREETING_TIMEOUT_S * 0.75)
@@ -323,7 +339,7 @@ def test_blocked_event_loop_does_not_count_towards_the_greeting_timeout(create_c
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_detected_copies_wait_for_the_validator_with_later_blocks(seed):
+def test_declared_restores_wait_for_the_validator_with_later_blocks(seed):
     random = Random(seed)
     with start_cluster(Settings(validator_count=4, term_length=random.choice([3, 4096])), random) as cluster:
         intact, *restored = random.sample(cluster.hosts, 4)
@@ -337,16 +353,15 @@ def test_detected_copies_wait_for_the_validator_with_later_blocks(seed):
         lose_disks(cluster, restored, backups)
         for host in restored:
             host.boot()
-            # As `ValidatorService` does in a copied data directory.
+            # As `ValidatorService` does after a declared restore.
             host.node.recovery.set_voting_floor(None)
-            host.node.joint_recovery.is_loss_accepted = True
+        accept_loss(cluster, restored)
         check_halt(cluster)
         heal_network(cluster)
         check_progress(cluster)
         assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
 
-@mark_known_bug("a rolled-back disk snapshot beside an absent peer looks like a restart with that peer down")
 def test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects(create_cluster):
     cluster = create_cluster()
     run_to_height(cluster, 5)

@@ -21,7 +21,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
-from gridquorum.validator.execution import execute_batches
+from gridquorum.validator.execution import reexecute_block
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 
@@ -108,7 +108,7 @@ def _repeat_migration(
     """Raises SafetyError on another result. Without its release, `first` is among the unexecuted heights."""
     if (version := first.header.rules_version) == RULES_VERSION:
         state = market.migrate_state(genesis, last.rules_version, state_bytes, last.state_root)
-        if execute_batches(state, first.header.context, first.batches).header != first.header:
+        if reexecute_block(state, first).header != first.header:
             raise SafetyError(
                 f"the result at height {first.header.context.height} differs from the signed one"
             )

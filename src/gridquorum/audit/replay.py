@@ -8,7 +8,7 @@ from gridquorum.market.credit.cases import list_flags
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.validator.execution import execute_batches, restore_checkpoint
+from gridquorum.validator.execution import reexecute_block, restore_checkpoint
 
 
 def replay_heights(
@@ -28,10 +28,10 @@ def replay_heights(
                 raise FaultError(FaultKind.INVALID, height, copy, "the batches do not match the header")
         except DecodeError as error:
             raise FaultError(FaultKind.INVALID, height, copy, f"an entry is malformed: {error}") from error
-        if block.header.context.epoch != (epoch := state.roster.committee.epoch):
+        if block.header.first_epoch != (epoch := state.roster.committee.epoch):
             raise FaultError(FaultKind.INVALID, height, copy, f"the block is not of epoch {epoch}")
         try:
-            executed = execute_batches(state, block.header.context, block.batches)
+            executed = reexecute_block(state, block)
         # An invented context or snapshot need not meet the market's preconditions.
         except Exception as error:
             raise FaultError(FaultKind.INVALID, height, copy, f"the replay fails with {error!r}") from error

@@ -14,6 +14,7 @@ from gridquorum.protocol.changes import (
     MeterExchange,
     ParameterChange,
     Proposal,
+    Recovery,
     SeatReplacement,
     SiteExit,
     SiteJoin,
@@ -80,6 +81,8 @@ def describe_change(members: Members, change: Change) -> str:
         case Upgrade():
             start = f" from {format_time(change.start_ms)}" if change.start_ms else ""
             return f"upgrade to release {change.release!r}, rules version {change.rules_version}{start}"
+        case Recovery():
+            return "recovery, which has discarded any block that was finalized from this height on"
         case ParameterChange():
             values = convert_to_file_units(change.values).items()
             return "set " + ", ".join(f"{name} = {value!r}" for name, value in values)

@@ -1,6 +1,7 @@
 """`gridquorum meter`: what a meter's gateway runs."""
 
 from collections.abc import Iterator
+from contextlib import closing
 from typing import Annotated, cast
 
 import typer
@@ -68,6 +69,8 @@ def run_sign(
     from gridquorum.client.readings import CAUSE_BY_REASON, format_reading
     from gridquorum.config.key_files import KeyRole
     from gridquorum.config.toml_files import read_toml
+    from gridquorum.local_io.disk_thread import DiskThread
+    from gridquorum.local_io.proof_store import ProofStore
     from gridquorum.meter.config import MeterConfig
     from gridquorum.protocol.entries import Entry
     from gridquorum.protocol.payloads import Reading
@@ -89,7 +92,12 @@ def run_sign(
 
     if is_submitted:
         verifier = Verifier(credentials.genesis, credentials.read_handovers())
-        submission = submit_entry(
-            verifier, credentials.key, entry, renumber_entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE
-        )
-        typer.echo(f"Saved at height {asyncio.run(submission)}", err=True)
+        with closing(DiskThread()) as disk:
+            proofs = ProofStore(base_path.parent, verifier, disk)
+            submission = submit_entry(
+                verifier, credentials.key, entry, renumber_entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE
+            )
+            height = asyncio.run(submission)
+            proofs.save_proof()
+            asyncio.run(disk.wait_until_saved())
+        typer.echo(f"Saved at height {height}", err=True)

@@ -52,13 +52,13 @@ def configure_logging(log_format: LogFormat) -> None:
     logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
-def _find_safety_error(error: Exception) -> Exception | None:
+def _find_branch_error(error: Exception | None) -> Exception | None:
     """Task groups wrap their tasks' errors."""
-    from gridquorum.protocol.errors import SafetyError
+    from gridquorum.protocol.errors import BlocksDiscardedError, SafetyError
 
     if isinstance(error, ExceptionGroup):
-        return next(filter(None, map(_find_safety_error, error.exceptions)), None)
-    return error if isinstance(error, SafetyError) else None
+        return next(filter(None, map(_find_branch_error, error.exceptions)), None)
+    return error if isinstance(error, SafetyError | BlocksDiscardedError) else None
 
 
 def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> None:
@@ -72,12 +72,12 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
     from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 
     async def run_until_signal() -> None:
-        loop, forks = asyncio.get_running_loop(), list[SafetyError]()
+        loop, forks = asyncio.get_running_loop(), list[Exception]()
         task, watchdog = asyncio.create_task(service), asyncio.create_task(feed_watchdog())
 
         def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-            """A fork shows in a connection's callback, whose errors asyncio only logs."""
-            if isinstance(error := context.get("exception"), SafetyError):
+            """A fork or a recovery shows in a connection's callback, whose errors asyncio only logs."""
+            if error := _find_branch_error(context.get("exception")):
                 forks.append(error)
                 task.cancel()
             else:
@@ -98,7 +98,7 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
     try:
         uvloop.run(run_until_signal())
     except Exception as raised:
-        error = _find_safety_error(raised) or raised
+        error = _find_branch_error(raised) or raised
         is_expected = isinstance(error, InputError | ServiceError)
         logger.error("%s", error, exc_info=not is_expected)
         exit_code = INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else FAILURE_EXIT_CODE

@@ -97,6 +97,21 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
     run_service(load_and_run(), log_format)
 
 
+@app.command("recover")
+def run_recover(
+    config_path: ConfigPath,
+    height: Annotated[
+        int, typer.Option(min=0, help="Of the last surviving block, as `loss_possible` names it.")
+    ],
+) -> None:
+    """Agree to resume the ledger from a height, which discards any later block. For `loss_possible` only."""
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import accept_recovery
+
+    accept_recovery(load_validator_setup(config_path).data_directory, height)
+    typer.echo(f"Accepted height {height:,}; `validator status` names the validators that are still awaited")
+
+
 @app.command("upgrade")
 def run_upgrade(
     config_path: ConfigPath,

@@ -8,10 +8,10 @@ from gridquorum.client.links import Links, create_validator_order
 from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
 from gridquorum.network import Connection
-from gridquorum.protocol.client_messages import BranchCheck, Refusal, ServerMessage, Update
+from gridquorum.protocol.client_messages import BranchCheck, Refusal, ServerMessage, Update, WitnessRequest
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.errors import BlocksDiscardedError, DecodeError
 from gridquorum.protocol.keys import SigningKey
 
 MAINTENANCE_INTERVAL_S: Final = 0.5
@@ -40,6 +40,8 @@ class Client:
         # The verifier's height at the latest update, and at the last one before the latest disconnect.
         # A reader that shares the verifier may follow a new branch before this client has reconnected.
         self._update_height = self._disconnect_height = 0
+        # One answer for each connection, since an answer is a hundred times larger than its request.
+        self._answered_validators: set[int] = set()
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -69,6 +71,7 @@ class Client:
         self.outbox.resend_entries()
 
     def handle_disconnect(self, validator: int) -> None:
+        self._answered_validators.discard(validator)
         self._disconnect_height = self._update_height
         self._schedule_maintenance()
         self.outbox.resend_entries()
@@ -84,13 +87,21 @@ class Client:
             if message.handovers:
                 self.verifier.follow_handovers(message.handovers)
                 self._schedule_maintenance()
+            if self.has_standbys and (height := self.verifier.discarded_height) is not None:
+                raise BlocksDiscardedError(height)
             # Subscribers skip updates below their height, which is where another branch begins.
             self.verifier.check_branch(message.proof)
+            if message.receipts or message.schedule_row:
+                # A starting validator cannot check the tags that spare a site the signatures.
+                self.verifier.keep_proof(message.proof)
             self.handle_update(validator, message)
             self._update_height = self.verifier.highest_height
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
             _logger.debug("validator %d refused an entry: %r", validator, message.cause)
+        elif isinstance(message, WitnessRequest) and validator not in self._answered_validators:
+            self._answered_validators.add(validator)
+            self.links.connections[validator].send(encode(self.verifier.answer_witness_request(message)))
         else:
             raise DecodeError(f"unrequested {type(message).__name__}")
 

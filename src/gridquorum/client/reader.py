@@ -19,6 +19,7 @@ from gridquorum.protocol.client_messages import (
     ReadResult,
     StatusReport,
     StatusRequest,
+    WitnessRequest,
 )
 from gridquorum.protocol.encoding import decode, encode, get_decoder
 from gridquorum.protocol.errors import DecodeError
@@ -46,6 +47,7 @@ MAX_UNANSWERED_COUNT: Final = 65_536
 _PER_SITE_QUERIES: Final = (Query.BLOCK, Query.SCHEDULE, Query.OWN_ENTRIES, Query.ROSTER)
 
 _decode_answer: Final = get_decoder(ReadResult | StatusReport | ReadFailure)
+_WITNESS_REQUEST_START: Final = encode(WitnessRequest(b"", 0, 0))[:2]
 
 AnswerT = TypeVar("AnswerT", ReadResult, StatusReport)
 
@@ -81,7 +83,7 @@ class Reader(VerifyingReader):
     def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
         super().__init__(verifier, key.public_key)
         self._key, self._timeout_s = key, timeout_s
-        self._sessions: defaultdict[int, ReadSession] = defaultdict(ReadSession)
+        self._sessions: defaultdict[int, ReadSession] = defaultdict(partial(ReadSession, verifier))
 
     async def open_connection(self, validator: int) -> None:
         """Do nothing if it is open. A paused validator times out soon, and a distant one does not."""
@@ -133,7 +135,7 @@ class Reader(VerifyingReader):
             # A replaced validator may still run.
             if session.connection is not None and session.connection.remote_key != card.tls_key:
                 session.close()
-                session = self._sessions[validator] = ReadSession()
+                session = self._sessions[validator] = ReadSession(self._verifier)
             if session.connection is None:
                 try:
                     await connect(card, self._key, district, READ_LIMITS, session, timeout_s)
@@ -146,8 +148,10 @@ class Reader(VerifyingReader):
 class ReadSession:
     """Matches one validator's answers to requests. It decodes one answer of bounded size for each."""
 
-    def __init__(self) -> None:
+    def __init__(self, verifier: Verifier | None = None) -> None:
+        self._verifier = verifier
         self.connection: Connection | None = None
+        self._answered_connection: Connection | None = None
         self.connect_lock = asyncio.Lock()
         self.connect_failure: ConnectTimeoutError | None = None
         self._request_count = 0
@@ -182,6 +186,12 @@ class ReadSession:
         self._max_answer_bytes.clear()
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        if frame.startswith(_WITNESS_REQUEST_START):
+            self._answer_witness_request(connection, decode(frame, WitnessRequest))
+        else:
+            self.handle_answer(connection, frame)
+
+    def handle_answer(self, connection: Connection, frame: bytes) -> None:
         try:
             request_id = decode(frame, _AnswerStart).request_id
             if len(frame) > (max_bytes := self._max_answer_bytes.pop(request_id, 0)):
@@ -205,6 +215,14 @@ class ReadSession:
         if connection is self.connection:
             self.connection = None
             self._fail_requests(ConnectionError("the connection closed"))
+
+    def _answer_witness_request(self, connection: Connection, request: WitnessRequest) -> None:
+        """A command that uses a site's key lacks the agent's proof, and must not answer for it."""
+        if self._verifier and self._verifier.is_persistent and connection is not self._answered_connection:
+            self._answered_connection = connection
+            connection.send(encode(self._verifier.answer_witness_request(request)))
+        else:
+            connection.close()
 
     def _fail_requests(self, error: Exception) -> None:
         for answer in self._answers.values():

@@ -42,8 +42,8 @@ def read_stored_handovers(path: Path) -> tuple[Proof, ...]:
 
 
 def write_roster_file(directory: Path, members: Members) -> None:
-    if members.changes:
-        replace_file(_get_path(directory, members.genesis), encode_roster(members), PRIVATE_MODE)
+    if (path := _get_path(directory, members.genesis)).exists() or members.changes:
+        replace_file(path, encode_roster(members), PRIVATE_MODE)
 
 
 def read_roster_file(directory: Path, genesis: Genesis) -> Members:

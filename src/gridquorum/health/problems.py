@@ -33,6 +33,7 @@ class ProblemCode(StrEnum):
     PORT_UNREACHABLE = "port_unreachable"
     DUPLICATE_KEY = "duplicate_key"
     NO_SEAT = "no_seat"
+    AWAITING_WITNESSES = "awaiting_witnesses"
     REJOINING = "rejoining"
     ALL_VALIDATORS_NEEDED = "all_validators_needed"
     LOSS_POSSIBLE = "loss_possible"
@@ -124,6 +125,11 @@ _DESCRIPTIONS: Final = {
         "its seat is another key's",
         "a successor votes once it has caught up, and a replaced validator can be stopped",
     ),
+    ProblemCode.AWAITING_WITNESSES: (
+        "it has started, and waits for agents and meters to show whether its data directory is outdated",
+        "start any site's agent or meter, or all other validators. If one of them has shown a later block, "
+        "start the validators that hold it",
+    ),
     ProblemCode.REJOINING: (
         "its data directory is new, old or damaged, so it must rejoin before it votes",
         "wait; if `init` was skipped at the founding, stop it, remove the directory and run "
@@ -131,14 +137,12 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.ALL_VALIDATORS_NEEDED: (
         "too many validators have lost votes, so the ledger resumes only once all are connected",
-        "start the missing ones; one whose disk is gone needs only its keys and an empty data directory. "
-        "If one has been replaced, start its successor, and if that has lost its disk too, create the file "
-        "`accept-loss` in the data directory of each validator that reports this",
+        "start the missing ones; one whose disk is gone needs only its keys and an empty data directory",
     ),
     ProblemCode.LOSS_POSSIBLE: (
         "a quorum of validators has lost votes, so the latest blocks may be on no disk any more",
-        "bring back their latest data directories, even if only `init` has written those. If there are "
-        "none, create the file `accept-loss` in the data directory of each validator that reports this; if "
+        "start all validators, each with its latest data directory, even if only `init` has written that. "
+        "If this report stays, run `gridquorum validator recover validator.toml --height HEIGHT` on each; if "
         "`init` was skipped at the founding, stop each, remove its directory and run "
         "`gridquorum validator init validator.toml`",
     ),
@@ -167,9 +171,8 @@ _DESCRIPTIONS: Final = {
         "its next blocks need an earlier release",
         "run that release until the upgrade is approved. Once it is, and for 0.1.0, run "
         "`gridquorum validator upgrade validator.toml --from OLD_VENV` "
-        "and restart, or wait for a snapshot from validators that have upgraded. After many lost disks, run "
-        "that command and restart on every validator, and run the earlier release only once a quorum "
-        "reports neither `loss_possible` nor `rejoining`",
+        "and restart, or wait for a snapshot from validators that have upgraded. After many lost disks, "
+        "recover with that release, by its manual",
     ),
     ProblemCode.PEERS_NOT_UPGRADED: (
         "too many validators run an earlier release",

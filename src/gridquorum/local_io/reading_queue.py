@@ -61,6 +61,8 @@ class ReadingQueue:
         self._progress_s = time.monotonic()
         # Gets the ledger's next sequence number after each replay.
         self.on_replay: Callable[[int], None] = lambda _: None
+        # Called after each receipt, before the reading's removal is started.
+        self.on_receipt: Callable[[], None] = lambda: None
         # By meter key: the latest such number.
         self._next_sequences: dict[PublicKey, int] = {}
         # By meter key: the earliest time that the ledger still accepts.
@@ -153,6 +155,7 @@ class ReadingQueue:
             self._deferred_names.add(name)
         if signed and not is_deferred and not self._is_replay(signed):
             result = await client.submit(signed.entry)
+            self.on_receipt()
             if result.min_time_ms is not None:
                 self._min_times_ms[signed.entry.public_key] = result.min_time_ms
             if result.next_sequence is not None:

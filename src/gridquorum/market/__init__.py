@@ -5,7 +5,7 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import migrate_state
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
-from gridquorum.market.transition.pipeline import execute_block
+from gridquorum.market.transition.pipeline import execute_block, execute_recovery
 from gridquorum.market.transition.queries import (
     OpenRound,
     get_asked_sites,
@@ -27,6 +27,7 @@ __all__ = [
     "create_state",
     "encode_state",
     "execute_block",
+    "execute_recovery",
     "get_asked_sites",
     "get_due_time_ms",
     "get_missed_round_counts",

@@ -15,6 +15,7 @@ from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
+from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
@@ -48,7 +49,8 @@ class MeterService:
     ) -> None:
         self._credentials, self._clock, self._resolution_wh = credentials, clock, resolution_wh
         self._chain = ReadingChain(credentials, chain_base_path, clock)
-        self._queue = ReadingQueue(chain_base_path.parent, DiskThread())
+        self._directory, self._disk = chain_base_path.parent, DiskThread()
+        self._queue = ReadingQueue(self._directory, self._disk)
         self._queue.on_replay = self._renumber_readings
         if any(map(self._chain.is_superseded, self._queue.list_sequences())):
             # Before any submission: a saved reading with a new number would make all earlier ones replays.
@@ -82,7 +84,9 @@ class MeterService:
     async def submit_readings(self, verifier: Verifier | None = None) -> None:
         """Run until cancelled. Meters in one process may share `verifier`."""
         genesis, key = self._credentials
-        self._client = Client(verifier or Verifier(genesis), key)
+        verifier = verifier or Verifier(genesis)
+        self._queue.on_receipt = ProofStore(self._directory, verifier, self._disk).save_proof
+        self._client = Client(verifier, key)
         with closing(self._client):
             await self._queue.submit_forever(self._client)
 

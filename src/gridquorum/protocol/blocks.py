@@ -7,10 +7,11 @@ from typing import Annotated, Final
 import numpy as np
 from msgspec import Meta, Raw
 
-from gridquorum.protocol.changes import Upgrade
+from gridquorum.protocol.changes import Recovery, Upgrade
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, encode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
 from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.merkle import Document, MerkleTree
 from gridquorum.protocol.outcome import Outcome
 from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION
@@ -107,6 +108,24 @@ class Header(Record, frozen=True, dict=True):
             return RULES_VERSION
         fields = decode(self.outcome_bytes, tuple[Raw, ...])[_RULES_VERSION_INDEX:]
         return decode(memoryview(fields[0]), int) if fields else FIRST_RULES_VERSION
+
+    @property
+    def is_handover(self) -> bool:
+        """False if the outcome cannot be decoded, as that of the genesis or of a later release."""
+        try:
+            return self.outcome.handover is not None
+        except DecodeError:
+            return False
+
+    @property
+    def recovery(self) -> Recovery | None:
+        handover = self.outcome.handover if self.is_handover else None
+        return handover if isinstance(handover, Recovery) else None
+
+    @property
+    def first_epoch(self) -> int:
+        """The epoch that the parent leaves. It is the block's own, unless a recovery has lost handovers."""
+        return self.context.epoch - (len(recovery.lost_handovers) if (recovery := self.recovery) else 0)
 
     @property
     def next_rules_version(self) -> int:

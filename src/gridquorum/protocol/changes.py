@@ -98,19 +98,30 @@ class GridReplacement(Record, frozen=True, tag=11):
     card: SiteCard
 
 
-Handover = SeatReplacement | Upgrade
+class Recovery(Record, frozen=True, tag=20):
+    """Ends the epoch, and discards every block that was finalized after its block's parent.
+
+    The validators sign its block by their owners' consent, so it is never proposed.
+    """
+
+    # The encoded proofs of the discarded handovers, which lead to the committee that signs the block.
+    lost_handovers: tuple[bytes, ...] = ()
+
+
+Handover = SeatReplacement | Upgrade | Recovery
 ProposedChange = (
     SiteJoin
     | SiteExit
     | KeyReplacement
-    | Handover
+    | SeatReplacement
+    | Upgrade
     | ParameterChange
     | FeederAddition
     | FeederLimits
     | ConnectionIncrease
     | GridReplacement
 )
-Change = ProposedChange | MeterExchange | TimedMeterExchange
+Change = ProposedChange | MeterExchange | TimedMeterExchange | Recovery
 
 
 class Proposal(Record, frozen=True, tag=23):

@@ -99,7 +99,15 @@ class BranchCheck(Record, frozen=True, tag=6):
     height: Counter
 
 
-ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest | BranchCheck
+class WitnessAnswer(Record, frozen=True, tag=7):
+    nonce: Digest
+    # The requested one.
+    epoch: Counter
+    # The client's highest proof of the requested epoch, if that is above the requested height.
+    proof: Proof | None
+
+
+ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest | BranchCheck | WitnessAnswer
 
 
 class Receipt(Record, frozen=True):
@@ -197,4 +205,13 @@ class StatusReport(Record, frozen=True, tag=5):
     problem_codes: Annotated[tuple[Name, ...], Meta(max_length=MAX_PROBLEM_COUNT)] = ()
 
 
-ServerMessage = Update | EarlyRequest | Refusal | ReadResult | ReadFailure | StatusReport
+class WitnessRequest(Record, frozen=True, tag=7):
+    """The only message of a validator that does not serve yet. It closes the connection after the answer."""
+
+    nonce: Digest
+    epoch: Counter
+    # The highest that the validator knows to be final.
+    height: Counter
+
+
+ServerMessage = Update | EarlyRequest | Refusal | ReadResult | ReadFailure | StatusReport | WitnessRequest

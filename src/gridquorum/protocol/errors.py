@@ -19,6 +19,18 @@ class ServiceError(Exception):
     """The machine keeps a service from running. The message names the cause and the cure."""
 
 
+class BlocksDiscardedError(ServiceError):
+    """A recovery has discarded blocks that this client has verified, so what it derived from them is void."""
+
+    def __init__(self, height: int) -> None:
+        super().__init__(
+            f"the validators have recovered from height {height - 1:,}, and discarded later blocks that this "
+            "process has seen; start it again"
+        )
+        # Of the first discarded block.
+        self.height = height
+
+
 class DecodeError(Exception):
     """Bytes from the network or the disk are not a valid encoding of the expected type."""
 

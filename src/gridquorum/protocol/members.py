@@ -16,6 +16,7 @@ from gridquorum.protocol.changes import (
     KeyReplacement,
     MeterExchange,
     ParameterChange,
+    Recovery,
     RosterReference,
     SeatReplacement,
     SiteExit,
@@ -178,7 +179,7 @@ class Members:
             case SeatReplacement():
                 self.validators[change.seat] = change.card
                 self.epochs = self.epochs.hand_over(applied.height, change)
-            case Upgrade():
+            case Upgrade() | Recovery():
                 self.epochs = self.epochs.hand_over(applied.height, change)
             case ParameterChange():
                 self.parameters = replace_parameters(self.parameters, change.values)

@@ -70,7 +70,10 @@ class Committee:
         self.epoch = epoch
         self.cards = cards
         self.term_length = term_length
-        self.first_view = epoch * (EPOCH_VIEW_COUNT // term_length) * term_length
+        self._view_count = (EPOCH_VIEW_COUNT // term_length) * term_length
+        self.first_view = epoch * self._view_count
+        # Only a recovery's block has it.
+        self.last_view = self.first_view + self._view_count - 1
         self.size = len(cards)
         self.max_faulty = compute_max_faulty(self.size)
         # Not 2f + 1: two such quorums need not share an honest validator unless size = 3f + 1.
@@ -91,6 +94,9 @@ class Committee:
 
     def is_term_start(self, view: int) -> bool:
         return view % self.term_length == 0
+
+    def is_epoch_start(self, view: int) -> bool:
+        return view % self._view_count == 0
 
     def get_leader(self, view: int) -> int:
         return self.get_term(view) % self.size

@@ -19,6 +19,7 @@ from gridquorum.validator.execution import (
     check_known_rules,
     execute_batches,
     execute_genesis,
+    reexecute_block,
     restore_checkpoint,
 )
 from gridquorum.validator.signatures.cache import SignatureCache
@@ -79,11 +80,6 @@ class Chain:
         header = self.tip.header
         is_current = header.rules_version == RULES_VERSION or self.height >= self._store.height
         return is_current and header.next_rules_version == RULES_VERSION and not self.blocked_rules_version
-
-    @property
-    def is_before_upgrade(self) -> bool:
-        """Whether all stored blocks are executed, and only an earlier release can build the next one."""
-        return self.tip.header.next_rules_version < RULES_VERSION and not self.has_unexecuted_blocks
 
     @property
     def has_unexecuted_blocks(self) -> bool:
@@ -212,7 +208,7 @@ class Chain:
                 return None
             self._earlier.execute_block(block, self.height)
             return self.add_executed(self._earlier.migrate_result(block))
-        executed = self.add_executed(self.execute(parent, block.header.context, block.batches))
+        executed = self.add_executed(reexecute_block(parent.state, block, self._signatures.check_signatures))
         if executed.header != block.header:
             raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
         return executed

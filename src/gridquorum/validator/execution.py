@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
+from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.errors import InputError, VerificationError
@@ -57,11 +58,19 @@ def check_known_rules(header: Header) -> None:
         )
 
 
+def reexecute_block(
+    parent_state: market.State, block: Block, check: SignatureChecker = check_signatures
+) -> ExecutedBlock:
+    """A recovery has no entries, so its header is its only input."""
+    return execute_batches(parent_state, block.header.context, block.batches, check, block.header.recovery)
+
+
 def execute_batches(
     parent_state: market.State,
     context: Context,
     batches: tuple[Batch, ...],
     check: SignatureChecker = check_signatures,
+    recovery: Recovery | None = None,
 ) -> ExecutedBlock:
     forged_indexes: set[int] = set()
     entry_count = 0
@@ -81,7 +90,10 @@ def execute_batches(
         check,
         view=context.view,
     )
-    transition = market.execute_block(parent_state, block_input)
+    if recovery is None:
+        transition = market.execute_block(parent_state, block_input)
+    else:
+        transition = market.execute_recovery(parent_state, block_input, recovery)
     header = Header(
         context,
         hash_batches(batches),

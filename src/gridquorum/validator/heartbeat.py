@@ -15,6 +15,8 @@ from gridquorum.validator.messages import Greeting, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.joint_recovery import JointRecovery
+from gridquorum.validator.voting.loss_recovery import LossRecovery
+from gridquorum.validator.voting.witnesses import WitnessGate
 
 # During a solve a peer gets one periodic status in this many; all of them would be a tenth of the messages.
 ROUND_STATUS_SPACING: Final = 4
@@ -30,6 +32,8 @@ class Heartbeat:
         store: Store,
         peers: Peers,
         joint_recovery: JointRecovery,
+        loss_recovery: LossRecovery,
+        witnesses: WitnessGate,
         pacemaker: Pacemaker,
         clock: DistrictClock,
         outbox: Outbox,
@@ -41,6 +45,8 @@ class Heartbeat:
         self._store = store
         self._peers = peers
         self._joint_recovery = joint_recovery
+        self._loss_recovery = loss_recovery
+        self._witnesses = witnesses
         self._pacemaker = pacemaker
         self._clock = clock
         self._outbox = outbox
@@ -112,7 +118,7 @@ class Heartbeat:
         ]
 
     def _send_status(self, peer: int, now_ms: float) -> None:
-        receiver = self._peers.by_index[peer]
+        receiver, witnesses = self._peers.by_index[peer], self._witnesses
         status = Status(
             self._chain.height,
             self._simplex.view,
@@ -129,8 +135,14 @@ class Heartbeat:
             max(len(self._complaint_terms) - 1, 0),
             self._late_view,
             self._chain.is_replay_pending,
-            self._joint_recovery.is_loss_accepted,
             self._joint_recovery.is_loss_suspected,
             self._simplex.is_voting,
+            has_heard_witnesses=witnesses.has_heard,
+            known_epoch=witnesses.known_epoch,
+            proof_height=witnesses.proof.header.context.height if witnesses.proof else 0,
+            accepted_height=self._loss_recovery.accepted_height,
+            surviving_view=self._loss_recovery.surviving_context.view,
+            lost_handovers_digest=self._loss_recovery.lost_handovers_digest,
+            recovery_signature=self._loss_recovery.signature,
         )
         self._outbox.send(peer, status)

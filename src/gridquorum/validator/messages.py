@@ -14,7 +14,7 @@ from gridquorum.protocol.blocks import (
     Context,
     FinalizedBlock,
 )
-from gridquorum.protocol.encoding import Counter, Digest, Record, encode
+from gridquorum.protocol.encoding import Counter, Digest, Record, Signature, encode
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Vote
@@ -67,11 +67,19 @@ class Status(Record, frozen=True, tag=11):
     late_view: Counter = 0
     # Whether the sender holds blocks above `height` that it has yet to execute.
     is_replay_deferred: bool = False
-    # Whether the sender's owner accepts a loss of blocks; see voting/joint_recovery.py.
-    is_loss_accepted: bool = False
-    # Whether the sender's joint recovery needs the owners' consent.
+    # Whether the sender has seen a quorum with lost votes; see voting/joint_recovery.py.
     is_loss_suspected: bool = False
     is_voting: bool = False
+    # See voting/witnesses.py. The epoch and the height are the latest of which the sender holds a proof.
+    has_heard_witnesses: bool = False
+    known_epoch: Counter = 0
+    proof_height: Counter = 0
+    # The height from which the sender's owner accepts a recovery; see voting/loss_recovery.py.
+    accepted_height: Counter | None = None
+    # Of the parent and of the proofs with which the sender would build the recovery's block.
+    surviving_view: Counter = 0
+    lost_handovers_digest: Digest | None = None
+    recovery_signature: Signature | None = None
 
     @property
     def complaint_terms(self) -> range:
@@ -164,6 +172,12 @@ class HistoryResponse(Record, frozen=True, tag=20):
     request: HistoryRequest | None = None
 
 
+class WitnessProof(Record, frozen=True, tag=22):
+    """The next handover that the receiver lacks, or else the highest proof that the sender was shown."""
+
+    proof: Proof
+
+
 PeerMessage = (
     Vote
     | TaggedVote
@@ -179,4 +193,5 @@ PeerMessage = (
     | SyncResponse
     | HistoryRequest
     | HistoryResponse
+    | WitnessProof
 )

@@ -11,9 +11,11 @@ from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
-from gridquorum.protocol.client_messages import ClientMessage, Submit
+from gridquorum.protocol.blocks import Block
+from gridquorum.protocol.client_messages import ClientMessage, Submit, WitnessAnswer
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
@@ -24,6 +26,7 @@ from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.catch_up.backfill import Backfill
+from gridquorum.validator.catch_up.handovers import KnownHandovers
 from gridquorum.validator.catch_up.serving import PeerService
 from gridquorum.validator.catch_up.sync import CatchUp
 from gridquorum.validator.chain import Chain
@@ -37,7 +40,7 @@ from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.intake import Intake
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import PeerMessage
-from gridquorum.validator.peers import Peers
+from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.offloader import Offloader
 from gridquorum.validator.stages import Stage, StageTimes, Work
@@ -49,10 +52,12 @@ from gridquorum.validator.vote_tags import VoteTags
 from gridquorum.validator.voting.deferred_conflicts import DeferredConflicts
 from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
+from gridquorum.validator.voting.loss_recovery import LossRecovery
 from gridquorum.validator.voting.proposals import Proposer
-from gridquorum.validator.voting.recovery import Recovery, select_records
+from gridquorum.validator.voting.recovery import VoteRecovery, select_records
 from gridquorum.validator.voting.speculation import Speculator
 from gridquorum.validator.voting.voter import Voter
+from gridquorum.validator.voting.witnesses import WitnessGate
 
 
 class NodeStatus(NamedTuple):
@@ -92,8 +97,13 @@ class Node:
         self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
         self.peers = peers = Peers(committee, index)
-        self.recovery = Recovery(simplex, index, key, chain, store, nonce)
-        self.joint_recovery = JointRecovery(simplex, chain, peers, self.recovery)
+        self.handovers = handovers = KnownHandovers(chain, store)
+        self.recovery = recovery = VoteRecovery(simplex, index, key, chain, store, nonce)
+        self.witnesses = witnesses = WitnessGate(nonce, simplex, chain, peers, handovers, recovery, outbox)
+        self.joint_recovery = joint = JointRecovery(simplex, chain, peers, recovery, witnesses)
+        self.loss_recovery = loss = LossRecovery(
+            index, key, simplex, chain, peers, handovers, recovery, joint
+        )
         self.relay = Relay(index, signatures, limits)
         self.roster = chain.tip.state.roster
         self._authenticator = authenticator = BatchAuthenticator(
@@ -117,7 +127,7 @@ class Node:
         )
         self.vote_log = VoteLog(simplex, store, peers, self.stage_times, tags, outbox)
         self._heartbeat = Heartbeat(
-            index, nonce, simplex, chain, store, peers, self.joint_recovery, pacemaker, self.clock, outbox
+            index, nonce, simplex, chain, store, peers, joint, loss, witnesses, pacemaker, self.clock, outbox
         )
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
@@ -133,6 +143,12 @@ class Node:
         self._accused_validators: set[int] = set()
         self._deferred_conflicts = DeferredConflicts(peers, committee.quorum)
         dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
+
+    @property
+    def is_asking_witnesses(self) -> bool:
+        """A successor asks before its chain has reached its seat, and a replaced validator never does."""
+        card = self.handovers.epochs.committee.cards[self.index]
+        return card.signing_key == self._key.public_key and not self.recovery.is_ready
 
     def get_status(self) -> NodeStatus:
         simplex, peer_count = self.simplex, len(self.peers.list_connected())
@@ -160,6 +176,8 @@ class Node:
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
+            case Certificate() if self.loss_recovery.parent:
+                self.simplex.add_certificate(message)
             case Certificate():
                 self.catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
@@ -171,7 +189,7 @@ class Node:
                 self.voter.receive(peer, message, now_ms)
                 self._speculator.receive(peer, message)
             case messages.Status():
-                self.peers.record_status(peer, message, now_ms)
+                self._record_status(peer, message, now_ms)
                 self.clock.record_status(peer, message, now_ms)
                 self.simplex.set_complaint(peer, message.complaint_terms)
                 self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
@@ -180,6 +198,8 @@ class Node:
                 self.dissemination.record_omissions(peer, digests, message.is_confirmed)
             case messages.Greeting():
                 self.recovery.receive_greeting(peer, message)
+            case messages.WitnessProof():
+                self.witnesses.receive_proof(message.proof)
             case messages.SyncResponse():
                 skipped_count = self.chain.height - self._intake.block_count
                 self.catch_up.receive(peer, message)
@@ -196,8 +216,14 @@ class Node:
                     self.peers.by_index[peer].fetched_ms = now_ms
 
     def receive_from_client(self, client: Client, message: ClientMessage) -> None:
-        """The caller admits clients only while get_status().is_serving holds."""
-        self._deferral.record_message(message, self._clock.get_monotonic_ms())
+        """Unless get_status().is_serving holds, the caller passes on only a WitnessAnswer."""
+        self._deferral.record_message(message, now_ms := self._clock.get_monotonic_ms())
+        if isinstance(message, WitnessAnswer):
+            try:
+                self.witnesses.receive_answer(client.remote_key, message, now_ms)
+            except VerificationError as error:
+                raise DecodeError(f"no correct witness gives this answer: {error}") from error
+            return
         self.clients.receive(client, message)
         if isinstance(message, Submit):
             self._intake.receive_entry(client, message)
@@ -237,6 +263,15 @@ class Node:
     def take_effects(self) -> Effects | None:
         return self._outbox.take_effects()
 
+    def _record_status(self, peer: int, status: messages.Status, now_ms: float) -> None:
+        """Send the proof that it shows the peer to lack, unless that peer floods statuses."""
+        is_spaced = now_ms - self.peers.by_index[peer].status_ms >= STATUS_INTERVAL_MS / 2
+        self.peers.record_status(peer, status, now_ms)
+        if is_spaced:
+            self.witnesses.inform_peer(peer)
+            for message in self.loss_recovery.list_lacking_messages(status):
+                self._outbox.send(peer, message)
+
     def _advance_block(self, timer: Timer) -> None:
         if self.dissemination.has_fetched_batches:
             self.dissemination.add_fetched(timer.now_ms)
@@ -266,6 +301,8 @@ class Node:
 
     def _take_full_step(self, timer: Timer) -> None:
         self._follow_roster()
+        self._follow_recovery(timer)
+        self.witnesses.step(timer)
         self.pacemaker.max_wait_ms = self.limits.max_wait_ms
         self.leader_monitor.detect_down_peers(timer)
         self._advance_block(timer)
@@ -282,6 +319,15 @@ class Node:
         if self.dissemination.collection is None:
             self.backfill.step(self.catch_up.awaited_peer, timer)
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
+
+    def _follow_recovery(self, timer: Timer) -> None:
+        for proof in self.handovers.list_later_proofs():
+            if proof.header.recovery and self.chain.resolve(proof.header.context.parent_digest):
+                self.chain.add_block(Block(proof.header, ()))
+                self._commit(proof.certificate)
+        if signed := self.loss_recovery.step():
+            self.witnesses.receive_proof(signed)
+            timer.request_wake(timer.now_ms)
 
     def _follow_certificates(self) -> None:
         simplex = self.simplex

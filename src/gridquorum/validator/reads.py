@@ -12,7 +12,7 @@ from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import SIGNATURE_OFFSET
-from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.epochs import Epochs, expand_handover
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.chunks import Documents, Inclusions
@@ -67,9 +67,15 @@ def answer_read(
 
 def read_handovers(store: Ledger, epochs: Epochs, known_height: int = 0) -> tuple[Proof, ...] | None:
     """Return the proofs of those above `known_height`; None if one is missing, as below a snapshot."""
-    heights = [height for height in epochs.handover_heights if height > known_height]
-    proofs = tuple(filter(None, map(store.read_proof, heights)))
-    return proofs if len(proofs) == len(heights) else None
+    ended = [epoch for epoch, height in enumerate(epochs.handover_heights) if height > known_height]
+    proofs = tuple(filter(None, (read_handover(store, epochs, epoch) for epoch in ended)))
+    return proofs if len(proofs) == len(ended) else None
+
+
+def read_handover(store: Ledger, epochs: Epochs, epoch: int) -> Proof | None:
+    """Return the proof that has ended `epoch`. That of a lost handover is in the recovery's block."""
+    proof = store.read_proof(epochs.handover_heights[epoch])
+    return proof and expand_handover(proof)[epoch - proof.header.first_epoch]
 
 
 def _read(

@@ -68,5 +68,8 @@ class DigestPredictor(Adversary):
             session.send_to_validator(Submit(entry_bytes, needs_receipt=False))
             self._scheduler.call_later(100, host.close_session, session)
 
+    def answer_witness_request(self, request):
+        return None
+
     def receive(self, session, frame):
         """Ignore what a validator sends to that client."""

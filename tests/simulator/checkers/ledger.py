@@ -18,6 +18,8 @@ class LedgerChecker:
         self.receipts = set()
         # The rows of the latest published schedule, by its first interval.
         self.schedules = {}
+        # The signing key and the height of each owner's consent, and the headers of the recoveries.
+        self.consents, self.recoveries = set(), []
         self._cluster = cluster
         self._checked_heights = set()
 
@@ -47,6 +49,8 @@ class LedgerChecker:
 
     def check_header(self, header, holder):
         height = header.context.height
+        if header.recovery and header not in self.recoveries:
+            self._discard_blocks(header)
         if self.headers.setdefault(height, header).digest != header.digest:
             raise CheckError(f"fork: {holder} holds a second header at height {height}")
         self.height = max(self.height, height)
@@ -76,6 +80,30 @@ class LedgerChecker:
         if lost := [height for height, _ in self.receipts - digests if height <= store.height]:
             raise CheckError(f"{host.name} lost an entry that was receipted at height {min(lost)}")
         return True
+
+    def _discard_blocks(self, header):
+        """A recovery needs a quorum's consent, and keeps every block that an honest disk holds."""
+        cluster, height = self._cluster, header.context.height
+        committee = cluster.epochs.committee
+        seats = [
+            seat
+            for seat, card in enumerate(committee.cards)
+            if (card.signing_key, height - 1) in self.consents
+        ]
+        if header.context.epoch != committee.epoch or len(seats) < committee.quorum:
+            raise CheckError(f"the latest committee has not accepted the recovery at height {height}")
+        for host in cluster.honest_hosts:
+            if host.node and host.node.store.read_header(height) not in (None, header):
+                raise CheckError(f"the recovery at height {height} discards a block that {host.name} holds")
+        cluster.coverage.update(recoveries=1, discarded_blocks=self.height - height + 1)
+        cluster.coverage["lost_handovers"] += len(header.recovery.lost_handovers)
+        cluster.votes.record_recovery(header, seats)
+        cluster.epochs = cluster.epochs.hand_over(height, header.recovery)
+        self.recoveries.append(header)
+        self.headers, self.height = {key: item for key, item in self.headers.items() if key < height}, height
+        self.receipts = {receipt for receipt in self.receipts if receipt[0] < height}
+        self._checked_heights -= set(range(height, max(self._checked_heights, default=0) + 1))
+        self.schedules.clear()
 
     def _check_block(self, host, finalized):
         header = finalized.block.header

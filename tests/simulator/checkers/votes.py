@@ -86,6 +86,11 @@ class VoteChecker:
         # A backup may have brought back the votes of a wiped disk.
         self.record_restored_votes(host)
 
+    def record_recovery(self, header, seats):
+        """Its certificate is signed outside of Simplex, and the next epoch builds on it."""
+        for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
+            self._signers[kind, header.context.view, header.digest].update(seats)
+
     def record_restored_votes(self, host):
         self._forgotten_terms.pop(host.index, None)
         self._forgotten_terms_by_key.pop(host.key.public_key, None)
@@ -120,7 +125,7 @@ class VoteChecker:
         # A backup can restore a vote that was logged before the wipe, but never sent.
         is_restored = is_recovered and host.disk.was_wiped(vote.signature)
         is_forgotten = key[1] <= self._forgotten_terms_by_key.get(host.key.public_key, -1) and not is_restored
-        if is_forgotten and not (statement.kind == VoteKind.NULLIFY and self._may_end_term(host, view)):
+        if is_forgotten and not (statement.kind == VoteKind.NULLIFY and self._may_end_term(view)):
             return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
             return "before its sync"
@@ -137,17 +142,15 @@ class VoteChecker:
         header, violation = self._casts.pop(vote.signature)
         return violation if header and host.disk.is_durable(encode(header)) else "without a durable block"
 
-    def _may_end_term(self, host, view):
-        """Whether too few are left to finalize `view` or a later one, or the owner has accepted that risk."""
+    def _may_end_term(self, view):
+        """Whether too few are left to finalize `view` or a later one."""
         term = self._committee.get_term(view)
         nullifier_count = sum(
             self._lowest_nullified_views.get((index, term), view + 1) <= view
             for index in range(self._committee.size)
             if index not in self._cluster.byzantine_indexes and self._forgotten_terms.get(index, -1) < term
         )
-        is_unfinalizable = self._committee.size - nullifier_count < self._quorum
-        is_quorum_lost = len(self._forgotten_terms) >= self._quorum
-        return is_unfinalizable or (is_quorum_lost and host.node.joint_recovery.is_loss_accepted)
+        return self._committee.size - nullifier_count < self._quorum
 
     def _find_block_violation(self, host, statement, block):
         context = block.header.context

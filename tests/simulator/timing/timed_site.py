@@ -38,6 +38,9 @@ class VirtualDialer:
         if session is self._session and not self._is_closed:
             self._handler.handle_frame(self, frame)
 
+    def answer_witness_request(self, request):
+        return self._handler._links._handler.verifier.answer_witness_request(request)
+
     def close(self):
         self._is_closed = True
         self._host.close_session(self._session)

@@ -1,5 +1,7 @@
 """Applies approved changes. A solve's arrays are by site, so this runs between solves."""
 
+from typing import Final
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -24,6 +26,7 @@ from gridquorum.protocol.changes import (
     Handover,
     KeyReplacement,
     ProposedChange,
+    Recovery,
     SeatReplacement,
     SiteExit,
     SiteJoin,
@@ -31,8 +34,12 @@ from gridquorum.protocol.changes import (
     Upgrade,
 )
 from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.epochs import list_lost_handovers
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
+
+# More than half a year of solves at the highest rate.
+SKIPPED_SOLVE_COUNT: Final = 1_000_000
 
 
 def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
@@ -58,6 +65,21 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     if members.changes and members.changes[-1].height == block.height:
         remaining = {digest: item for digest, item in remaining.items() if _is_valid(state, item)}
     return replace(state, membership=replace(state.membership, proposals=remaining))
+
+
+def apply_recovery(state: State, block: BlockInput, recovery: Recovery) -> State:
+    """The lost handovers keep their epochs and their successors. A lost upgrade must be approved again."""
+    recovery_count = 1
+    for proof in list_lost_handovers(recovery):
+        if isinstance(lost := proof.header.outcome.handover, SeatReplacement):
+            state = _apply_change(state, lost, block)
+        else:
+            recovery_count += isinstance(lost, Recovery)
+            state = _extend_roster(state, Recovery(), block)
+    # Sites have signed bids for the lost solves, so none of those numbers may be used again.
+    solve_count = state.solve_count + recovery_count * SKIPPED_SOLVE_COUNT
+    state = replace(state, solve=None, solve_count=solve_count, is_solve_requested=True)
+    return _extend_roster(state, Recovery(), block)
 
 
 def list_change_times_ms(state: State) -> list[int]:

@@ -16,7 +16,7 @@ from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.triggers import expedite_due_solve, start_due_solve
 from gridquorum.market.state import State
-from gridquorum.market.transition.changes import apply_changes
+from gridquorum.market.transition.changes import apply_changes, apply_recovery
 from gridquorum.market.transition.declaration_entries import apply_declarations
 from gridquorum.market.transition.entries import (
     ACCOUNT_PAYLOAD_TYPES,
@@ -26,6 +26,7 @@ from gridquorum.market.transition.entries import (
 from gridquorum.market.transition.interval_end import settle_due_interval
 from gridquorum.market.transition.sealing import Transition, borders_upgrade, seal_block
 from gridquorum.market.transition.trades import trade_schedule
+from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
 
@@ -60,6 +61,12 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     state = _trigger_solve(state, block, findings)
     state = _record_round_view(state, block)
     return seal_block(state, block, findings, parent_cases)
+
+
+def execute_recovery(state: State, block: BlockInput, recovery: Recovery) -> Transition:
+    """The block has no entries, and its time is not the present, so nothing else happens in it."""
+    recovered = _record_round_view(apply_recovery(state, block, recovery), block)
+    return seal_block(recovered, block, Findings(handover=recovery), state.credit.cases)
 
 
 def advance_drift_interval(state: State, time_ms: int) -> State:

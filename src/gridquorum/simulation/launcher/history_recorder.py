@@ -41,9 +41,9 @@ RECENT_HEIGHT_COUNT: Final = 8
 class _RecordingSession(ReadSession):
     last_frame: bytes | None = None
 
-    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+    def handle_answer(self, connection: Connection, frame: bytes) -> None:
         self.last_frame = frame
-        super().handle_frame(connection, frame)
+        super().handle_answer(connection, frame)
 
 
 class _RecordingReader(Reader):

@@ -1,6 +1,7 @@
 """Initializes a site's state directory, and runs its agent with the configured gateways."""
 
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.common.runtime import tune_runtime
@@ -12,12 +13,13 @@ from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.kernels import load_kernels
 from gridquorum.local_io.http import TOKEN_FILE_NAME
+from gridquorum.local_io.proof_store import remove_stored_proofs
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.network import Clock
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import BlocksDiscardedError, InputError
 from gridquorum.site.agent_store import FileSolveStore
-from gridquorum.site.control.records import SiteRecord, write_site_record
+from gridquorum.site.control.records import SiteRecord, read_site_record, write_site_record
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import serve_http
@@ -41,6 +43,7 @@ def initialize_site(setup: SiteSetup) -> None:
     # With a new bidding key, the site keeps its readings, forecast, overrides and outages.
     if not names:
         write_site_record(directory, SiteRecord())
+        remove_stored_proofs(directory)
     write_roster_file(directory, setup.members)
     FileSolveStore.create(directory / solve_name).close()
 
@@ -56,6 +59,7 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
     with (
         convert_disk_errors(directory, "gridquorum-site"),
         lock_directory(directory),
+        _follow_recovery(setup),
         closing(FileSolveStore(solve_path)) as store,
     ):
         load_kernels(directory, "gridquorum.site")
@@ -88,6 +92,31 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     if mqtt:
         tasks.append(mqtt.run())
     await run_tasks(tasks)
+
+
+@contextmanager
+def _follow_recovery(setup: SiteSetup) -> Iterator[None]:
+    """Prepare the next start. The proofs go last, so that an interruption leads to the same error again."""
+    try:
+        yield
+    except BlocksDiscardedError as error:
+        _forget_blocks(setup, error.height)
+        remove_stored_proofs(setup.state_directory)
+        raise
+
+
+def _forget_blocks(setup: SiteSetup, height: int) -> None:
+    """The site keeps its inputs and its devices' states, and reads the schedules and the changes again."""
+    directory = setup.state_directory
+    record = read_site_record(directory)
+    record.commitments, record.complete_height, record.correction_bid = [], 0, None
+    record.checkpoint, record.earlier_checkpoints = None, []
+    record.parameter_changes, record.exit_interval = [], None
+    write_site_record(directory, record)
+    # A site whose join or key was discarded needs that roster to start, until the change is approved again.
+    surviving = setup.members.rewind(height)
+    if any(card.bidding_key == setup.key.public_key for card in surviving.sites):
+        write_roster_file(directory, surviving)
 
 
 def _get_solve_file_name(setup: SiteSetup, key: PublicKey) -> str:

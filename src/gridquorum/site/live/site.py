@@ -13,6 +13,7 @@ from gridquorum.config.times import format_time
 from gridquorum.health.problems import Problem, ProblemCode, ProblemLog, format_problems
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.messages import decode_message
+from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
@@ -57,6 +58,7 @@ class LiveSite:
         self._monitor = monitor
         self._verifier = monitor.verifier if monitor else Verifier(setup.genesis, setup.handovers)
         self._disk = DiskThread()
+        self._proofs = ProofStore(setup.state_directory, self._verifier, self._disk)
         self._saver = StateSaver(
             setup.state_directory, self._disk, self._capture_state, self._publish_set_points
         )
@@ -70,6 +72,7 @@ class LiveSite:
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
+        self._readings.on_receipt = self._proofs.save_proof
         self.problem_sources.append(self._readings.list_problems)
         self._optimizer: OptimizerThread | None = None
         self._optimizer_process: OptimizerProcess | None = None
@@ -311,6 +314,8 @@ class LiveSite:
         self._save_change()
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
+        # The record's write starts later, so no set-point follows a row whose proof could be lost.
+        self._proofs.save_proof()
         held_since_ms = self._held_since_ms or self._clock.get_monotonic_ms()
         self._held_since_ms = held_since_ms if verified.row.is_held else None
         self._saver.call_when_saved(partial(_log_adoption, verified))

@@ -40,6 +40,10 @@ AWAITED_BASE_BYTES: Final = 2 << 20
 MIN_TRANSFER_BYTES: Final = 4 << 10
 
 
+def _is_of_epoch(header: Header, max_epoch: int) -> bool:
+    return header.context.epoch <= max_epoch or header.first_epoch <= max_epoch
+
+
 class CatchUp:
     """Certificates, unfinalized blocks, and finalized blocks or a snapshot above the tip."""
 
@@ -218,7 +222,7 @@ class CatchUp:
         # The blocks after a handover are fetched again once it has been executed. Only a prefix is kept:
         # an unverified first block could otherwise pass an old snapshot off as a jump.
         epoch = epochs.committee.epoch
-        blocks = tuple(takewhile(lambda item: item.block.header.context.epoch <= epoch, blocks))
+        blocks = tuple(takewhile(lambda item: _is_of_epoch(item.block.header, epoch), blocks))
         if not blocks or blocks[-1].certificate is None or (is_jump and snapshot is None):
             raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
         verification.verify_blocks(blocks, epochs)
@@ -252,9 +256,11 @@ class CatchUp:
         # A snapshot of a later epoch is installed before Simplex enters that epoch.
         if (
             header.context.height >= self._chain.height
-            and header.context.epoch == self._simplex.committee.epoch
+            and header.first_epoch == self._simplex.committee.epoch
         ):
-            self._simplex.add_verified_certificate(certificate)
+            # A recovery ends the epoch from outside of Simplex.
+            if header.recovery is None:
+                self._simplex.add_verified_certificate(certificate)
             self._commit(certificate)
 
     def _check_link(self, link: Proof | None, epochs: Epochs) -> None:

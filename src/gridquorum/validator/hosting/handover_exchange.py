@@ -15,6 +15,7 @@ Each frame is one handover's proof, which the receiver checks from the genesis o
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import takewhile
 from typing import Final
 
 from gridquorum import network
@@ -27,9 +28,7 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.proofs import Proof
-from gridquorum.protocol.votes import Committee
 from gridquorum.validator.node import Node
-from gridquorum.validator.reads import read_handovers
 
 # A handover has a certificate of its own, so its proof has one header.
 MAX_PROOF_BYTES: Final = 256 << 10
@@ -47,17 +46,16 @@ EXCHANGE_DURATION_S: Final = 1.5
 
 class HandoverExchange:
     def __init__(
-        self, node: Node, epochs: Epochs, tls_key: SigningKey, adopt_committee: Callable[[Committee], None]
+        self, node: Node, epochs: Epochs, tls_key: SigningKey, queue_step: Callable[[], None]
     ) -> None:
-        """`adopt_committee` gets each committee that is later than those of `epochs` and of the chain."""
+        """`epochs` are those of the roster with which this validator was initialized."""
         self._node, self._epochs, self._tls_key = node, epochs, tls_key
-        self._adopt_committee = adopt_committee
+        self._queue_step = queue_step
         self._shared_key = SigningKey(hash_record(b"handover exchange", node.committee.district))
-        self._frames: list[bytes] = []
 
     @property
     def epochs(self) -> Epochs:
-        return max(self._node.chain.epochs, self._epochs, key=lambda epochs: epochs.committee.epoch)
+        return max(self._node.handovers.epochs, self._epochs, key=lambda epochs: epochs.committee.epoch)
 
     @property
     def is_replaced(self) -> bool:
@@ -68,7 +66,7 @@ class HandoverExchange:
             # Until this validator may vote, the connected quorum may consist of outdated backups.
             is_current = self._has_quorum() and self._node.recovery.may_rejoin
             return None if is_current else (EXCHANGE_LIMITS, ExchangeHandler([], self._receive_frame))
-        for committee in reversed(self._node.chain.epochs.committees):
+        for committee in reversed(self._node.handovers.epochs.committees):
             if any(card.tls_key == key for card in committee.cards):
                 # A replaced validator learns nothing after its own handover.
                 frames = self._read_frames()[: committee.epoch + 1]
@@ -83,7 +81,7 @@ class HandoverExchange:
                 # As often as a dialer, and concurrently, to arrive within a starting peer's greeting timeout.
                 await asyncio.sleep(MAX_BACKOFF_S)
                 node, absent = self._node, self._list_absent_cards()
-                has_successor = node.committee.cards != node.genesis.validators
+                has_successor = self.epochs.committee.cards != node.genesis.validators
                 if absent and has_successor and (frames := self._read_frames()):
                     for card in absent:
                         tasks.create_task(self._exchange(card, self._shared_key, frames))
@@ -95,7 +93,7 @@ class HandoverExchange:
             cards, absent = self.epochs.committee.cards, self._list_absent_cards()
             if absent and not self._has_quorum():
                 # A successor may need the proofs that a snapshot has skipped here.
-                is_complete = len(self._read_frames()) == node.chain.epochs.committee.epoch
+                is_complete = len(self._read_frames()) == node.handovers.epochs.committee.epoch
                 asked = absent if is_complete else [cards[index] for index in node.peers.by_index]
                 await asyncio.gather(*(self._exchange(card, self._tls_key, []) for card in asked))
 
@@ -111,12 +109,10 @@ class HandoverExchange:
         return sum(floor is not None for floor in floors) >= node.committee.quorum
 
     def _read_frames(self) -> list[bytes]:
-        epochs = self._node.chain.epochs
-        if len(self._frames) < epochs.committee.epoch and (
-            proofs := read_handovers(self._node.store, epochs)
-        ):
-            self._frames = list(map(encode, proofs))
-        return self._frames
+        """Return the proofs from the genesis on, up to the first that is missing."""
+        handovers = self._node.handovers
+        proofs = map(handovers.get_proof, range(handovers.epochs.committee.epoch))
+        return [encode(proof) for proof in takewhile(bool, proofs)]
 
     async def _exchange(self, card: ValidatorCard, key: SigningKey, frames: list[bytes]) -> None:
         handler = ExchangeHandler(frames, self._receive_frame)
@@ -125,23 +121,11 @@ class HandoverExchange:
         await open_exchange(card, key, self._node.committee.district, handler, timeout_s)
 
     def _receive_frame(self, connection: Connection, frame: bytes) -> None:
-        known = self.epochs
         try:
-            epochs = known.follow_handovers([proof := decode(frame, Proof)])
-            self._add_missing_proof(proof)
+            self._node.witnesses.receive_proof(decode(frame, Proof))
         except VerificationError:
             connection.close()
-            return
-        if epochs is not known:
-            self._epochs = epochs
-            self._adopt_committee(epochs.committee)
-
-    def _add_missing_proof(self, proof: Proof) -> None:
-        """Keep `proof` if it is that of the chain's first handover without a frame."""
-        epochs, epoch = self._node.chain.epochs, len(self._frames)
-        if epoch < epochs.committee.epoch and proof.header.context.height == epochs.handover_heights[epoch]:
-            epochs.verify_proof(proof)
-            self._frames.append(encode(proof))
+        self._queue_step()
 
 
 class ExchangeHandler:

@@ -13,6 +13,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
 from gridquorum.validator.voting.joint_recovery import is_non_voting
+from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
 
 # A solve finalizes dozens of blocks between two reports of a peer.
 MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
@@ -44,6 +45,8 @@ class Health(msgspec.Struct, frozen=True):
     problems: dict[str, str]
     # Blocks that it has neither stored nor moved. If that is no problem, no reachable validator serves them.
     missing_block_count: int = 0
+    # With `loss_possible`: the height that `validator recover` takes. Its block may only be notarized.
+    recovery_height: int | None = None
 
 
 class HealthTracker:
@@ -123,6 +126,7 @@ class HealthTracker:
             duplicated_validators=[cards[index].name for index, peer in peers if peer.is_duplicated(now_ms)],
             problems=format_problems(problems),
             missing_block_count=self._count_missing_blocks(),
+            recovery_height=parent.context.height if (parent := node.loss_recovery.parent) else None,
         )
 
     def count_duplicate_reports(self) -> int:
@@ -199,30 +203,59 @@ class HealthTracker:
 
     def _diagnose_voting(self) -> list[Problem]:
         node, joint = self._node, self._node.joint_recovery
-        if not node.recovery.has_seat:
-            cause = f"the seat is another key's in epoch {node.committee.epoch}"
-            problems = [Problem(ProblemCode.NO_SEAT, cause)]
-            if joint.is_loss_reported and not joint.is_loss_accepted:
-                problems.append(Problem.from_code(ProblemCode.LOSS_POSSIBLE))
-            return problems
         if joint.is_needed and joint.is_block_lost:
             cause = f"the block at height {node.chain.height + 1:,} is damaged, and no validator has it"
             return [Problem(ProblemCode.BLOCK_LOST, cause)]
-        if joint.is_needed and joint.needs_consent:
-            return [Problem.from_code(ProblemCode.LOSS_POSSIBLE)]
+        if joint.is_loss_possible:
+            return [Problem(ProblemCode.LOSS_POSSIBLE, self._describe_loss())]
+        if not node.recovery.has_seat:
+            return [
+                Problem(ProblemCode.NO_SEAT, f"the seat is another key's in epoch {node.committee.epoch}")
+            ]
         if joint.is_needed and (absent := joint.list_absent_peers()):
-            names = ", ".join(node.committee.cards[index].name for index in absent)
+            names = self._format_names(absent)
             cause = f"too many validators have lost votes, so all must take part; these are missing: {names}"
             return [Problem(ProblemCode.ALL_VALIDATORS_NEEDED, cause)]
-        if joint.is_needed and (awaited := joint.list_peers_without_consent()):
-            names = ", ".join(node.committee.cards[index].name for index in awaited)
-            cause = f"a quorum has lost votes, and the owners of these have not accepted the loss: {names}"
-            return [Problem(ProblemCode.LOSS_POSSIBLE, cause)]
         if node.recovery.has_lost_votes:
             return [Problem.from_code(ProblemCode.REJOINING)]
+        if not node.recovery.is_gate_open:
+            return [Problem(ProblemCode.AWAITING_WITNESSES, self._describe_witness_wait())]
         if not node.simplex.is_voting and len(self._get_reports()) + 1 >= node.committee.quorum:
             return [Problem.from_code(ProblemCode.NOT_VOTING)]
         return []
+
+    def _describe_loss(self) -> str:
+        node, height = self._node, self._node.loss_recovery.surviving_context.height
+        cause = f"a quorum has lost votes, so blocks above its height {height} may be lost"
+        if (witnessed_height := node.witnesses.witnessed_height) > height:
+            cause = f"height {witnessed_height} is final, but its blocks end at height {height}"
+        if absent := node.joint_recovery.list_absent_peers():
+            return f"{cause}; these validators are missing: {self._format_names(absent)}"
+        awaited = [node.index] * (
+            not node.loss_recovery.is_accepted
+        ) + node.loss_recovery.list_peers_without_consent()
+        if awaited:
+            return (
+                f"{cause}; the owners of these have not accepted that height: {self._format_names(awaited)}"
+            )
+        return cause
+
+    def _format_names(self, indexes: list[int]) -> str:
+        return ", ".join(self._node.handovers.epochs.committee.cards[index].name for index in sorted(indexes))
+
+    def _describe_witness_wait(self) -> str:
+        gate = self._node.witnesses
+        if gate.has_heard:
+            return (
+                f"an agent or a meter has proved height {gate.witnessed_height:,}, and this validator "
+                "does not vote until it has fetched that block"
+            )
+        if not gate.has_answer:
+            return "since its start, no agent or meter has answered whether it holds a later proof"
+        return (
+            f"{len(gate.answered_sites):,} of the {gate.required_site_count:,} sites that it waits for have "
+            f"shown their latest proof; it waits for up to {WITNESS_TIMEOUT_MS / 1000:.0f} s from the first"
+        )
 
     def _read_solve_results(self) -> None:
         """Read the store only when a solve has ended."""

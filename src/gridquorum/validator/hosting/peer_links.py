@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from functools import partial
 from typing import Final
 
@@ -13,7 +13,6 @@ from gridquorum.network.connection import INPUT_ERRORS, TlsConnection
 from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
-from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
@@ -41,7 +40,7 @@ MAX_ADMITTED_PAUSE_S: Final = 1.0
 
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 # Handling these changes the consensus state, the chain or the store.
-_STATEFUL_TYPES: Final = (Vote, Certificate, *_RESPONSE_TYPES)
+_STATEFUL_TYPES: Final = (Vote, Certificate, messages.WitnessProof, *_RESPONSE_TYPES)
 _REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
 
 _VOTE_FIELDS: Final = (Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b"")
@@ -69,10 +68,7 @@ class PeerLinks:
         self._node = node
         self._key = key
         # The latest known: a successor connects to its own committee while it catches up with earlier ones.
-        self._committee = committee
-        # By seat: the card of that committee, or of a substitute.
-        self._cards = list(committee.cards)
-        self._substitutes: Mapping[int, ValidatorCard] = {}
+        self._committee = self._initial_committee = committee
         self._stepper = stepper
         self._traffic = traffic
         self._receive = receive
@@ -92,20 +88,20 @@ class PeerLinks:
         )
 
     def find_peer(self, key: PublicKey) -> int | None:
-        return next((peer for peer, card in enumerate(self._cards) if card.signing_key == key), None)
+        return next(
+            (peer for peer, card in enumerate(self._committee.cards) if card.signing_key == key), None
+        )
 
     def authorize(self, peer: int) -> tuple[network.ConnectionLimits, network.Handler]:
         return self._limits, _PeerHandler(self, peer)
 
-    def connect_committee(self, proved: Committee | None = None) -> None:
-        """Dial the peers, and disconnect those that have been replaced. `proved` is ahead of the chain."""
-        previous_cards, node = self._cards, self._node
-        # In the same epoch the chain's committee comes first: an accepted loss may have undone the other.
+    def connect_committee(self) -> None:
+        """Dial the peers, and disconnect those that have been replaced."""
+        previous_cards, node = self._committee.cards, self._node
         committee = self._committee = max(
-            proved or node.committee, self._committee, key=lambda item: item.epoch
+            node.handovers.epochs.committee, self._initial_committee, key=lambda item: item.epoch
         )
-        self._cards = [self._substitutes.get(peer, card) for peer, card in enumerate(committee.cards)]
-        for peer, card in enumerate(self._cards):
+        for peer, card in enumerate(committee.cards):
             if card != previous_cards[peer]:
                 if dialer := self._dialers.pop(peer, None):
                     dialer.close()
@@ -117,13 +113,6 @@ class PeerLinks:
                 self._dialers[peer] = network.Dialer(
                     card, self._key, committee.district, self._limits, handler
                 )
-
-    def set_substitutes(self, cards_by_seat: Mapping[int, ValidatorCard]) -> None:
-        """Connect to these cards instead of the holders of their seats."""
-        if cards_by_seat != self._substitutes:
-            self._substitutes = cards_by_seat
-            self._node.joint_recovery.substituted_seats = frozenset(cards_by_seat)
-            self.connect_committee()
 
     def close(self) -> None:
         for dialer in self._dialers.values():

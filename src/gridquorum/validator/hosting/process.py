@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, cast
@@ -15,16 +16,21 @@ from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
 from gridquorum.network.connection import INPUT_ERRORS
-from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
+from gridquorum.protocol.client_messages import (
+    ClientMessage,
+    ServerMessage,
+    StatusReport,
+    StatusRequest,
+    WitnessAnswer,
+)
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.signature_library import check_signature_library
-from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.scrubber import Scrubber
 from gridquorum.storage.store import Store, compute_store_limits
@@ -35,8 +41,8 @@ from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
-from gridquorum.validator.hosting.seat_substitution import SeatSubstitution
 from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.hosting.witness_links import WitnessLinks
 from gridquorum.validator.hosting.workers import Workers, choose_worker_count
 from gridquorum.validator.messages import HistoryRequest, SyncRequest
 from gridquorum.validator.node import Node, NodeStatus
@@ -102,11 +108,15 @@ class ValidatorProcess:
         self._stepper = stepper = Stepper(self._step, clock)
         self.peer_links = PeerLinks(node, signing_key, committee, stepper, traffic, self.receive_from_peer)
         self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
+        self._witness_links = WitnessLinks(node, stepper)
         self.health = HealthTracker(node)
         self.is_listening = asyncio.Event()
         self.port_probe = PortProbe(node, signing_key, self.health)
-        self._handovers = HandoverExchange(node, epochs, tls_key, self._adopt_committee)
-        self._substitution = SeatSubstitution(node, self.peer_links, self._handovers, handovers)
+        self._handovers = HandoverExchange(node, epochs, tls_key, stepper.queue_step)
+        with suppress(VerificationError):
+            for proof in handovers:
+                node.witnesses.receive_proof(proof)
+        self._known_epochs = node.handovers.epochs
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
@@ -123,7 +133,6 @@ class ValidatorProcess:
             )
         )
         exchange = asyncio.create_task(self._handovers.run())
-        substitution = asyncio.create_task(self._substitution.run())
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
                 self.health.track_progress()
@@ -133,7 +142,6 @@ class ValidatorProcess:
             self._stepper.stop()
             probe.cancel()
             exchange.cancel()
-            substitution.cancel()
             listener.close()
             self.peer_links.close()
             if self.workers:
@@ -174,6 +182,8 @@ class ValidatorProcess:
         message = _decode_client_message(frame)
         if isinstance(message, StatusRequest):
             self.send_to_client(connection, self._create_status_report(message.request_id))
+        elif isinstance(message, WitnessAnswer):
+            raise DecodeError("unrequested WitnessAnswer")
         else:
             self.node.receive_from_client(connection, message)
             self._perform_input_effects()
@@ -200,16 +210,14 @@ class ValidatorProcess:
             problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
 
-    def _adopt_committee(self, committee: Committee) -> None:
-        self.peer_links.connect_committee(committee)
-        # The successors can connect only from now on.
-        self.port_probe.restart_greeting_timeout()
-
     def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)
         if peer is None:
-            exchange = self._handovers.authorize(key) or self._substitution.authorize(key)
-            return exchange or self.client_links.authorize(key)
+            return (
+                self._handovers.authorize(key)
+                or self._witness_links.authorize(key)
+                or self.client_links.authorize(key)
+            )
         # Each pair shares one connection, which the higher index opens.
         return (self.peer_links if peer > self.node.index else self.port_probe).authorize(peer)
 
@@ -227,7 +235,11 @@ class ValidatorProcess:
         if self._roster is not self.node.chain.tip.state.roster:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
+        if self._known_epochs is not self.node.handovers.epochs:
+            self._known_epochs = self.node.handovers.epochs
             self.peer_links.connect_committee()
+            # The successors can connect only from now on.
+            self.port_probe.restart_greeting_timeout()
         self.client_links.release_bidders()
         return wake_ms
 

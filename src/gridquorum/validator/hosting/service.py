@@ -19,6 +19,7 @@ from gridquorum.health.clock import CLOCK_FILE_NAME, BootClock, GuardedClock
 from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.health.status_socket import query_status, serve_status
 from gridquorum.health.systemd import notify_ready
+from gridquorum.protocol.encoding import MAX_COUNTER
 from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import INTERVAL_MS
@@ -27,9 +28,9 @@ from gridquorum.storage.errors import StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
-from gridquorum.validator.hosting.copy_detection import MARKER_NAME, MarkerUpdater, is_directory_copied
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
+from gridquorum.validator.hosting.restore_marker import is_restore_declared, remove_restore_marker
 from gridquorum.validator.hosting.upgrade_watcher import (
     SwitchDue,
     UpgradeWatcher,
@@ -39,7 +40,7 @@ from gridquorum.validator.hosting.upgrade_watcher import (
 from gridquorum.validator.upgrades.preparation import open_earlier_release
 
 SAFETY_STOP_NAME: Final = "safety-stop"
-ACCEPT_LOSS_NAME: Final = "accept-loss"
+ACCEPTED_HEIGHT_NAME: Final = "accepted-height"
 LOSS_SUSPECTED_NAME: Final = "loss-suspected"
 HEALTH_POLL_S: Final = 1.0
 
@@ -67,14 +68,6 @@ def explain_storage_errors(data_directory: Path) -> Iterator[None]:
         remedy = _REMEDY_BY_ERRNO.get(cause.errno or 0) if isinstance(cause, OSError) else None
         location = "" if str(data_directory) in str(error) else f"{data_directory}: "
         raise ServiceError(f"{location}{error}" + (f"; {remedy}" if remedy else "")) from error
-
-
-@contextlib.contextmanager
-def _explain_marker_errors() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
 
 
 def initialize_validator(
@@ -156,11 +149,11 @@ class ValidatorService:
         self.process = _ServiceProcess(setup)
         self._suspicion_path = setup.data_directory / LOSS_SUSPECTED_NAME
         self.process.node.joint_recovery.is_loss_suspected = self._suspicion_path.exists()
-        if is_directory_copied(setup.data_directory):
-            _logger.warning("the data directory is a copy, which may lack later votes; rejoining")
+        if is_restore_declared(setup.data_directory):
+            _logger.warning("the data directory was restored, and may lack later votes; rejoining")
             self.process.node.recovery.set_voting_floor(None)
-        with _explain_marker_errors():
-            self._marker = MarkerUpdater(setup.data_directory)
+        remove_restore_marker(setup.data_directory)
+        self._read_consent()
 
     def assess_health(self) -> Health:
         # The seat has another name before a successor has caught up, and after a replacement.
@@ -182,9 +175,6 @@ class ValidatorService:
                 await self._run_process()
         except ExceptionGroup as group:
             raise group.exceptions[0] from group.exceptions[0].__cause__
-        finally:
-            with contextlib.suppress(OSError):
-                self._marker.renew_marker()
 
     async def _run_process(self) -> None:
         try:
@@ -200,11 +190,15 @@ class ValidatorService:
             raise ServiceError(f"cannot listen on {host} port {port}: {remedy}") from error
 
     def _read_consent(self) -> None:
-        """It covers one loss only."""
-        path, node = self.setup.data_directory / ACCEPT_LOSS_NAME, self.process.node
-        if node.simplex.is_voting:
-            path.unlink(missing_ok=True)
-        node.joint_recovery.is_loss_accepted = path.exists()
+        """It covers one height only."""
+        path, node = self.setup.data_directory / ACCEPTED_HEIGHT_NAME, self.process.node
+        height = None
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            height = int(path.read_text())
+        if height is not None and not node.chain.height <= height <= MAX_COUNTER:
+            path.unlink()
+            height = None
+        node.loss_recovery.accepted_height = height
 
     def _save_suspicion(self) -> None:
         """After a restart, no peer may be left that remembers the possible loss."""
@@ -229,8 +223,6 @@ class ValidatorService:
             process.save_clock()
             self._read_consent()
             self._save_suspicion()
-            with _explain_marker_errors():
-                self._marker.renew_marker()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)
@@ -274,6 +266,19 @@ def _describe_safety_stop(stop_path: Path) -> str:
         f"stopped because {stop_path.read_text()}; keep the data directory, compare the validators' ledgers "
         f"with `gridquorum audit`, and remove {stop_path} once the cause is gone"
     )
+
+
+def accept_recovery(data_directory: Path, height: int) -> None:
+    """Let the running validator sign the recovery from `height`."""
+    health = query_health(data_directory)
+    if health.recovery_height is None:
+        raise InputError(f"{health.name} does not report `loss_possible`, so it has nothing to recover from")
+    if height != health.recovery_height:
+        raise InputError(
+            f"--height is {height}, but the latest block here has height {health.recovery_height}; "
+            "wait until all validators are connected and report one height"
+        )
+    replace_file(data_directory / ACCEPTED_HEIGHT_NAME, b"%d\n" % height, PRIVATE_MODE)
 
 
 def query_health(data_directory: Path) -> Health:

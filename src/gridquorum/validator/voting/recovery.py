@@ -38,7 +38,7 @@ def select_records(store: Store, epoch: int) -> list[Vote | Certificate]:
     ]
 
 
-class Recovery:
+class VoteRecovery:
     def __init__(
         self, simplex: Simplex, index: int, key: SigningKey, chain: Chain, store: Store, nonce: Digest
     ) -> None:
@@ -51,6 +51,8 @@ class Recovery:
         self._retry_ms = 0.0
         self._greeted_peers: set[int] = set()
         self._is_key_exclusive = True
+        # See `witnesses.py`.
+        self.is_gate_open = False
         self.check_votes()
 
     @property
@@ -74,15 +76,14 @@ class Recovery:
     def is_ready(self) -> bool:
         """Whether the disk is known to be current, as far as a quorum can tell, so clients may be served."""
         is_greeted = len(self._greeted_peers) >= self._simplex.committee.quorum - 1
-        return is_greeted and not self.has_lost_votes and self.may_rejoin
-
-    @property
-    def has_current_votes(self) -> bool:
-        """Whether this validator would vote in the current view, if this release could extend the chain."""
-        return self.is_ready and (self.voting_floor or 0) <= self._simplex.view
+        return is_greeted and self.is_gate_open and not self.has_lost_votes and self.may_rejoin
 
     def set_voting_floor(self, view: int | None) -> None:
         self._store.set_voting_floor(view)
+        self.check_votes()
+
+    def open_gate(self) -> None:
+        self.is_gate_open = True
         self.check_votes()
 
     def set_key_exclusive(self, is_exclusive: bool) -> None:

@@ -1,0 +1,57 @@
+# Witnesses against rolled-back disks, and the recovery block
+
+## The problem
+
+A quorum that started from snapshots forked the ledger and lost saved entries, unless a validator with later blocks connected within 2 s ([the bug](bug-backups-fork-beside-slow-peer.md)).
+The earlier fix inferred a restore from inode times. It grew to 255 lines over six bugs, could not see a snapshot at all, and [let `chmod -R` halt a stopped quorum](bug-renamed-backup-forks.md).
+After a real loss, the owners created `accept-loss`, and the old epoch went on. That [needed the keys of the backup's committee](bug-accepted-loss-needs-destroyed-key.md), and left clients on the lost branch.
+
+The bug's own argument had the missing concept: a rollback and a power loss look the same only "as long as no client with a later proof reaches" the quorum. Agents and meters hold such proofs all the time.
+
+## Witnesses
+
+Agents and meters store their highest proof, and a starting validator asks them before it votes. The rules and their argument are in `validator/voting/witnesses.py`.
+
+| Choice | Alternative, and why it lost |
+| --- | --- |
+| The wait ends 8 s after the first answer. | Waiting for a majority of sites breaks liveness, since a roll is published with most sites silent. A timeout from the start forks whenever the sites' network returns later than the validators. |
+| Without any answer and with a validator absent, it never ends. | No solve can finish then anyway. The price is that owners' commands wait too. |
+| With all validators connected, it ends 2 s after the start. | Ending at once forks if all are rolled back, as on one hypervisor. Waiting for a witness would stop every district whose agents are down for maintenance. A starting quorum already waited 2 s, so this costs nothing. |
+| An owner's command is no witness, and a reader with a site's key answers only if it has the stored proofs. | The operator who has just restored the disks would start the timeout by asking for the status. |
+| A validator also waits for the block of the highest proof. | With the certificate alone, a rolled-back validator that had not signed it could vote before its peers reported their loss. |
+| Proofs travel between validators when a status shows the need. | A site dials only `f + 1` validators. My first version sent the proof before the first status, which fails when the receiver does not know the proof's epoch yet. |
+| Two files that are overwritten in turn. | Replacing one file takes two syncs and a new inode. The proof is its own checksum. |
+| The signatures are checked before a row or a receipt is taken. | A site accepts a round's certificate by its tags, which no validator can check. A relay could otherwise blind its sites with valid tags beside invalid signatures. |
+
+**Wrong guesses.**
+
+- I first let an answer count whatever it held. A snapshot from just after the last vote of an epoch then passed the gate: the witness could show only the handover, whose vote was in the log. An answer now counts only for the latest known epoch.
+- The epoch alone does not exclude every discarded branch, since release 0.3.0 went on in the same epoch, and reused the numbers of lost ones. A proof must therefore also be later in time than the tip.
+- Six upgrade tests then halted with one validator down, since agents of the earlier release cannot connect. Until the first block of new rules, the 8 s count from the start.
+- A request has 40 bytes and its answer 4 KB, so a hostile validator could have filled a site's uplink. A client answers once per connection, and a validator ignores statuses that come too fast.
+
+## The recovery block
+
+| Option | Result |
+| --- | --- |
+| Keep `accept-loss`, and resume the old epoch. | A member with a proof of a lost block could halt the ledger again at each restart, and a backup's committee may have no keys left. |
+| A record beside the chain. | Clients, snapshots, the audit and the handover file would each need a second kind of proof. |
+| A block whose epoch follows the surviving one. | It reuses the numbers of lost epochs, so "the later committee wins" no longer holds where validators choose their connections. |
+| **A handover block in the latest lost epoch, which holds the lost handovers' proofs.** | Chosen. Every list of handovers still has one proof per epoch, and a client that had followed the lost ones needs nothing else. |
+
+The consent names a height. A file without one also covered a loss that its owner had never seen.
+The block skips a million solve numbers. Sites have signed bids for the lost solves, and a second bid for the same round would be evidence against them.
+An agent that has seen a discarded block exits once instead of resetting itself, because its client, its controller and its roster all hold heights.
+
+**What the simulator found.**
+
+- The first version built on the finalized tip. A validator that lost power had its last block only as a notarized one, and the recovery discarded it, which `accept-loss` had not. The parent is now the highest notarized block.
+- A signer that got the certificate from a peer took it for a lost handover, and signed a second recovery. Each round left two more validators without a floor, for 40 epochs.
+- In 2 of the first 60 seeds all validators signed, and no quorum formed. They held the same lost handover with different quorums of signatures, so their blocks differed. They now keep the least encoding, and compare digests before they sign.
+
+**Limits.** A recovery needs every seat, so one dishonest validator can prevent it, as before. A replaced validator is disconnected as soon as its handover is known, so its directory must be restored at its successor.
+A snapshot with memory does not start the process, and so asks no witness. A backup from before the upgrade is recovered by release 0.3.0, which removed the voting rules that only that case had needed.
+
+## Measurements
+
+MEASUREMENTS

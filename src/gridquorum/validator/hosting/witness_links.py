@@ -1,0 +1,44 @@
+"""The connections of clients to a validator that does not serve yet. Each carries one witness's answer."""
+
+import asyncio
+from typing import Final
+
+from gridquorum import network
+from gridquorum.network import Connection
+from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer
+from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
+from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.node import Node
+
+# The largest frame is a proof with one header. Before it, a client may send its entries in flight.
+WITNESS_LIMITS: Final = network.ConnectionLimits(
+    max_frame_size=256 << 10, bytes_per_second=512 << 10, frames_per_second=256, max_send_buffer_size=1024
+)
+ANSWER_TIMEOUT_S: Final = 10.0
+
+_decode_message: Final = get_decoder(ClientMessage)
+
+
+class WitnessLinks:
+    def __init__(self, node: Node, stepper: Stepper) -> None:
+        self._node, self._stepper = node, stepper
+        self._timeouts: dict[Connection, asyncio.TimerHandle] = {}
+
+    def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
+        is_asked = self._node.is_asking_witnesses and self._node.chain.tip.state.is_client(key)
+        return (WITNESS_LIMITS, self) if is_asked else None
+
+    def handle_connect(self, connection: Connection) -> None:
+        self._timeouts[connection] = asyncio.get_running_loop().call_later(ANSWER_TIMEOUT_S, connection.close)
+        connection.send(encode(self._node.witnesses.create_request()))
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        """The client sends its other messages again on its next connection."""
+        if isinstance(message := _decode_message(frame), WitnessAnswer) and self._stepper.is_running:
+            self._stepper.queue_step()
+            self._node.receive_from_client(connection, message)
+            connection.close()
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        if timeout := self._timeouts.pop(connection, None):
+            timeout.cancel()

@@ -1,0 +1,175 @@
+"""Resumes the ledger by a `Recovery` block, after finalized blocks may have been lost.
+
+That block is a function of its parent and of the handovers that were lost with the later blocks. The parent
+is the highest notarized block that any validator holds, since its finalization may have been lost alone.
+
+The latest committee that the handovers show signs the block, because the keys of earlier ones may be
+destroyed, and clients trust them no more. It ends that committee's epoch, in whose last view it is. So no
+lost vote or certificate means anything afterwards, and the signers vote from the next epoch's first view.
+
+A validator signs only while its owner accepts the parent's height as the ledger's end. It also waits until
+
+- every seat is connected, since any one may hold the only copy of a later block, and none is ahead; and
+- the owner of every seat that cannot vote has accepted that height, since each may yet find a later disk.
+
+Safety. A signer casts no further vote in the old epoch unless it rejoins. Two recoveries of one epoch need a
+signer of both, which takes its owner's consent to a second height, or its restart, while the first is hidden.
+"""
+
+import logging
+
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.blocks import Context, Header
+from gridquorum.protocol.changes import Recovery
+from gridquorum.protocol.encoding import Digest, encode, hash_record
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
+from gridquorum.validator.catch_up.handovers import KnownHandovers
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.execution import ExecutedBlock, execute_batches
+from gridquorum.validator.messages import PeerMessage, Status, WitnessProof
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.voting.joint_recovery import JointRecovery
+from gridquorum.validator.voting.recovery import VoteRecovery
+
+_logger = logging.getLogger(__name__)
+
+
+def _create_statement(header: Header) -> Statement:
+    return Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+
+
+class LossRecovery:
+    def __init__(
+        self,
+        index: int,
+        key: SigningKey,
+        simplex: Simplex,
+        chain: Chain,
+        peers: Peers,
+        handovers: KnownHandovers,
+        recovery: VoteRecovery,
+        joint_recovery: JointRecovery,
+    ) -> None:
+        # Set by this validator's owner.
+        self.accepted_height: int | None = None
+        # While a loss is possible: the block from which the ledger would go on, and the proofs above it.
+        self.parent: ExecutedBlock | None = None
+        self.lost_handovers_digest: Digest | None = None
+        self._index, self._key = index, key
+        self._simplex, self._chain, self._peers = simplex, chain, peers
+        self._handovers, self._recovery, self._joint_recovery = handovers, recovery, joint_recovery
+        # The one that this validator has signed.
+        self._header: Header | None = None
+        # By seat: the valid ones for `_header`, and the latest one that was checked.
+        self._signatures: dict[int, bytes] = {}
+        self._checked_signatures: dict[int, bytes] = {}
+
+    @property
+    def signature(self) -> bytes | None:
+        return self._signatures.get(self._index)
+
+    @property
+    def surviving_context(self) -> Context:
+        return (self.parent or self._chain.tip).context
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.accepted_height == self.surviving_context.height
+
+    def list_peers_without_consent(self) -> list[int]:
+        """Return those whose consent is needed. If they are too few for a quorum, any other's will do."""
+        committee, cards = self._handovers.epochs.committee, self._simplex.committee.cards
+        voting_peers = self._joint_recovery.list_voting_peers()
+        peers = [
+            index
+            for index, peer in self._peers.by_index.items()
+            if not peer.status or peer.status.accepted_height != self.surviving_context.height
+        ]
+        needed = [item for item in peers if item not in voting_peers or cards[item] != committee.cards[item]]
+        return needed or (peers if committee.size - len(peers) < committee.quorum else [])
+
+    def list_lacking_messages(self, status: Status) -> list[PeerMessage]:
+        """Return what the sender of `status` needs to build the same block. It fetches the parent's body."""
+        messages: list[PeerMessage] = []
+        if self.parent is None:
+            return messages
+        notarization = self._simplex.notarizations.get(self.parent.context.view)
+        if notarization and status.surviving_view < self.parent.context.view:
+            messages.append(notarization)
+        if status.lost_handovers_digest not in (None, self.lost_handovers_digest):
+            messages += map(WitnessProof, self._handovers.list_later_proofs())
+        return messages
+
+    def step(self) -> Proof | None:
+        """Return the proof of the recovery's block, once a quorum has signed it."""
+        self.parent = self._find_parent() if self._joint_recovery.is_loss_possible else None
+        lost = self._handovers.list_later_proofs() if self.parent else None
+        self.lost_handovers_digest = hash_record(b"lost handovers", lost) if lost else None
+        committee, height = self._handovers.epochs.committee, self._chain.height
+        if self.accepted_height is None or self.accepted_height < height:
+            self._withdraw_signature()
+            return None
+        context = self._header and self._header.context
+        if not context or (context.epoch, context.height) != (committee.epoch, self.accepted_height + 1):
+            self._header, self._signatures, self._checked_signatures = None, {}, {}
+            if self.parent and self._may_sign():
+                self._sign_block(self.parent)
+        if self._header is None:
+            return None
+        self._collect_signatures(statement := _create_statement(self._header))
+        if len(self._signatures) < committee.quorum:
+            return None
+        signers, signatures = zip(*sorted(self._signatures.items())[: committee.quorum], strict=True)
+        return Proof((self._header,), Certificate(statement, signers, signatures))
+
+    def _find_parent(self) -> ExecutedBlock:
+        """No block may follow a handover in its epoch."""
+        for view in sorted(self._simplex.notarizations, reverse=True):
+            executed = self._chain.resolve(self._simplex.notarizations[view].statement.block_digest)
+            if executed and not executed.header.is_handover:
+                return executed
+        return self._chain.tip
+
+    def _may_sign(self) -> bool:
+        statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
+        inputs = (self.surviving_context.view, self.lost_handovers_digest)
+        return (
+            self.is_accepted
+            and self._handovers.epochs.committee.cards[self._index].signing_key == self._key.public_key
+            and self._joint_recovery.has_all_blocks
+            and not self._chain.has_unexecuted_blocks
+            and all((status.surviving_view, status.lost_handovers_digest) == inputs for status in statuses)
+            and not self.list_peers_without_consent()
+        )
+
+    def _sign_block(self, parent: ExecutedBlock) -> None:
+        committee, previous = self._handovers.epochs.committee, parent.context
+        time_ms = max(previous.time_ms, parent.state.time_ms) + 1
+        position = (committee.epoch, committee.last_view, previous.height + 1)
+        context = Context(*position, previous.view, parent.header.digest, time_ms, closes_round=False)
+        recovery = Recovery(tuple(map(encode, self._handovers.list_later_proofs())))
+        self._header = execute_batches(parent.state, context, (), recovery=recovery).header
+        _logger.warning("signing the recovery from height %d", previous.height)
+        self._recovery.set_voting_floor(committee.last_view + 1)
+        vote = committee.sign_vote(_create_statement(self._header), self._index, self._key)
+        self._signatures[self._index] = vote.signature
+
+    def _collect_signatures(self, statement: Statement) -> None:
+        for index, peer in self._peers.by_index.items():
+            signature = peer.status.recovery_signature if peer.status else None
+            if signature and signature != self._checked_signatures.get(index):
+                self._checked_signatures[index] = signature
+                if self._handovers.epochs.committee.is_vote_valid(Vote(statement, index, signature)):
+                    self._signatures[index] = signature
+
+    def _withdraw_signature(self) -> None:
+        """If a later block has turned up, the old epoch goes on, and a signer must rejoin it."""
+        self._header, self._signatures = None, {}
+        floor, committee = self._recovery.voting_floor, self._simplex.committee
+        is_signers_floor = (
+            floor is not None and floor > committee.last_view and committee.is_epoch_start(floor)
+        )
+        if is_signers_floor and not self._chain.has_unexecuted_blocks:
+            self._recovery.set_voting_floor(None)

@@ -1,0 +1,237 @@
+"""Validators start from rolled-back or intact disks, beside honest, silent and hostile witnesses."""
+
+from contextlib import nullcontext
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.client_messages import WitnessAnswer
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate, Statement, VoteKind
+from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
+from tests.simulator.checkers import CheckError
+from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.cluster import Settings, start_cluster
+from tests.simulator.district import get_key
+from tests.simulator.handover import Replacement
+from tests.simulator.losses import accept_loss, list_causes, lose_disks
+from tests.simulator.scripting import FOREVER_MS, drop_messages, heal_network, run_to_height
+from tests.simulator.witnesses import RESUME_TIMEOUT_MS, run_witness_seed
+
+
+def silence_witnesses(sites):
+    for site in sites:
+        site.answer_witness_request = lambda request: None
+
+
+def roll_back(cluster, restored):
+    """Cut the other hosts off, and return a header that the backups lack."""
+    run_to_height(cluster, 5)
+    backups = {host: host.disk.device.copy() for host in restored}
+    run_to_height(cluster, 20)
+    wait_until(
+        cluster, "proofs", 5000, lambda: all(site.witness.highest_height > 15 for site in cluster.sites)
+    )
+    drop_messages(cluster, lambda sender, receiver, _: (sender in restored) != (receiver in restored))
+    lose_disks(cluster, restored, backups)
+    return cluster.ledger.headers[15]
+
+
+def restart_quorum(cluster):
+    run_to_height(cluster, cluster.random.randint(5, 20))
+    for host in cluster.hosts:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    started = cluster.random.sample(cluster.hosts, cluster.committee.quorum)
+    for host in started:
+        host.boot()
+    return started
+
+
+def check_resumption(cluster, timeout_ms=RESUME_TIMEOUT_MS):
+    height = cluster.ledger.height
+    cluster.start_next_interval()
+    wait_until(cluster, "new blocks", timeout_ms, lambda: cluster.ledger.height > height + 2)
+    assert not cluster.coverage["detected_rollbacks"]
+
+
+@pytest.mark.parametrize("validator_count", [4, 7])
+@pytest.mark.parametrize("seed", range(4))
+def test_rolled_back_quorum_loses_nothing_beside_one_witness(seed, validator_count):
+    with start_cluster(Settings(validator_count=validator_count), random := Random(seed)) as cluster:
+        silence_witnesses(cluster.sites[: 2 * (seed % 2)])
+        restored = random.sample(cluster.hosts, cluster.committee.quorum)
+        header = roll_back(cluster, restored)
+        cluster.start_next_interval()
+        cluster.scheduler.run_for(20_000)
+        assert all("loss_possible" in list_causes(host) for host in restored)
+        heal_network(cluster)
+        accept_loss(cluster)
+        check_progress(cluster)
+        assert all(host.node.store.read_header(15) == header for host in cluster.hosts)
+
+
+def test_rolled_back_quorum_forks_if_the_witnesses_have_no_proof(create_cluster):
+    cluster = create_cluster()
+    for site in cluster.sites:
+        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None)
+    roll_back(cluster, cluster.hosts[1:])
+    cluster.start_next_interval()
+    with pytest.raises(CheckError):
+        cluster.scheduler.run_for(20_000)
+
+
+def test_validators_that_are_all_rolled_back_do_not_vote(create_cluster):
+    cluster = create_cluster()
+    silence_witnesses(cluster.sites[1:])
+    roll_back(cluster, cluster.hosts)
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+    assert all("loss_possible" in list_causes(host) for host in cluster.hosts)
+
+
+def test_proof_that_one_validator_gets_stops_all(create_cluster):
+    cluster = create_cluster()
+    for site in cluster.sites:
+        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None)
+    silence_witnesses(cluster.sites[1:])
+    roll_back(cluster, restored := cluster.hosts[1:])
+    cluster.scheduler.run_for(WITNESS_TIMEOUT_MS / 2)
+    gate, site = restored[0].node.witnesses, cluster.sites[1]
+    gate.receive_answer(site.key.public_key, site.witness.answer_witness_request(gate.create_request()), 0)
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+    assert all(host.node.recovery.has_lost_votes for host in restored)
+
+
+def test_rollback_across_a_handover_is_shown_by_the_handover(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    restored = cluster.hosts[1:]
+    backups = {host: host.disk.device.copy() for host in restored}
+    replacement = Replacement(cluster, 0)
+    wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
+    cluster.hosts[0].crash(restart_delay_ms=FOREVER_MS)
+    successor = replacement.start_successor()
+    check_progress(cluster)
+    successor.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, restored, backups)
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+    assert all(host.node.recovery.has_lost_votes for host in restored)
+
+
+@pytest.mark.parametrize("silent_count", [0, 2])
+@pytest.mark.parametrize("validator_count", [4, 7])
+@pytest.mark.parametrize("seed", range(3))
+def test_bare_quorum_resumes_after_a_power_loss(seed, validator_count, silent_count):
+    with start_cluster(Settings(validator_count=validator_count), Random(seed)) as cluster:
+        started = restart_quorum(cluster)
+        silence_witnesses(cluster.sites[:silent_count])
+        check_resumption(cluster, RESUME_TIMEOUT_MS if silent_count else WITNESS_TIMEOUT_MS / 2)
+        assert all(host.node.simplex.is_voting for host in started)
+
+
+def test_bare_quorum_without_a_witness_says_what_it_waits_for(create_cluster):
+    cluster = create_cluster()
+    check_progress(cluster)
+    silence_witnesses(cluster.sites)
+    started = restart_quorum(cluster)
+    cluster.scheduler.run_for(2 * WITNESS_TIMEOUT_MS)
+    for host in started:
+        assert "no agent or meter has answered" in list_causes(host)["awaiting_witnesses"]
+        # An owner's command holds no proof.
+        gate = host.node.witnesses
+        gate.receive_answer(
+            get_key("operator", 0).public_key, WitnessAnswer(gate.create_request().nonce, 0, None), 0
+        )
+        assert not gate.has_answer
+    del cluster.sites[0].answer_witness_request
+    cluster.scheduler.run_for(WITNESS_TIMEOUT_MS / 2)
+    for host in started:
+        assert "1 of the 2 sites" in list_causes(host)["awaiting_witnesses"]
+    check_resumption(cluster)
+
+
+@pytest.mark.parametrize("restarted_count", [1, 4])
+def test_no_witness_is_needed_beside_running_peers_or_with_all_validators(create_cluster, restarted_count):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    silence_witnesses(cluster.sites)
+    for host in cluster.hosts[:restarted_count]:
+        host.crash(restart_delay_ms=100)
+    cluster.hosts[-1].crash(restart_delay_ms=FOREVER_MS if restarted_count == 1 else 100)
+    check_resumption(cluster, WITNESS_TIMEOUT_MS / 2)
+
+
+def sign_proof(cluster, header, signers):
+    statement = Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+    votes = [cluster.committee.sign_vote(statement, index, get_key("validator", index)) for index in signers]
+    return Proof((header,), Certificate(statement, tuple(signers), tuple(vote.signature for vote in votes)))
+
+
+@pytest.mark.parametrize(
+    ("changes", "signers", "is_refused"),
+    [
+        ({}, [0], True),
+        ({}, [0, 0, 0], True),
+        # Branches that a quorum has signed, but that were discarded.
+        ({"epoch": 1}, range(3), False),
+        ({"time_ms": 1}, range(3), False),
+    ],
+)
+def test_proof_that_is_invalid_or_of_another_branch_changes_nothing(
+    create_cluster, changes, signers, is_refused
+):
+    cluster = create_cluster()
+    started = restart_quorum(cluster)
+    header = cluster.ledger.headers[cluster.ledger.height]
+    later = {"height": 1000, "view": 1000, "time_ms": header.context.time_ms + 1000}
+    proof = sign_proof(cluster, replace(header, context=replace(header.context, **later | changes)), signers)
+    for host in started:
+        gate = host.node.witnesses
+        with pytest.raises(VerificationError) if is_refused else nullcontext():
+            gate.receive_answer(
+                cluster.sites[0].key.public_key, WitnessAnswer(gate.create_request().nonce, 0, proof), 0
+            )
+        assert gate.witnessed_height == host.node.chain.height
+    check_resumption(cluster)
+
+
+def test_answer_to_an_earlier_boot_is_refused(create_cluster):
+    cluster = create_cluster()
+    host, site = cluster.hosts[0], cluster.sites[0]
+    answer = site.answer_witness_request(host.node.witnesses.create_request())
+    host.crash(restart_delay_ms=FOREVER_MS)
+    host.boot()
+    with pytest.raises(VerificationError):
+        host.node.witnesses.receive_answer(site.key.public_key, answer, 0)
+
+
+@pytest.mark.parametrize(("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104)), (7, 0)])
+def test_seed_passes(validator_count, seed):
+    assert run_witness_seed(seed, validator_count).coverage["bare_quorum_starts"] == 1
+
+
+def test_rollback_to_just_before_the_first_vote_of_an_epoch_is_shown(create_cluster):
+    """The logs have every vote of the first epoch, so only the witnesses' second answers show the loss."""
+    cluster, backups = create_cluster(), {}
+    run_to_height(cluster, 5)
+    for host in (restored := cluster.hosts[1:]):
+
+        def copy_disk(finalized, host=host, commit=host.node.store.commit):
+            if finalized.block.header.outcome.handover:
+                backups[host] = host.disk.device.copy()
+            commit(finalized)
+
+        host.node.store.commit = copy_disk
+    replacement = Replacement(cluster, 0)
+    wait_until(cluster, "the handover", 30_000, lambda: len(backups) == len(restored))
+    cluster.hosts[0].crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, cluster.ledger.height + 20)
+    assert replacement.is_final
+    lose_disks(cluster, restored, backups)
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+    assert all(host.node.recovery.has_lost_votes for host in restored)
