@@ -51,7 +51,3 @@ An agent that has seen a discarded block exits once instead of resetting itself,
 
 **Limits.** A recovery needs every seat, so one dishonest validator can prevent it, as before. A replaced validator is disconnected as soon as its handover is known, so its directory must be restored at its successor.
 A snapshot with memory does not start the process, and so asks no witness. A backup from before the upgrade is recovered by release 0.3.0, which removed the voting rules that only that case had needed.
-
-## Measurements
-
-MEASUREMENTS

@@ -49,6 +49,7 @@ def _create_limits(host):
         "BatchPool.unreported": batch_count,
         "BatchPool._quotas": size + 1,
         "_Quota.sizes": MAX_BLOCK_BATCH_COUNT,
+        "PooledBatch.bidders": MAX_BATCH_ENTRY_COUNT,
         "Dissemination": batch_count,
         "Attestations.attested": digest_count,
         "Attestations._validators": digest_count,
