@@ -31,3 +31,4 @@ def test_sites_that_are_rarely_asked_follow_their_rows_while_a_relay_fails(tmp_p
     for solve in report["solves"][1:]:
         assert solve["submission_count"] < 0.7 * SITE_COUNT * solve["round_count"]
     assert [solve["held_site_count"] for solve in report["solves"]][:2] == [0, 0]
+    assert {type(solve["is_certified"]) for solve in report["solves"]} == {bool}

@@ -71,6 +71,16 @@ def test_held_sites_are_named_and_the_drift_has_its_time(scarce_api):
         assert "Nobody needs to act" not in page.inner_text("main")
 
 
+def test_api_and_dashboard_say_whether_the_plan_is_provisional(scarce_api):
+    height = incidents.find_height(scarce_api.ledger, 10)
+    assert scarce_api.get_json(f"v1/prices?height={height}")["is_certified"] is True
+    assert scarce_api.get_json(f"v1/plan?height={height}")["schedule"]["is_certified"] is True
+    with open_page() as page:
+        change_answer(page, "plan", lambda plan: plan["schedule"].update(is_certified=False))
+        load_dashboard(page, scarce_api)
+        expect(page.locator("#notices [data-key=provisional]")).to_contain_text("its prices are not proved")
+
+
 @pytest.mark.parametrize(
     ("exponent", "due", "expected"),
     [

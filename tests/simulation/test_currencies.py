@@ -4,19 +4,22 @@ import pytest
 from gridquorum.config.charter import read_charter
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.stored_parameters import load_parameters, store_parameters
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.scenario.builders import BATTERY, GENERATOR, build_document, build_load, build_rows, build_scenario
 
 
-def run_district(directory, document, factor=1):
+def run_district(directory, document, factor=1, parameters=None):
     """Return the district, and its last prices in the currency."""
     rows = build_rows(row_count=2 * 96)
     for index, row in enumerate(rows[1:]):
         row[2:] = f"{factor * (0.1 + index % 48 / 200):.8f}", f"{factor * 0.05:.8f}"
     outcomes = []
     district = InProcessDistrict(
-        build_scenario(directory, document, rows), on_block=lambda _, result: outcomes.append(result.outcome)
+        build_scenario(directory, document, rows),
+        parameters,
+        on_block=lambda _, result: outcomes.append(result.outcome),
     )
     district.run_until(16)
     assert [end.failure for end in district.solve_ends] == [None] * 3
@@ -55,11 +58,14 @@ def test_curtailment_above_the_default_infeasible_price_is_scheduled(tmp_path, c
 
 
 def test_unlimited_grid_connection_gives_the_same_plan_at_any_size(tmp_path):
-    plans_kw = []
+    """The certificate is stricter for a connection with more room, so both run the same number of rounds."""
+    plans_kw, parameters = [], MarketParameters(min_round_count=40)
     for limit_kw in (10_000, 1_000_000):
         document = build_plant(1)
         document["sites"][0]["electricity"] = {"max_draw_kw": limit_kw, "max_supply_kw": limit_kw}
-        plans_kw.append(get_plant_power_kw(run_district(tmp_path / str(limit_kw), document)[0]))
+        plans_kw.append(
+            get_plant_power_kw(run_district(tmp_path / str(limit_kw), document, 1, parameters)[0])
+        )
     assert plans_kw[0] == pytest.approx(plans_kw[1], abs=0.01)
 
 
