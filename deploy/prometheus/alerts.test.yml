@@ -8,6 +8,9 @@ tests:
       - {series: gridquorum_tolerable_failures, values: 1x180}
       - {series: 'gridquorum_problem{problem="halted"}', values: 0x180}
       - {series: 'gridquorum_problem{problem="no_quorum"}', values: 0x180}
+      - {series: 'gridquorum_problem{problem="key_refused"}', values: 0x180}
+      - {series: 'gridquorum_problem{problem="certificate"}', values: 0x180}
+      - {series: 'gridquorum_problem{problem="correction_failed"}', values: 0x180}
       - {series: 'gridquorum_problem{problem="ledger_time_ahead"}', values: 0x180}
       - {series: 'gridquorum_problem{problem="solve_failed"}', values: 0x180}
       - {series: 'gridquorum_problem{problem="schedule_stale"}', values: 0x180}
@@ -32,6 +35,9 @@ tests:
       - {series: gridquorum_tolerable_failures, values: 1x9 0x170}
       - {series: 'gridquorum_problem{problem="halted"}', values: 0x9 1x170}
       - {series: 'gridquorum_problem{problem="no_quorum"}', values: 0x9 1x170}
+      - {series: 'gridquorum_problem{problem="key_refused"}', values: 0x9 1x170}
+      - {series: 'gridquorum_problem{problem="certificate"}', values: 0x9 1x170}
+      - {series: 'gridquorum_problem{problem="correction_failed"}', values: 0x9 1x170}
       - {series: 'gridquorum_problem{problem="ledger_time_ahead"}', values: 0x9 1x170}
       - {series: 'gridquorum_problem{problem="solve_failed"}', values: 0x9 1x170}
       - {series: 'gridquorum_problem{problem="schedule_stale"}', values: 0x9 1x170}
@@ -53,6 +59,7 @@ tests:
           - {labels: '{alertname="GatewayDown"}', value: 12}
           - {labels: '{alertname="LedgerHalted"}', value: 10}
           - {labels: '{alertname="NoQuorum"}', value: 11}
+          - {labels: '{alertname="GatewayProblem"}', value: 11}
           - {labels: '{alertname="LedgerTimeAhead"}', value: 11}
           - {labels: '{alertname="NoFailureToSpare"}', value: 11}
           - {labels: '{alertname="ValidatorUnreachable"}', value: 15}
@@ -62,6 +69,7 @@ tests:
           - {labels: '{alertname="ValidatorProblem"}', value: 15}
           - {labels: '{alertname="ValidatorDiskFilling"}', value: 70}
           - {labels: '{alertname="SolveFailed"}', value: 10}
+          - {labels: '{alertname="CorrectionFailed"}', value: 10}
           - {labels: '{alertname="SolvesSlow"}', value: 10}
           - {labels: '{alertname="ScheduleStale"}', value: 10}
           - {labels: '{alertname="CaseOpen"}', value: 10}

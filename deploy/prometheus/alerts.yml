@@ -21,6 +21,13 @@ groups:
         annotations:
           summary: "{{ $labels.cause }}"
           remedy: "{{ $labels.remedy }}"
+      - alert: GatewayProblem
+        expr: gridquorum_problem{problem=~"key_refused|certificate"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
       - alert: LedgerTimeAhead
         expr: gridquorum_problem{problem="ledger_time_ahead"} == 1
         for: 1m
@@ -75,6 +82,12 @@ groups:
           summary: "The disk of {{ $labels.validator }} will be full within a week."
       - alert: SolveFailed
         expr: gridquorum_problem{problem="solve_failed"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
+      - alert: CorrectionFailed
+        expr: gridquorum_problem{problem="correction_failed"} == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.cause }}"

@@ -134,19 +134,19 @@ def serve_simulation(district, minute_count, start_text):
 
 
 @contextmanager
-def serve_follower(follower, tls_context):
-    with closing(BackgroundGateway(follower, TOKEN, Binding(tls_context=tls_context))) as gateway:
+def serve_follower(follower, certificate):
+    with closing(BackgroundGateway(follower, TOKEN, Binding(certificate=certificate))) as gateway:
         api = Api(gateway.binding.url)
         api.follower = follower
         yield api
 
 
 @contextmanager
-def serve_recording(directory, key, tls_context=None, genesis=None):
+def serve_recording(directory, key, certificate=None, genesis=None):
     genesis = genesis or get_ledger().genesis
     reader = CopyReader(Verifier(genesis), key, {0: directory})
     with serve_follower(
-        Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), tls_context
+        Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), certificate
     ) as api:
         wait_until(lambda: api.follower.documents)
         yield api

@@ -10,7 +10,8 @@ from gridquorum.audit.statement.table import create_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.gateway.models import ProofAnswer
 from gridquorum.gateway.remote_reader import RemoteReader
-from gridquorum.network.http_server import create_json_response, listen_http, load_tls_context
+from gridquorum.health.certificate import ServerCertificate
+from gridquorum.network.http_server import create_json_response, listen_http
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.members import Members
 from tests.audit.ledgers import OFFICE, alter, change_value, get_ledger
@@ -28,7 +29,7 @@ def open_reader(url, token=TOKEN, tls_context=None):
 @run_in_loop
 async def test_tls_needs_a_trusted_certificate(ledger_directory, tmp_path):
     paths, ledger = write_certificate(tmp_path), get_ledger()
-    with serve_recording(ledger_directory, ledger.district.keys.auditor, load_tls_context(*paths)) as api:
+    with serve_recording(ledger_directory, ledger.district.keys.auditor, ServerCertificate(*paths)) as api:
         async with open_reader(api.url, tls_context=ssl.create_default_context(cafile=paths[0])) as reader:
             assert (await reader.read_header()).height == len(ledger.blocks)
         async with open_reader(api.url) as reader:

@@ -22,6 +22,7 @@ def create_failure():
     [
         ({"stall_ms": 360_000}, "halted", "since 2027-01-15T07:54:00Z"),
         ({"failed_solve": create_failure()}, "solve_failed", "shortage of 50 kW of heat at 2027-01-15T08:00"),
+        ({"failed_correction": create_failure()}, "correction_failed", "correction in solve 7 failed"),
         ({"schedule_age_ms": 3 * HOUR_MS}, "schedule_stale", "since 2027-01-15T05:00:00Z"),
         ({"lead_ms": HOUR_MS}, "ledger_time_ahead", "60 min ahead"),
     ],

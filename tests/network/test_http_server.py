@@ -14,10 +14,11 @@ import aiohttp
 import msgspec
 import pytest
 
+from gridquorum.health.certificate import ServerCertificate
 from gridquorum.local_io.http import create_local_application
 from gridquorum.local_io.messages import decode_message
 from gridquorum.network import http_connections
-from gridquorum.network.http_server import listen_http, load_tls_context
+from gridquorum.network.http_server import listen_http
 from gridquorum.protocol.errors import ServiceError
 from tests.deployment.test_mqtt import write_certificate
 from tests.network.support import run_in_loop, wait_until
@@ -43,14 +44,14 @@ async def start_server(has_tls=False):
 
     inputs = {"in": accept_input}
     application = create_local_application("secret", inputs, {"out": lambda: 1}, MAX_INPUT_BYTES)
-    server_context, client_context = None, True
+    get_context, client_context = None, True
     if has_tls:
         with tempfile.TemporaryDirectory() as name:
             write_certificate(directory := Path(name), "127.0.0.1")
-            server_context = load_tls_context(directory / "broker.crt", directory / "broker.key")
+            get_context = ServerCertificate(directory / "broker.crt", directory / "broker.key").get_context
             client_context = ssl.create_default_context(cafile=directory / "broker.crt")
     async with (
-        listen_http(application, "secret", "127.0.0.1", 0, server_context, "port") as port,
+        listen_http(application, "secret", "127.0.0.1", 0, get_context, "port") as port,
         aiohttp.ClientSession(
             f"http{'s' * has_tls}://127.0.0.1:{port}",
             headers={"Authorization": "Bearer secret"},

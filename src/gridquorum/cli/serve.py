@@ -43,20 +43,18 @@ def run_serve(
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
-    from gridquorum.config.key_files import check_private_file
     from gridquorum.config.secret_files import ensure_token
     from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, run_gateway
+    from gridquorum.health.certificate import ServerCertificate
     from gridquorum.network.addresses import is_loopback
-    from gridquorum.network.http_server import load_tls_context
 
     if (certificate_path is None) != (private_key_path is None):
         raise InputError("--certificate and --private-key must be given together")
     if certificate_path is None and not is_loopback(host):
         raise InputError(f"--host {host} is not loopback, so the token needs TLS; give --certificate")
-    context = None
+    certificate = None
     if certificate_path and private_key_path:
-        context = load_tls_context(certificate_path, private_key_path)
-        check_private_file(private_key_path)
+        certificate = ServerCertificate(certificate_path, private_key_path)
     follower = create_follower(district_path, fingerprint, key_path, site_id)
     directory = district_path if district_path.is_dir() else district_path.parent
     token_path = token_path or directory / TOKEN_FILE_NAME
@@ -67,7 +65,7 @@ def run_serve(
         url = get_dashboard_url(binding, token) if sys.stdout.isatty() else binding.url
         typer.echo(f"Dashboard: {url}\nToken: in {token_path}")
 
-    run_service(run_gateway(follower, token, Binding(host, port, context), print_url), log_format)
+    run_service(run_gateway(follower, token, Binding(host, port, certificate), print_url), log_format)
 
 
 def create_follower(

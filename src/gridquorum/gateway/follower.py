@@ -15,6 +15,7 @@ from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording, Replay
 from gridquorum.gateway.throttle import Throttle
 from gridquorum.gateway.timeline import SolveRecord, Timeline
+from gridquorum.health.problems import ProblemSource
 from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.members import Members
@@ -57,6 +58,8 @@ class Follower:
         self._has_earlier_headers = False
         # Lags the timeline while a new schedule or bill is being read.
         self.documents: Documents | None = None
+        # The server adds the function that lists its own problems.
+        self.problem_sources: list[ProblemSource] = []
         self.health = self._create_health_monitor()
         self.throttle = Throttle(self._is_solve_open)
         # Gets each header that is finalized from now on, with the solve that it ends.
@@ -100,7 +103,7 @@ class Follower:
             self.recording, self.replay, self.health = recording, None, self._create_health_monitor()
 
     def _create_health_monitor(self) -> HealthMonitor:
-        return HealthMonitor(self.verifier.committee, lambda: self.timeline.height)
+        return HealthMonitor(self.verifier.committee, lambda: self.timeline.height, self.problem_sources)
 
     async def _follow_validators(self) -> None:
         self.reader.throttle = self.throttle.wait_for_turn

@@ -2,14 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from enum import StrEnum
 from typing import Final, NamedTuple
 
 from gridquorum.client import Reader, ReadError
 from gridquorum.client.reader import KeyRefusedError
 from gridquorum.health.ledger import LEDGER_CODES, diagnose_district, merge_statuses
-from gridquorum.health.problems import Problem, ProblemCode, ProblemLog
+from gridquorum.health.problems import Problem, ProblemCode, ProblemLog, ProblemSource, collect_problems
 from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.hosting.health import MAX_HEALTHY_LAG_BLOCK_COUNT
@@ -54,9 +54,14 @@ def assess_report(report: StatusReport, verified_height: int, quorum: int) -> Co
 
 
 class HealthMonitor:
-    def __init__(self, committee: Committee, get_height: Callable[[], int]) -> None:
+    def __init__(
+        self,
+        committee: Committee,
+        get_height: Callable[[], int],
+        problem_sources: Sequence[ProblemSource] = (),
+    ) -> None:
         self.validators = [ValidatorHealth(Condition.UNKNOWN)] * committee.size
-        self._committee, self._get_height = committee, get_height
+        self._committee, self._get_height, self._problem_sources = committee, get_height, problem_sources
         self._log = ProblemLog(logging.getLogger(__name__))
 
     def count_tolerable_failures(self) -> int | None:
@@ -72,10 +77,13 @@ class HealthMonitor:
         return merge_statuses(self._list_statuses(), self._committee.max_faulty)
 
     def list_problems(self) -> list[Problem]:
-        """Return the district's problems, once every validator has been asked."""
+        """Return the gateway's own problems, and the district's once every validator has been asked."""
         is_known = self.count_tolerable_failures() is not None
         refusal_count = sum(item.condition is Condition.REFUSES_KEY for item in self.validators)
-        return diagnose_district(self._list_statuses(), self._committee, refusal_count) if is_known else []
+        problems = (
+            diagnose_district(self._list_statuses(), self._committee, refusal_count) if is_known else []
+        )
+        return problems + collect_problems(self._problem_sources)
 
     def _list_statuses(self) -> list[LedgerStatus]:
         return [validator.report.ledger for validator in self.validators if validator.report]

@@ -19,6 +19,12 @@ from gridquorum.validator.stages import Stage
 
 DURATION_BUCKETS_S: Final = (0.5, 1, 2, 3, 5, 10, 15, 30, 60)
 ROUND_BUCKETS: Final = (10, 20, 30, 50, 75, 100, 200, 400)
+GATEWAY_CODES: Final = (
+    *LEDGER_CODES,
+    ProblemCode.NO_QUORUM,
+    ProblemCode.KEY_REFUSED,
+    ProblemCode.CERTIFICATE,
+)
 # By metric: its type, its field of a StatusReport, and its description.
 _REPORT_METRICS: Final[dict[str, tuple[type[GaugeMetricFamily | CounterMetricFamily], str, str]]] = {
     "height": (GaugeMetricFamily, "height", "Its finalized height."),
@@ -27,7 +33,11 @@ _REPORT_METRICS: Final[dict[str, tuple[type[GaugeMetricFamily | CounterMetricFam
     "is_voting": (GaugeMetricFamily, "is_voting", "Whether it votes."),
     "peers": (GaugeMetricFamily, "connected_peer_count", "The validators that it is connected to."),
     "disk_used_bytes": (GaugeMetricFamily, "disk_used_bytes", "Used on its data directory's file system."),
-    "disk_free_bytes": (GaugeMetricFamily, "disk_free_bytes", "Free on its data directory's file system."),
+    "disk_free_bytes": (
+        GaugeMetricFamily,
+        "disk_free_bytes",
+        "Free for its data or archive, whichever is less.",
+    ),
     "rounds": (CounterMetricFamily, "round_count", "The rounds that it has finalized."),
     "sent_bytes": (CounterMetricFamily, "sent_bytes", "Sent to peers and clients."),
     "received_bytes": (CounterMetricFamily, "received_bytes", "Received from peers and clients."),
@@ -112,14 +122,16 @@ class Metrics(Collector):
     def _collect_problems(self) -> Iterator[Metric]:
         """The labels let an alert name the cause and the remedy."""
         health, labels = self._follower.health, ["problem", "cause", "remedy"]
-        district = GaugeMetricFamily("gridquorum_problem", "Whether the district has it.", labels=labels)
+        district = GaugeMetricFamily(
+            "gridquorum_problem", "Whether the district or the gateway has it.", labels=labels
+        )
         own = GaugeMetricFamily(
             "gridquorum_validator_problem", "Whether a validator reports it.", labels=["validator", *labels]
         )
         district_codes = {problem.code for problem in health.list_problems()}
         for problem in map(Problem.from_code, ProblemCode):
             values = [problem.code, problem.cause, problem.remedy]
-            if problem.code in (*LEDGER_CODES, ProblemCode.NO_QUORUM, ProblemCode.KEY_REFUSED):
+            if problem.code in GATEWAY_CODES:
                 district.add_metric(values, problem.code in district_codes)
             for card, item in zip(self._follower.members.validators, health.validators, strict=True):
                 if item.report and problem.code not in LEDGER_CODES:

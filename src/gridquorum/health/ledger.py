@@ -20,6 +20,7 @@ MAX_SCHEDULE_AGE_MS: Final = INTERVAL_MS + 2 * MINUTE_MS
 LEDGER_CODES: Final = (
     ProblemCode.HALTED,
     ProblemCode.SOLVE_FAILED,
+    ProblemCode.CORRECTION_FAILED,
     ProblemCode.SCHEDULE_STALE,
     ProblemCode.LEDGER_TIME_AHEAD,
 )
@@ -30,6 +31,7 @@ def list_ledger_codes(status: LedgerStatus) -> list[ProblemCode]:
     conditions = {
         ProblemCode.HALTED: status.stall_ms > MAX_STALL_MS,
         ProblemCode.SOLVE_FAILED: status.failed_solve is not None,
+        ProblemCode.CORRECTION_FAILED: status.failed_correction is not None,
         ProblemCode.SCHEDULE_STALE: status.schedule_age_ms > MAX_SCHEDULE_AGE_MS,
         ProblemCode.LEDGER_TIME_AHEAD: status.lead_ms > CLOCK_TOLERANCE_MS,
     }
@@ -67,14 +69,21 @@ def merge_statuses(statuses: Collection[LedgerStatus], max_faulty: int) -> Ledge
     def select_value(values: Iterable[int]) -> int:
         return sorted(values)[-1 - max_faulty]
 
-    failure_counts = Counter(status.failed_solve for status in statuses if status.failed_solve)
+    def select_end(ends: Iterable[SolveEnd | None]) -> SolveEnd | None:
+        return next((end for end, count in Counter(ends).items() if end and count > max_faulty), None)
+
     return LedgerStatus(
         select_value(status.time_ms for status in statuses),
         select_value(status.lead_ms for status in statuses),
         select_value(status.stall_ms for status in statuses),
         select_value(status.schedule_age_ms for status in statuses),
-        next((end for end, count in failure_counts.items() if count > max_faulty), None),
+        select_end(status.failed_solve for status in statuses),
+        select_end(status.failed_correction for status in statuses),
     )
+
+
+def describe_failed_solve(end: SolveEnd) -> str:
+    return f"solve {end.solve} published nothing, because {_describe_failure(end)}"
 
 
 def _describe_problem(code: ProblemCode, status: LedgerStatus) -> Problem:
@@ -87,7 +96,9 @@ def _describe_problem(code: ProblemCode, status: LedgerStatus) -> Problem:
         since_ms = status.time_ms - status.schedule_age_ms
         return Problem(code, f"no schedule has been published since {format_time(since_ms)}", since_ms)
     if code is ProblemCode.SOLVE_FAILED and (end := status.failed_solve):
-        return Problem(code, f"solve {end.solve} published nothing, because {_describe_failure(end)}")
+        return Problem(code, describe_failed_solve(end))
+    if code is ProblemCode.CORRECTION_FAILED and (end := status.failed_correction):
+        return Problem(code, f"the correction in solve {end.solve} failed, because {_describe_failure(end)}")
     cause = (
         f"the ledger's time is {format_duration(status.lead_ms)} ahead of the validators' clocks, "
         f"so it runs at half speed for about {format_duration(2 * status.lead_ms)}"

@@ -1,7 +1,7 @@
 """A problem as every status, log and metric reports it."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import StrEnum
 from typing import Final, NamedTuple
 
@@ -12,6 +12,7 @@ class ProblemCode(StrEnum):
     # Of the ledger.
     HALTED = "halted"
     SOLVE_FAILED = "solve_failed"
+    CORRECTION_FAILED = "correction_failed"
     SCHEDULE_STALE = "schedule_stale"
     LEDGER_TIME_AHEAD = "ledger_time_ahead"
     # Of any service.
@@ -19,6 +20,7 @@ class ProblemCode(StrEnum):
     KEY_REFUSED = "key_refused"
     CLOCK_STEP = "clock_step"
     CLOCK_SKEW = "clock_skew"
+    CERTIFICATE = "certificate"
     # Of a meter, or of an agent that forwards its readings.
     READINGS_UNSAVED = "readings_unsaved"
     NO_READINGS = "no_readings"
@@ -26,6 +28,7 @@ class ProblemCode(StrEnum):
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
     SITE_HELD = "site_held"
+    ENTRY_REJECTED = "entry_rejected"
     SITE_LEFT = "site_left"
     SCHEDULE_MISSED = "schedule_missed"
     OPTIMIZER_STALLED = "optimizer_stalled"
@@ -61,6 +64,11 @@ _DESCRIPTIONS: Final = {
         "for an imbalance, check that all agents run, and their forecasts and limits at that time; "
         "for a timeout, look for slow sites and links",
     ),
+    ProblemCode.CORRECTION_FAILED: (
+        "a correction in the last 15 minutes could not keep a limit",
+        "reduce the flow by hand if the limit's meter still shows an excess, "
+        "and check that the agents of the flexible sites run",
+    ),
     ProblemCode.SCHEDULE_STALE: (
         "a schedule is overdue",
         "sites follow the last one until it ends. Resolve the halt or the failed solve",
@@ -81,6 +89,10 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.CLOCK_STEP: ("a large step of the wall clock is being ignored", _CLOCK_REMEDY),
     ProblemCode.CLOCK_SKEW: ("the clock differs from the validators' median", _CLOCK_REMEDY),
+    ProblemCode.CERTIFICATE: (
+        "the HTTP server's certificate is invalid, expires soon, or cannot be reloaded",
+        "renew the certificate and its key in their files, which are reloaded without a restart",
+    ),
     ProblemCode.READINGS_UNSAVED: (
         "the meter's readings are not being saved",
         "until they are, its bills are estimated. This ends with the next saved reading",
@@ -95,11 +107,16 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.NO_BROKER: (
         "the MQTT broker is unreachable, or refuses this service",
-        "check that the broker runs, its access control, and the config's [mqtt]",
+        "check that the broker runs, its access control and limits, and the config's [mqtt]",
     ),
     ProblemCode.SITE_HELD: (
         "the schedule in force has no bid of this site",
         "see the agent's log, and the flags on the dashboard; its bids may be late or rejected",
+    ),
+    ProblemCode.ENTRY_REJECTED: (
+        "the ledger has rejected an entry of this site",
+        "check that the device file's limits and the key are those of the site's card, "
+        "and that only one agent runs",
     ),
     ProblemCode.SITE_LEFT: (
         "this site has left the district, so its devices get local set-points",
@@ -202,6 +219,9 @@ class Problem(NamedTuple):
         return f"{self.cause}; {self.remedy}"
 
 
+ProblemSource = Callable[[], list[Problem]]
+
+
 class ProblemLog:
     """Logs the start and the end of each problem."""
 
@@ -217,6 +237,10 @@ class ProblemLog:
         for code in sorted(self._codes - by_code.keys()):
             self._logger.info("%s: resolved", code, extra={**extra, "resolved_problem": code})
         self._codes = set(by_code)
+
+
+def collect_problems(sources: Iterable[ProblemSource]) -> list[Problem]:
+    return [problem for source in sources for problem in source()]
 
 
 def format_problems(problems: Iterable[Problem]) -> dict[str, str]:

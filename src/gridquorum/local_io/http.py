@@ -9,17 +9,12 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gridquorum.config.client_config import resolve_path
-from gridquorum.config.key_files import check_private_file
+from gridquorum.health.certificate import ServerCertificate
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.messages import InputHandler
 from gridquorum.local_io.tasks import report_error
-from gridquorum.network.http_server import (
-    create_json_response,
-    has_bearer_token,
-    listen_http,
-    load_tls_context,
-)
+from gridquorum.network.http_server import create_json_response, has_bearer_token, listen_http
 from gridquorum.protocol.errors import InputError
 
 TOKEN_FILE_NAME: Final = "http.token"
@@ -70,14 +65,18 @@ def create_local_application(
     return application
 
 
+def load_certificate(config: HttpConfig, config_path: Path) -> ServerCertificate | None:
+    if config.certificate is None or config.private_key is None:
+        return None
+    return ServerCertificate(
+        resolve_path(config_path, config.certificate), resolve_path(config_path, config.private_key)
+    )
+
+
 async def serve_application(
-    application: web.Application, token: str, config: HttpConfig, config_path: Path
+    application: web.Application, token: str, config: HttpConfig, certificate: ServerCertificate | None
 ) -> None:
-    context = None
-    if config.certificate is not None and config.private_key is not None:
-        key_path = resolve_path(config_path, config.private_key)
-        context = load_tls_context(resolve_path(config_path, config.certificate), key_path)
-        check_private_file(key_path)
-    async with listen_http(application, token, config.host, config.port, context, "`http.port`"):
+    get_context = certificate.get_context if certificate else None
+    async with listen_http(application, token, config.host, config.port, get_context, "`http.port`"):
         notify_ready()
-        await asyncio.Future()
+        await (certificate.run() if certificate else asyncio.Future())

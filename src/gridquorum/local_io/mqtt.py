@@ -2,38 +2,40 @@
 
 import asyncio
 import logging
-import ssl
 import sys
 from collections.abc import Awaitable, Callable, Mapping
 from enum import Enum, auto
 from pathlib import Path
-from typing import Final, NamedTuple, TypeVar
+from typing import Any, Final, NamedTuple, TypeVar
 
-import msgspec
-from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.client import ConnectFlags, DisconnectFlags, MQTTMessage
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
 from paho.mqtt.subscribeoptions import SubscribeOptions
 
-from gridquorum.config.client_config import resolve_path
-from gridquorum.config.secret_files import read_secret
 from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.local_io.config import MqttConfig
 from gridquorum.local_io.delivery_log import DeliveryLog
 from gridquorum.local_io.messages import InputHandler
+from gridquorum.local_io.mqtt_client import RECONNECT_DELAY_S, create_client
+from gridquorum.local_io.mqtt_outbox import (
+    MAX_IN_FLIGHT_COUNT,
+    MAX_PACKET_BYTES,
+    NULL_PAYLOAD,
+    BrokerLimits,
+    MqttOutbox,
+    Publication,
+)
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 
-RECONNECT_DELAY_S: Final = 1
 REPUBLISH_DELAY_S: Final = 3
 MAX_UNACKNOWLEDGED_COUNT: Final = 64
 # It applies only to QoS 0, since a broker limits its unacknowledged messages.
 MAX_QUEUED_MESSAGE_COUNT: Final = 4096
 AT_LEAST_ONCE: Final = 1
 _UNLIMITED_SESSION_EXPIRY: Final = 0xFFFF_FFFF
-_ABSENT_STATUS: Final = b"null"
 
 T = TypeVar("T")
 
@@ -87,53 +89,61 @@ class MqttSession:
         self._reported_errors: set[str] = set()
         # Why inputs cannot arrive: the first error since the latest subscription.
         self._error: str | None = None
-        # By packet identifier, the outputs that await their acknowledgement; by name, those that it refused.
-        self._pending_names: dict[int, str] = {}
+        # By topic, why the broker refused its latest publication.
         self._refusals: dict[str, str] = {}
         self._retry: asyncio.TimerHandle | None = None
         self.on_refusal_change: Callable[[], object] = lambda: None
-        self._client = client = _create_client(config, config_path, public_key, is_persistent)
-        client.will_set(self._get_output_topic("status"), _ABSENT_STATUS, AT_LEAST_ONCE, retain=True)
+        self._client = client = create_client(config, config_path, public_key, is_persistent)
+        self._outbox = MqttOutbox(
+            lambda topic, payload, is_retained: client.publish(topic, payload, AT_LEAST_ONCE, is_retained).mid
+        )
+        self._thread_errors: asyncio.Queue[Exception] = asyncio.Queue()
+        client.will_set(self._get_output_topic("status"), NULL_PAYLOAD, AT_LEAST_ONCE, retain=True)
         loop = asyncio.get_running_loop()
 
         def call_soon(callback: Callable[[T], None], argument: T) -> None:
             loop.call_soon_threadsafe(callback, argument)
 
-        client.on_connect = lambda *arguments: call_soon(self._handle_connack, arguments[2:4])
+        def forward_connack(*arguments: Any) -> None:
+            # The client would resend them at once, whatever the limits of this connection.
+            client.drop_out_messages()
+            call_soon(self._handle_connack, arguments[2:5])
+
+        client.on_connect = forward_connack
+        client.on_thread_error = lambda error: call_soon(self._thread_errors.put_nowait, error)
         client.on_unsubscribe = lambda *_: call_soon(self._messages.put_nowait, _Event.ROUND_TRIP)
         client.on_subscribe = lambda *arguments: call_soon(self._handle_suback, arguments[3])
         client.on_publish = lambda *arguments: call_soon(self._handle_puback, arguments[2:4])
         client.on_message = lambda *arguments: call_soon(self._queue_message, arguments[2])
-        client.on_disconnect = lambda *_: call_soon(self._handle_error, "the connection was closed")
+        client.on_disconnect = lambda *arguments: call_soon(self._handle_disconnect, arguments[2:4])
         # The client passes no cause, but calls this while it handles the exception.
         client.on_connect_fail = lambda *_: call_soon(self._handle_error, str(sys.exception()))
 
     async def run(self) -> None:
-        client, config = self._client, self._config
-        port = config.port or (8883 if config.has_tls else 1883)
-        if config.protocol == "5":
-            properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
-            properties.SessionExpiryInterval = self._is_persistent * _UNLIMITED_SESSION_EXPIRY
-            properties.ReceiveMaximum = MAX_UNACKNOWLEDGED_COUNT
-            client.connect_async(
-                config.host, port, clean_start=not self._is_persistent, properties=properties
-            )
-        else:
-            client.connect_async(config.host, port)
-        client.loop_start()
+        client = self._client
         try:
-            await self._accept_inputs()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._supervise_thread())
+                await self._accept_inputs()
         finally:
             client.on_disconnect = client.on_publish = None
             # The broker discards the will after a DISCONNECT.
-            client.publish(self._get_output_topic("status"), _ABSENT_STATUS, retain=True)
+            client.publish(self._get_output_topic("status"), NULL_PAYLOAD, retain=True)
             client.disconnect()
             await asyncio.to_thread(client.loop_stop)
 
     def list_problems(self) -> list[Problem]:
-        if (error := self._error or min(self._refusals.values(), default=None)) is None:
+        if (
+            error := self._error or min((self._outbox.errors | self._refusals).values(), default=None)
+        ) is None:
             return []
         return [Problem(ProblemCode.NO_BROKER, f"MQTT broker {self._config.host}: {error}")]
+
+    def list_warnings(self) -> list[str]:
+        """Return one for all shortened lists, since the status must fit in a packet too."""
+        return [
+            f"MQTT broker {self._config.host}: {item}" for item in sorted(self._outbox.warnings.values())[:1]
+        ]
 
     def set_outputs(self, outputs: Mapping[str, object]) -> None:
         """Publish the values that have changed, and all of them after each reconnection."""
@@ -143,12 +153,34 @@ class MqttSession:
                 self._published[name] = value
                 self._publish(name, value, is_retained=True)
 
-    def _handle_connack(self, connack: tuple[ConnectFlags, ReasonCode]) -> None:
-        flags, reason = connack
+    async def _supervise_thread(self) -> None:
+        """The client reconnects by itself, unless an exception ends its network thread."""
+        client, config = self._client, self._config
+        port = config.port or (8883 if config.has_tls else 1883)
+        while True:
+            if config.protocol == "5":
+                properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+                properties.SessionExpiryInterval = self._is_persistent * _UNLIMITED_SESSION_EXPIRY
+                properties.ReceiveMaximum = MAX_UNACKNOWLEDGED_COUNT
+                client.connect_async(
+                    config.host, port, clean_start=not self._is_persistent, properties=properties
+                )
+            else:
+                client.connect_async(config.host, port)
+            client.loop_start()
+            self._handle_error(f"the client's network thread failed with {await self._thread_errors.get()!r}")
+            await asyncio.sleep(RECONNECT_DELAY_S)
+            await asyncio.to_thread(client.loop_stop)
+
+    def _handle_connack(self, connack: tuple[ConnectFlags, ReasonCode, Properties]) -> None:
+        flags, reason, properties = connack
         if reason.is_failure:
             hint = '; set `mqtt.protocol` = "3.1.1"' if reason == "Unsupported protocol version" else ""
             self._handle_error(f"it refused the connection: {reason}{hint}")
             return
+        in_flight_count = min(getattr(properties, "ReceiveMaximum", MAX_IN_FLIGHT_COUNT), MAX_IN_FLIGHT_COUNT)
+        packet_bytes = getattr(properties, "MaximumPacketSize", MAX_PACKET_BYTES)
+        self._outbox.set_limits(BrokerLimits(in_flight_count, packet_bytes))
         self._messages.put_nowait(_Event.RESUMED_SESSION if flags.session_present else _Event.NEW_SESSION)
         if self._config.protocol == "5":
             # Without `retainAsPublished`, only a repetition has the retain flag.
@@ -174,17 +206,16 @@ class MqttSession:
             if reason.is_failure:
                 self._error = f"it refused the subscription to {topic}"
                 _logger.warning("the broker refused the subscription to %s; check its access control", topic)
-        # By now the client has resent its unacknowledged outputs, so none can replace a newer one.
         self._published, self._reported_errors, self._refusals = {}, set(), {}
         self.set_outputs(self._outputs)
 
     def _handle_puback(self, puback: tuple[int, ReasonCode]) -> None:
         identifier, reason = puback
-        if (name := self._pending_names.pop(identifier, None)) is None:
+        if (publication := self._outbox.acknowledge_packet(identifier)) is None:
             return
-        was_refused = self._refusals.pop(name, None) is not None
+        was_refused = self._refusals.pop(topic := publication.topic, None) is not None
         if reason.is_failure:
-            self._refusals[name] = f"it refused the publication on {self._get_output_topic(name)}: {reason}"
+            self._refusals[topic] = f"it refused the publication on {topic}: {reason}"
             loop = asyncio.get_running_loop()
             self._retry = self._retry or loop.call_later(REPUBLISH_DELAY_S, self._publish_refused_outputs)
         if was_refused != reason.is_failure:
@@ -193,11 +224,20 @@ class MqttSession:
     def _publish_refused_outputs(self) -> None:
         """The broker may have reloaded its access control."""
         self._retry = None
-        for name in self._refusals.keys() & self._outputs.keys() if self._published is not None else ():
-            self._publish(name, self._outputs[name], is_retained=True)
+        for name, value in self._outputs.items():
+            if self._get_output_topic(name) in self._refusals:
+                self._publish(name, value, is_retained=True)
+
+    def _handle_disconnect(self, disconnect: tuple[DisconnectFlags, ReasonCode]) -> None:
+        flags, reason = disconnect
+        has_reason = flags.is_disconnect_packet_from_server
+        self._handle_error(
+            f"it closed the connection: {reason}" if has_reason else "the connection was closed"
+        )
 
     def _handle_error(self, cause: str) -> None:
         self._published, self._error = None, self._error or cause
+        self._outbox.set_limits(None)
         if cause not in self._reported_errors:
             self._reported_errors.add(cause)
             _logger.warning("MQTT broker %s: %s; retrying", self._config.host, cause)
@@ -264,10 +304,7 @@ class MqttSession:
         self._has_message_since_round_trip = False
 
     def _publish(self, name: str, value: object, is_retained: bool) -> None:
-        message = self._client.publish(
-            self._get_output_topic(name), msgspec.json.encode(value), AT_LEAST_ONCE, is_retained
-        )
-        self._pending_names[message.mid] = name
+        self._outbox.add_publication(Publication(self._get_output_topic(name), value, is_retained))
 
     def _get_output_topic(self, name: str) -> str:
         return f"{self._config.topic_prefix}/out/{name}"
@@ -282,25 +319,3 @@ async def _get_error(result: Awaitable[None] | str | None) -> str | None:
     except InputError as error:
         return str(error)
     return None
-
-
-def _create_client(
-    config: MqttConfig, config_path: Path, public_key: PublicKey, is_persistent: bool
-) -> Client:
-    # Every broker must accept an identifier of up to 23 letters and digits.
-    identifier = f"gridquorum{public_key[:6].hex()}"
-    protocol = MQTTProtocolVersion.MQTTv5 if config.protocol == "5" else MQTTProtocolVersion.MQTTv311
-    clean_session = None if config.protocol == "5" else not is_persistent
-    client = Client(
-        CallbackAPIVersion.VERSION2, identifier, clean_session, protocol=protocol, manual_ack=True
-    )
-    client.reconnect_delay_set(RECONNECT_DELAY_S, RECONNECT_DELAY_S)
-    password = config.password_file and read_secret(resolve_path(config_path, config.password_file))
-    client.username_pw_set(config.username, password)
-    if config.has_tls:
-        ca_path = config.ca_file and resolve_path(config_path, config.ca_file)
-        try:
-            client.tls_set_context(ssl.create_default_context(cafile=ca_path))
-        except OSError as error:
-            raise InputError(f"{ca_path}: cannot load the certificates: {error}") from error
-    return client

@@ -17,10 +17,15 @@ from gridquorum.config.secret_files import ensure_token
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.health.clock import CLOCK_FILE_NAME
-from gridquorum.health.problems import Problem, ProblemLog, format_problems
+from gridquorum.health.problems import ProblemLog, ProblemSource, collect_problems, format_problems
 from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
-from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
+from gridquorum.local_io.http import (
+    TOKEN_FILE_NAME,
+    create_local_application,
+    load_certificate,
+    serve_application,
+)
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
@@ -67,11 +72,12 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             await monitor.poll_validators()
             service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)
             gate = SampleGate(monitor, service.add_sample)
-            problem_sources = [monitor.list_problems, service.list_problems]
+            # The monitor logs its own problems.
+            problem_sources = [service.list_problems]
             accept = partial(accept_registers, gate.add_sample)
-            get_status = partial(_get_status, service, problem_sources)
+            get_status = partial(_get_status, service, monitor, problem_sources)
             tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
-            tasks += [serve_status(directory, get_status), _log_problems(service)]
+            tasks += [serve_status(directory, get_status), _log_problems(problem_sources)]
             if config.mqtt:
                 # A message that a broker had queued would get the wrong time of arrival.
                 inputs = {INPUT_NAME: MqttInput(accept)}
@@ -82,7 +88,9 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             if config.http:
                 token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": get_status}
                 application = create_local_application(token, {INPUT_NAME: accept}, outputs, MAX_INPUT_BYTES)
-                tasks.append(serve_application(application, token, config.http, config_path))
+                if certificate := load_certificate(config.http, config_path):
+                    problem_sources.append(certificate.list_problems)
+                tasks.append(serve_application(application, token, config.http, certificate))
             else:
                 notify_ready()
             _logger.info("waiting for register values; the state is in %s", directory)
@@ -96,15 +104,15 @@ def accept_registers(add_sample: SampleHandler, source: str, data: bytes) -> Non
     add_sample(time and convert_to_ms(time), list(map(round, values)))
 
 
-def _get_status(service: MeterService, problem_sources: list[Callable[[], list[Problem]]]) -> MeterStatus:
-    problems = format_problems(item for source in problem_sources for item in source())
+def _get_status(service: MeterService, monitor: DistrictMonitor, sources: list[ProblemSource]) -> MeterStatus:
+    problems = format_problems(collect_problems([monitor.list_problems, *sources]))
     return msgspec.structs.replace(service.get_status(), problems=problems)
 
 
-async def _log_problems(service: MeterService) -> None:
+async def _log_problems(sources: list[ProblemSource]) -> None:
     log = ProblemLog(_logger)
     while True:
-        log.log_changes(service.list_problems())
+        log.log_changes(collect_problems(sources))
         await asyncio.sleep(STATUS_PERIOD_S)
 
 

@@ -27,9 +27,11 @@ class HttpConnections:
     """
 
     def __init__(
-        self, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+        self,
+        create_protocol: Callable[[], asyncio.Protocol],
+        get_context: Callable[[], ssl.SSLContext] | None,
     ) -> None:
-        self._create_protocol, self._context = create_protocol, context
+        self._create_protocol, self._get_context = create_protocol, get_context
         self._loop = asyncio.get_running_loop()
         # In order of their arrival, and of their latest request.
         self._anonymous: dict[asyncio.Protocol, _Connection] = {}
@@ -82,8 +84,9 @@ class HttpConnections:
         return True
 
     async def _connect(self, protocol: asyncio.Protocol, connection: socket.socket) -> None:
+        context = self._get_context() if self._get_context else None
         with contextlib.suppress(OSError):  # The handshake failed, and the socket is closed.
-            await self._loop.connect_accepted_socket(lambda: protocol, connection, ssl=self._context)
+            await self._loop.connect_accepted_socket(lambda: protocol, connection, ssl=context)
 
 
 def _end(connection: socket.socket) -> None:

@@ -6,9 +6,8 @@ import hmac
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager
-from pathlib import Path
 from typing import Final, cast
 
 import msgspec
@@ -17,7 +16,7 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from gridquorum.network.http_connections import HttpConnections
-from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.errors import ServiceError
 
 SHUTDOWN_TIMEOUT_S: Final = 1.0
 # A browser behind a proxy sends about 25, of at most 8 KB each.
@@ -44,17 +43,6 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json", headers=headers)
 
 
-def load_tls_context(certificate_path: Path, private_key_path: Path) -> ssl.SSLContext:
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(certificate_path, private_key_path)
-    except OSError as error:
-        raise InputError(
-            f"cannot load the certificate and key, {certificate_path} and {private_key_path}: {error}"
-        ) from error
-    return context
-
-
 def _create_listeners(host: str, port: int) -> Iterator[socket.socket]:
     """Skip the addresses that this machine lacks, such as ::1 where IPv6 is disabled, unless that is all."""
     addresses = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
@@ -74,11 +62,12 @@ async def listen_http(
     token: str,
     host: str,
     port: int,
-    context: ssl.SSLContext | None,
+    get_context: Callable[[], ssl.SSLContext] | None,
     port_setting: str,
 ) -> AsyncIterator[int]:
     """Yield the bound port. An error names `port_setting`, by which the user chooses another.
 
+    `get_context` is called for each connection, so that it gets the latest certificate; None disables TLS.
     A connection without `token` gets one answer. The application decides which one.
     """
 
@@ -107,7 +96,7 @@ async def listen_http(
     await runner.setup()
     async with AsyncExitStack() as stack:
         stack.push_async_callback(runner.cleanup)
-        connections = HttpConnections(cast(web.Server, runner.server), context)
+        connections = HttpConnections(cast(web.Server, runner.server), get_context)
         stack.callback(connections.close)
         try:
             listeners = [stack.enter_context(listener) for listener in _create_listeners(host, port)]

@@ -181,6 +181,8 @@ class LedgerStatus(Record, frozen=True):
     schedule_age_ms: Counter = 0
     # The end of the latest solve, if it published nothing.
     failed_solve: SolveEnd | None = None
+    # The end of the latest correction that could not keep a limit, for an interval's duration.
+    failed_correction: SolveEnd | None = None
 
 
 class StatusReport(Record, frozen=True, tag=5):
@@ -196,7 +198,7 @@ class StatusReport(Record, frozen=True, tag=5):
     stage_totals_ms: Annotated[dict[Name, float], Meta(max_length=MAX_STAGE_COUNT)]
     sent_bytes: Counter
     received_bytes: Counter
-    # Of the file system that holds the data directory.
+    # Of the data directory's file system; the free bytes are the archive's if that has fewer.
     disk_used_bytes: Counter
     disk_free_bytes: Counter
     # Its own clock, from which clients take the median.

@@ -26,12 +26,14 @@ from functools import partial
 from typing import Final
 
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRequest, VerifiedRow, Verifier
+from gridquorum.health.problems import Problem
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Fallback, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveRecorder
+from gridquorum.site.rejections import Rejections
 
 # The delay lets other agents of the process receive their rows before this one builds problems.
 PREPARATION_DELAY_S: Final = 0.05
@@ -76,6 +78,7 @@ class SiteAgent:
         self._pending_request: VerifiedRequest | None = None
         self._logged_solve = 0
         self._latest_entries: dict[type, Entry] = {}
+        self._rejections = Rejections()
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
 
@@ -83,6 +86,9 @@ class SiteAgent:
     def is_row_pending(self) -> bool:
         """Whether the site holds a row that its set-points do not follow yet."""
         return self.client.row is not None and self.client.row.row is not self.core.row
+
+    def list_problems(self) -> list[Problem]:
+        return self._rejections.list_problems(self.client.row)
 
     def poll(self) -> None:
         """Call after each input to the controller, and about once a second."""
@@ -216,6 +222,8 @@ class SiteAgent:
                 and not self._is_closed
             ):
                 self.submit_entry(self.core.renumber_payload(entry.payload, result.next_sequence))
+        if result is not None and self._latest_entries.get(type(entry.payload)) is entry:
+            self._rejections.record_result(entry.payload, result)
         if result is not None and result.rejection is not None and not result.is_saved:
             name, reason = type(entry.payload).__name__, result.rejection.name.lower()
             _logger.warning(

@@ -6,7 +6,12 @@ from aiohttp import web
 
 from gridquorum.config.secret_files import ensure_token
 from gridquorum.local_io.config import HttpConfig
-from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
+from gridquorum.local_io.http import (
+    TOKEN_FILE_NAME,
+    create_local_application,
+    load_certificate,
+    serve_application,
+)
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
 from gridquorum.site.live.site import LiveSite
 
@@ -19,4 +24,6 @@ def create_application(site: LiveSite, token: str) -> web.Application:
 
 async def serve_http(site: LiveSite, config: HttpConfig) -> None:
     token = ensure_token(site.setup.state_directory / TOKEN_FILE_NAME)
-    await serve_application(create_application(site, token), token, config, site.setup.config_path)
+    if certificate := load_certificate(config, site.setup.config_path):
+        site.problem_sources.append(certificate.list_problems)
+    await serve_application(create_application(site, token), token, config, certificate)

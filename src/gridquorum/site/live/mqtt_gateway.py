@@ -41,6 +41,7 @@ class MqttGateway:
         )
         self._session.on_refusal_change = self._changed.set
         site.problem_sources.append(self._session.list_problems)
+        site.warning_sources.append(self._session.list_warnings)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

@@ -10,7 +10,14 @@ from typing import Any, Final
 
 from gridquorum.client import Client, DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
-from gridquorum.health.problems import Problem, ProblemCode, ProblemLog, format_problems
+from gridquorum.health.problems import (
+    Problem,
+    ProblemCode,
+    ProblemLog,
+    ProblemSource,
+    collect_problems,
+    format_problems,
+)
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.proof_store import ProofStore
@@ -67,8 +74,9 @@ class LiveSite:
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS, self._disk.start_operation)
         self._join_height = setup.members.join_heights.get(setup.index, 0)
         self._ledger_reads = LedgerReads(setup.members, self._join_height, self._record_members)
-        # A gateway adds the function that lists its problems.
-        self.problem_sources: list[Callable[[], list[Problem]]] = []
+        # A gateway adds the functions that list its problems and warnings.
+        self.problem_sources: list[ProblemSource] = []
+        self.warning_sources: list[Callable[[], list[str]]] = []
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
@@ -178,6 +186,7 @@ class LiveSite:
                 *plan_warnings,
                 *self._shedding_warnings,
                 *self.deviations.warnings,
+                *(item for source in self.warning_sources for item in source()),
             ],
             problems=format_problems(
                 [*(self._monitor.list_problems() if self._monitor else ()), *self._list_problems()]
@@ -232,7 +241,8 @@ class LiveSite:
         """Return those of this site. The monitor has those of the district and the clock."""
         problems = [
             *self._ledger_reads.problems,
-            *(item for source in self.problem_sources for item in source()),
+            *collect_problems(self.problem_sources),
+            *(self._agent.list_problems() if self._agent else ()),
         ]
         if names := self._forecasts.missing_names:
             effect = "the edited or added devices that use them are not planned as the device file has them"

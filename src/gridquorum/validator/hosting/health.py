@@ -10,6 +10,7 @@ from gridquorum.health.problems import Problem, ProblemCode, format_problems
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.outcome import SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.validator.hosting.recent_failures import MAX_FAILURE_SEARCH_BLOCK_COUNT, RecentFailures
 from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
 from gridquorum.validator.voting.joint_recovery import is_non_voting
@@ -19,8 +20,6 @@ from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
 MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
 MIN_HEALTHY_FREE_BYTES: Final = 1 << 30
 MAX_REPORT_AGE_MS: Final = 2000
-# After a restart, the end of a failed solve is searched for in this many headers: over an interval's worth.
-MAX_FAILURE_SEARCH_BLOCK_COUNT: Final = 1024
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -61,6 +60,7 @@ class HealthTracker:
         # The number of solves that have been checked for a failure, and the latest failed one.
         self._checked_solve_count = 0
         self._failed_solve: SolveEnd | None = None
+        self._recent_failures = RecentFailures(node.store.read_header)
 
     def track_progress(self) -> None:
         """Call several times a second."""
@@ -82,12 +82,14 @@ class HealthTracker:
         self.track_progress()
         self._read_solve_results()
         time_ms, median_ms = clock.get_time_ms(), clock.get_median_clock_ms()
+        self._recent_failures.read_new_headers(node.chain.height, time_ms)
         return LedgerStatus(
             time_ms,
             lead_ms=0 if median_ms is None else max(time_ms - median_ms, 0),
             stall_ms=round(clock.get_monotonic_ms() - self._stall[1]) if self._stall else 0,
             schedule_age_ms=max(time_ms - self._publication[1], 0) if node.chain.height else 0,
             failed_solve=self._failed_solve,
+            failed_correction=self._recent_failures.get_failed_correction(time_ms),
         )
 
     def get_clock_skew_ms(self) -> int | None:

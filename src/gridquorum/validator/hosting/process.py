@@ -204,7 +204,7 @@ class ValidatorProcess:
             sent_bytes=self._traffic.sent_frame_bytes,
             received_bytes=self._traffic.received_frame_bytes,
             disk_used_bytes=disk_usage.used,
-            disk_free_bytes=disk_usage.free,
+            disk_free_bytes=self._disk.measure_free_bytes(),
             clock_ms=self.node.clock.local.get_time_ms(),
             ledger=self.health.get_ledger_status(),
             problem_codes=tuple(problem.code for problem in self.list_problems()),
