@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.metering.meter_table import IS_SUSPENDED
 from gridquorum.market.reconciliation import gap_checks
+from gridquorum.market.transition import interval_end
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE
@@ -41,7 +42,7 @@ class Lie(NamedTuple):
 
 def record_intervals(scenario, day_count):
     """Return the topology, and each interval's deliveries, scheduled power and meter table."""
-    with patch.object(gap_checks, "check_gaps", wraps=gap_checks.check_gaps) as spy:
+    with patch.object(interval_end, "check_gaps", wraps=gap_checks.check_gaps) as spy:
         run_metering(scenario, day_count)
     return spy.call_args.args[0], [call.args[2:5] for call in spy.call_args_list]
 
