@@ -93,6 +93,11 @@ def test_terms_change_while_solves_go_on(root):
         bakery.start()
         wait_for_row(root, BAKERY, 70_000)
 
+        apply_change(
+            root, "adjustment", "--pays", "grid=12.50", "--receives", "bakery=12.50", "--reason", "Outage"
+        )
+        assert "for 'Outage': grid pays 12.500000, bakery receives 12.500000" in run_member(root, "list")
+
         assert "below the firm limits of feeder 'north', 60 and 0" in restrict_feeder(
             root, "--limits-kw", 59, 0, exit_code=2
         )

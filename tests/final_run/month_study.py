@@ -18,7 +18,12 @@ from msgspec.structs import replace
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.metering.pages import REGISTERS_WH, TIME_MS
 from gridquorum.market.metering.series import Series
-from gridquorum.market.reconciliation.gap_monitors import GapMonitors, Observation, check_interval, list_levels
+from gridquorum.market.reconciliation.gap_monitors import (
+    GapMonitors,
+    Observation,
+    check_interval,
+    list_levels,
+)
 from gridquorum.market.settlement import open_days
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
@@ -50,7 +55,12 @@ def create_prompt_check(topology):
             slack_below_wh=(supply_wh + net_wh).clip(0) * is_silent,
             offset_wh=zeros,
         )
-        return check_interval(network, levels, monitors, Observation(energy, rows_wh, zeros + 2, zeros, None, network.parameters, 1))
+        return check_interval(
+            network,
+            levels,
+            monitors,
+            Observation(energy, rows_wh, zeros + 2, zeros, None, network.parameters, 1),
+        )
 
     return check_promptly
 
@@ -72,7 +82,12 @@ def settle_day(ledger, readings):
     ledger.findings, ledger.bills, ledger.summaries = [], [], []
     end_ms = start_ms + (HORIZON + open_days.REPORTED_INTERVAL_COUNT) * INTERVAL_MS
     ledger.days = replace(ledger.days, pages={})
-    ledger.add_readings({meter: rows[(start_ms <= rows[:, TIME_MS]) & (rows[:, TIME_MS] <= end_ms)] for meter, rows in readings.items()})
+    ledger.add_readings(
+        {
+            meter: rows[(start_ms <= rows[:, TIME_MS]) & (rows[:, TIME_MS] <= end_ms)]
+            for meter, rows in readings.items()
+        }
+    )
     while not ledger.summaries:
         ledger.advance_run()
     return ledger
@@ -103,14 +118,19 @@ def run_final_trials(topology, intervals, ledgers, readings, start_count, seed):
                 continue
             ledger = settle_day(ledgers[day], falsify_readings(readings, lie, first_interval * INTERVAL_MS))
             findings = [item for item in ledger.findings if item.flag.heights[1] < first_interval + count]
-            is_found = any(lie.meter in item.suspects or lie.meter >= topology.site_count for item in findings)
+            is_found = any(
+                lie.meter in item.suspects or lie.meter >= topology.site_count for item in findings
+            )
             online = gain_study.replay_lie(topology, intervals, history, start, lie, count)[0]
             results[name].update(
                 {
                     "trials": 1,
                     "final": is_found,
-                    "online": online in ("named", "held") or (lie.meter >= topology.site_count and online == "gap only"),
-                    "honest site named": any(item.flag.site not in (None, lie.meter) for item in ledger.findings),
+                    "online": online in ("named", "held")
+                    or (lie.meter >= topology.site_count and online == "gap only"),
+                    "honest site named": any(
+                        item.flag.site not in (None, lie.meter) for item in ledger.findings
+                    ),
                 }
             )
     return results
@@ -136,12 +156,17 @@ def main():
         ledgers.append(settle_day(ledgers[-1], readings))
     codes = b"".join(item.qualities for ledger in ledgers for bill in ledger.bills for item in bill.energies)
     qualities = {Quality(code).name: count for code, count in Counter(codes).items()}
-    print(f"final runs of the honest month: {sum(len(item.findings) for item in ledgers)} findings, {qualities}")
+    print(
+        f"final runs of the honest month: {sum(len(item.findings) for item in ledgers)} findings, {qualities}"
+    )
     trial_arguments = arguments.starts, arguments.seed
     history = gain_study.replay_honestly(topology, intervals)[0]
     print_results("online", gain_study.run_trials(topology, intervals, history, *trial_arguments))
     print_results("prompt", run_prompt_trials(topology, intervals, *trial_arguments))
-    print_results("final", run_final_trials(topology, intervals, ledgers, readings, arguments.final_starts, arguments.seed))
+    print_results(
+        "final",
+        run_final_trials(topology, intervals, ledgers, readings, arguments.final_starts, arguments.seed),
+    )
 
 
 if __name__ == "__main__":

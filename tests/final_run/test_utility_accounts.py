@@ -1,19 +1,17 @@
-"""The utility's invoice and a quorum's adjustment amend the bills, and both sum to zero."""
+"""The utility's invoice amends the bills by amounts that sum to zero."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.settlement.adjustments import post_adjustment
 from gridquorum.market.settlement.rent import GridTerms, trade_rent
 from gridquorum.market.settlement.utility_accounts import (
     MAX_UNINVOICED_INTERVAL_COUNT,
     check_invoice,
     settle_invoice,
 )
-from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payments import Adjustment, Transfer, UtilityInvoice
+from gridquorum.protocol.payments import UtilityInvoice
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W
 from tests.final_run.districts import FIRST_INTERVAL, District, start_ledger
 
@@ -95,19 +93,3 @@ def test_invoice_settles_only_final_intervals_of_a_grid_connection_and_each_once
     accounts, second_postings = settle_invoice(accounts, second, WEIGHTS)
     assert sum_amounts_micros(first_postings + second_postings) == pytest.approx(whole_micros, abs=2)
     assert len(accounts.imports) == 0
-
-
-def create_adjustment(*pairs):
-    return Adjustment(tuple(Transfer(*pair) for pair in pairs), "a refund")
-
-
-def test_adjustment_posts_its_transfers():
-    kind, market, amounts_micros = post_adjustment(create_adjustment((0, 5), (2, -7), (0, 2)), 4)
-    assert (kind, market, amounts_micros.tolist()) == (LineKind.ADJUSTMENT, None, [7, 0, -7, 0])
-
-
-@pytest.mark.parametrize(
-    "pairs", [(), [(0, 5)], [(0, 5), (1, -4)], [(0, 5), (4, -5)], [(0, 5), (0, -5)]], ids=str
-)
-def test_adjustment_that_is_unbalanced_empty_or_names_no_site_is_refused(pairs):
-    assert post_adjustment(create_adjustment(*pairs), 4) == Reason.OUT_OF_BOUNDS

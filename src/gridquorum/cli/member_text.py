@@ -5,6 +5,7 @@ from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.parameter_table import convert_to_file_units
 from gridquorum.config.times import format_time
 from gridquorum.protocol.changes import (
+    Adjustment,
     Change,
     ConnectionIncrease,
     FeederAddition,
@@ -92,6 +93,14 @@ def describe_change(members: Members, change: Change) -> str:
             return f"limit feeder {members.feeders[change.feeder].feeder} to {_describe_limits(change)}"
         case ConnectionIncrease():
             return f"raise the connection limits of {describe_card(change.card)}"
+        case Adjustment():
+            unit = members.parameters.account_unit
+            transfers = ", ".join(
+                f"{members.sites[item.site].site_id} {'pays' if item.amount_micros > 0 else 'receives'} "
+                f"{unit.format_micros(abs(item.amount_micros))}"
+                for item in change.transfers
+            )
+            return f"adjust the bills for {change.reason!r}: {transfers}"
         case MeterExchange():
             serial = _escape_text(change.card.serial)
             return f"meter {serial} with key {format_fingerprint(change.card.key)} is installed"

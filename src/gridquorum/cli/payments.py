@@ -104,9 +104,9 @@ def run_payment(
 
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
-    payments = [_parse_payment(members, "--received", text, 1) for text in receipts or ()]
-    payments += [_parse_payment(members, "--payout", text, -1) for text in payouts or ()]
-    payments += [_parse_payment(members, "--reverse", text, -1, is_reversal=True) for text in reversals or ()]
+    payments = [parse_payment(members, "--received", text, 1) for text in receipts or ()]
+    payments += [parse_payment(members, "--payout", text, -1) for text in payouts or ()]
+    payments += [parse_payment(members, "--reverse", text, -1, is_reversal=True) for text in reversals or ()]
     if not payments and complete_until is None:
         raise InputError("a batch needs --received, --payout, --reverse or --complete-until")
     if len(payments) > MAX_PAYMENT_COUNT:
@@ -126,7 +126,7 @@ def run_payment(
     typer.echo(f"The record is saved at height {height}; batch {number} {status}")
 
 
-def _parse_payment(
+def parse_payment(
     members: "Members", option: str, text: str, sign: int, is_reversal: bool = False
 ) -> "Payment":
     from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, Payment

@@ -245,6 +245,35 @@ def run_replace_grid(
     _write_proposal(load_members(district_path, fingerprint, key_path), GridReplacement(card), output_path)
 
 
+@app.command("adjustment")
+def run_adjustment(
+    district_path: DistrictPath,
+    paying: Annotated[
+        list[str], typer.Option("--pays", metavar="SITE=AMOUNT", help="Repeat it for each site.")
+    ],
+    receiving: Annotated[list[str], typer.Option("--receives", metavar="SITE=AMOUNT", help="Likewise.")],
+    reason: Annotated[str, typer.Option(help="All members can read it. No two adjustments have the same.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose transfers between sites that amend earlier bills."""
+    from gridquorum.cli.payments import parse_payment
+    from gridquorum.protocol.changes import MAX_REASON_LENGTH, Adjustment, Transfer
+    from gridquorum.protocol.payments import MAX_PAYMENT_COUNT
+
+    if len(paying) + len(receiving) > MAX_PAYMENT_COUNT or len(reason) > MAX_REASON_LENGTH:
+        raise InputError(
+            f"an adjustment has at most {MAX_PAYMENT_COUNT} sites, "
+            f"and a --reason of at most {MAX_REASON_LENGTH} characters"
+        )
+    members = load_members(district_path, fingerprint, key_path)
+    payments = [parse_payment(members, "--pays", text, 1) for text in paying]
+    payments += [parse_payment(members, "--receives", text, -1) for text in receiving]
+    transfers = tuple(Transfer(item.site, item.amount_micros) for item in payments)
+    _write_proposal(members, Adjustment(transfers, reason), output_path)
+
+
 def convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bounds | None":
     from gridquorum.protocol.genesis import Bounds
 

@@ -5,6 +5,7 @@ from typing import Final, assert_never
 
 from gridquorum.protocol.amount_limits import find_amount_error
 from gridquorum.protocol.changes import (
+    Adjustment,
     ConnectionIncrease,
     FeederAddition,
     FeederLimits,
@@ -23,6 +24,7 @@ from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import FeederCard, SiteCard, is_card_signed
 from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.members import Members, list_new_keys
+from gridquorum.protocol.payments import MAX_PAYMENT_MICROS
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 from gridquorum.protocol.stored_parameters import DEFAULT_VALUES, replace_parameters
 
@@ -77,7 +79,39 @@ def _find_subject_error(members: Members, change: ProposedChange) -> str | None:
             return _find_limits_error(members, change)
         case ConnectionIncrease():
             return _find_increase_error(members, change.card)
+        case Adjustment():
+            return _find_adjustment_error(members, change)
     assert_never(change)
+
+
+def _find_adjustment_error(members: Members, adjustment: Adjustment) -> str | None:
+    sites, amounts_micros = (
+        [item.site for item in adjustment.transfers],
+        [item.amount_micros for item in adjustment.transfers],
+    )
+    if (
+        not sites
+        or len(set(sites)) < len(sites)
+        or max(sites) >= len(members.sites)
+        or not all(amounts_micros)
+    ):
+        return "an adjustment needs distinct sites of the district, each with an amount above 0"
+    unit = members.parameters.account_unit
+    if total_micros := sum(amounts_micros):
+        amount = unit.format_micros(abs(total_micros))
+        return f"the sites would pay {amount} {'more' if total_micros > 0 else 'less'} than they receive"
+    if not adjustment.reason.strip() or not adjustment.reason.isprintable():
+        return "an adjustment needs a reason of printable characters"
+    earlier = [applied.change for applied in members.changes if isinstance(applied.change, Adjustment)]
+    if any(item.reason == adjustment.reason for item in earlier):
+        return f"an adjustment with the reason {adjustment.reason!r} has been applied; each needs its own"
+    # This keeps every account's sum within int64.
+    if (
+        sum(max(item.amount_micros, 0) for change in (*earlier, adjustment) for item in change.transfers)
+        > MAX_PAYMENT_MICROS
+    ):
+        return f"all adjustments together may transfer at most {unit.format_micros(MAX_PAYMENT_MICROS)}"
+    return None
 
 
 def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> str | None:

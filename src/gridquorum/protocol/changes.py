@@ -3,9 +3,16 @@
 Their layouts are permanent, because the roster document is encoded again from them. Add a type, not a field.
 """
 
+from typing import Annotated, Final
+
+from msgspec import Meta
+
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record, hash_record
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard, ValidatorCard
+from gridquorum.protocol.payments import MAX_PAYMENT_COUNT, MAX_PAYMENT_MICROS
 from gridquorum.protocol.stored_parameters import ParameterValues
+
+MAX_REASON_LENGTH: Final = 128
 
 
 class SiteJoin(Record, frozen=True, tag=1):
@@ -109,6 +116,21 @@ class Recovery(Record, frozen=True, tag=20):
 
 
 Handover = SeatReplacement | Upgrade | Recovery
+
+
+class Transfer(Record, frozen=True):
+    site: Index
+    # Positive if the site pays.
+    amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+
+
+class Adjustment(Record, frozen=True, tag=21):
+    """Transfers between sites that amend earlier bills. They sum to zero, and are billed once."""
+
+    transfers: Annotated[tuple[Transfer, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
+    reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)]
+
+
 ProposedChange = (
     SiteJoin
     | SiteExit
@@ -120,6 +142,7 @@ ProposedChange = (
     | FeederLimits
     | ConnectionIncrease
     | GridReplacement
+    | Adjustment
 )
 Change = ProposedChange | MeterExchange | TimedMeterExchange | Recovery
 

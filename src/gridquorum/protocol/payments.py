@@ -4,7 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, Name, PowerVector, PublicKey, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Index, PowerVector, PublicKey, Record, Vector32
 from gridquorum.protocol.units import HORIZON
 
 # So that a batch fits one entry.
@@ -89,16 +89,3 @@ class UtilityInvoice(Record, frozen=True, tag=32):
     energy_cost_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
     # Without the charge on the holder's own base peak.
     peak_charge_micros: Annotated[int, Meta(ge=0, le=MAX_PAYMENT_MICROS)]
-
-
-class Transfer(Record, frozen=True):
-    site: Index
-    # Positive if the site pays.
-    amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
-
-
-class Adjustment(Record, frozen=True, tag=21):
-    """A change that amends bills on outside evidence. Its transfers sum to zero."""
-
-    transfers: Annotated[tuple[Transfer, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
-    reason: Name

@@ -1,19 +1,19 @@
-"""Transfers between sites that a quorum has approved. Nothing else amends a final bill."""
+"""Bills the transfers between sites that a quorum has approved."""
 
 import numpy as np
 
 from gridquorum.market.core.postings import Posting
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payments import Adjustment
+from gridquorum.protocol.changes import Adjustment
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import INTERVAL_MS
 
 
-def post_adjustment(adjustment: Adjustment, site_count: int) -> Posting | Reason:
-    amounts_micros = np.zeros(site_count, np.int64)
-    for transfer in adjustment.transfers:
-        if transfer.site >= site_count:
-            return Reason.OUT_OF_BOUNDS
-        amounts_micros[transfer.site] += transfer.amount_micros
-    if amounts_micros.sum() or not amounts_micros.any():
-        return Reason.OUT_OF_BOUNDS
+def post_adjustments(members: Members, interval: int) -> Posting:
+    """Return those that were applied during `interval`. The first interval also has all earlier ones."""
+    amounts_micros = np.zeros(len(members.sites), np.int64)
+    for applied in members.changes:
+        is_due = max(applied.time_ms // INTERVAL_MS, members.genesis.first_interval) == interval
+        for transfer in applied.change.transfers if is_due and isinstance(applied.change, Adjustment) else ():
+            amounts_micros[transfer.site] += transfer.amount_micros
     return Posting(LineKind.ADJUSTMENT, None, amounts_micros)

@@ -15,6 +15,7 @@ from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.usage import START_MS
 from gridquorum.market.settlement import clearing as clearing_rules
+from gridquorum.market.settlement.adjustments import post_adjustments
 from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.deviations import compute_corrected_costs
@@ -105,6 +106,7 @@ def bill_interval(
     draft.post(Posting(LineKind.PEAK_CHARGE, None, peak_micros))
     draft.collect_feeder_rent()
     draft.add_charges(LineKind.PENALTY, settlement.penalties.due_micros)
+    draft.post(post_adjustments(topology.members, interval))
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_liabilities(topology, liabilities))
     withdrawal_micros = compute_withdrawal_lines(topology, credit, position, draft.prices, metered_w)
     draft.post(Posting(LineKind.WITHDRAWN_SUPPLY, None, withdrawal_micros))

@@ -47,6 +47,7 @@ NONRECURRING_KINDS: Final = (
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,
     LineKind.WITHDRAWN_SUPPLY,
+    LineKind.ADJUSTMENT,
 )
 
 
