@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from gridquorum.market.reconciliation.gap_monitors import GapMonitors, check_interval, list_levels
 from gridquorum.market.settlement import open_days
-from gridquorum.market.settlement.interval_terms import freeze_terms
+from gridquorum.market.settlement.interval_terms import GapRuling, freeze_terms
 from gridquorum.market.settlement.provisional_run import run_provisionally
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.final_run.districts import (
@@ -80,7 +81,7 @@ def test_ruling_ends_the_doubt_after_its_interval():
     ledger = start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
     record_intervals(ledger, district, 100)
-    record_intervals(ledger, district, 101, ruled_nodes=[1])
+    record_intervals(ledger, district, 101, rulings=[GapRuling(1, Verdict.SITE_LIABLE, 0)])
     record_intervals(ledger, district)
     ledger.finish_runs()
     assert ledger.findings[-1].flag.heights[1] == FIRST_INTERVAL + 99
@@ -88,6 +89,50 @@ def test_ruling_ends_the_doubt_after_its_interval():
     gaps_wh = district.metered_wh[7, 0] - district.metered_wh[[0, 2, 4], 0].sum(0)
     shared_micros = (gaps_wh * district.prices[0])[101 : 2 * HORIZON].sum() / 1000
     assert ledger.sum_lines(LineKind.FEEDER_LOSS).sum() == pytest.approx(shared_micros, abs=10)
+
+
+def settle_with_ruling(district, ruling):
+    """The ruling is in the second day. Prices are usual, so that no premium applies."""
+    district.prices[:] = 200_000
+    ledger = start_ledger(district)
+    ledger.add_readings(district.sign_all_readings())
+    record_intervals(ledger, district, 120)
+    record_intervals(ledger, district, 121, rulings=[ruling] if ruling else [])
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    assert not any(sum_suspense_micros(ledger).values())
+    assert ledger.days.history.suspense.weights_wh is None
+    return ledger
+
+
+def test_liable_site_pays_for_the_gap_of_all_days_in_doubt():
+    district = create_chain(day_count=2)
+    expected = settle_with_ruling(district, None)
+    district.gains[2, 0, 40:110] = 0.5
+    ledger = settle_with_ruling(district, GapRuling(3, Verdict.SITE_LIABLE, 2))
+    kinds = LineKind.DEVIATION, LineKind.RESTITUTION, LineKind.FEEDER_LOSS
+    assert np.array_equal(ledger.sum_lines(*kinds), expected.sum_lines(*kinds))
+    assert np.flatnonzero(ledger.sum_lines(LineKind.RESTITUTION)).tolist() == [2]
+
+
+def test_dismissed_gap_is_shared_below_its_feeder_by_the_energy_while_it_was_in_doubt():
+    district = create_chain(day_count=2)
+    district.gains[2, 0, 40:110] = 0.5
+    ledger = settle_with_ruling(district, GapRuling(3, Verdict.DISMISSED))
+    weights_wh = np.abs(district.metered_wh[:13, 0, :121]).sum(1) * (district.tree.site_nodes[:, 0] >= 3)
+    gap_micros = 200 * (district.true_wh - district.metered_wh)[2, 0].sum()
+    assert ledger.sum_lines(LineKind.FEEDER_LOSS) == pytest.approx(
+        gap_micros * weights_wh / weights_wh.sum(), abs=1
+    )
+
+
+@pytest.mark.parametrize("feeder", [0, 2])
+def test_gap_of_a_false_check_meter_is_cancelled_by_its_ruling(feeder):
+    district = create_chain(day_count=2)
+    expected = settle_with_ruling(district, None)
+    district.gains[13 + feeder, 0, 40:110] = 1.1
+    ledger = settle_with_ruling(district, GapRuling(1 + feeder, Verdict.CHECK_METER_FALSE))
+    assert np.array_equal(ledger.sum_lines(), expected.sum_lines())
 
 
 @pytest.mark.parametrize("feeder", range(4))

@@ -206,6 +206,21 @@ def test_site_that_joins_after_a_day_changes_none_of_its_bills():
     assert ledger.encode_results() == expected.encode_results()
 
 
+def test_raised_rating_makes_a_higher_load_valid():
+    district = District(0)
+    district.true_wh[0, :, 40:] *= 8
+    district.update_flows()
+    ledger = start_ledger(district)
+    ledger.days = open_days.raise_rating(ledger.days, 0, 8 * ledger.days.installations.ratings_w[0])
+    for meter in (6, 7):
+        ledger.days = open_days.raise_rating(ledger.days, meter, (10**8, 10**8))
+    ledger.add_readings(district.sign_all_readings())
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    check_true_energies(ledger, district)
+    assert (ledger.stack_energies("qualities") == Quality.MEASURED).all()
+
+
 def test_record_cannot_name_a_time_in_a_final_day():
     district = District(0)
     days = settle_district(district).days

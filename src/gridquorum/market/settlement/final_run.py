@@ -22,16 +22,11 @@ from gridquorum.market.reconciliation.day_validation import (
     select_intervals,
 )
 from gridquorum.market.reconciliation.gap_checks import Finding
-from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.charges import GapValues, charge_interval, sum_residuals, value_gaps
+from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.charges import charge_interval, sum_residuals, value_gaps
 from gridquorum.market.settlement.interval_terms import IntervalTerms
-from gridquorum.market.settlement.pools import (
-    PoolAmounts,
-    add_amounts,
-    create_pool_amounts,
-    merge_postings,
-    share_pools,
-)
+from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
+from gridquorum.market.settlement.suspense import SuspenseAccounts, settle_gaps
 from gridquorum.market.settlement.utility_accounts import UtilityAccounts, record_imports
 from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
@@ -48,6 +43,7 @@ class History(Record, frozen=True):
 
     meters: MeterHistory
     utility: UtilityAccounts = field(default_factory=UtilityAccounts)
+    suspense: SuspenseAccounts = field(default_factory=SuspenseAccounts)
     balancing_micros: int = 0
 
 
@@ -55,7 +51,10 @@ class FinalRun(Record, frozen=True):
     validation: DayValidation
     # The day's lines so far.
     postings: tuple[Posting, ...]
-    amounts: PoolAmounts
+    rent_micros: int
+    # By node and market.
+    losses_micros: Int64Array
+    suspense: SuspenseAccounts
     # By site and market: its draw plus supply, and whether it had a meter at any time.
     weights_wh: Int64Array
     is_present: Mask
@@ -77,16 +76,18 @@ class FinalOutput(NamedTuple):
     postings: Sequence[Posting] = ()
 
 
-def start_run(validation: DayValidation, postings: Sequence[Posting]) -> FinalRun:
+def start_run(validation: DayValidation, history: History, postings: Sequence[Posting]) -> FinalRun:
     """`postings` has the day's lines that do not depend on its energy, such as the trades."""
     network = validation.network
     weights_wh = np.zeros((network.site_count, MARKET_COUNT), np.int64)
     return FinalRun(
         validation,
         merge_postings(postings, network.site_count),
-        create_pool_amounts(network.node_count),
-        weights_wh,
-        weights_wh > 0,
+        rent_micros=0,
+        losses_micros=np.zeros((network.node_count, MARKET_COUNT), np.int64),
+        suspense=history.suspense,
+        weights_wh=weights_wh,
+        is_present=weights_wh > 0,
     )
 
 
@@ -120,18 +121,33 @@ def _charge_intervals(
     day, indexes = run.validation, select_intervals(run.validation, run.charged_count, meter_count)
     network, sites = day.network, slice(day.network.site_count)
     series = gather_series(day.chunks, np.arange(network.meter_count), indexes)
-    postings, amounts, utility = list(run.postings), run.amounts, history.utility
+    postings, rent_micros, losses_micros = list(run.postings), run.rent_micros, run.losses_micros
+    suspense, utility = run.suspense, history.utility
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
         values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh)
-        amounts = add_amounts(network, amounts, charges.rent_micros, values, day.is_in_doubt[:, index])
+        if index == 0:
+            # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
+            late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
+            values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
+            postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
+        gaps = settle_gaps(
+            network, suspense, values, day.is_in_doubt[:, index], energy.gross_wh[sites], terms[index].rulings
+        )
         utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
-        postings += (*charges.postings, advances)
+        postings += (*charges.postings, *gaps.postings, advances)
+        suspense, rent_micros, losses_micros = (
+            gaps.accounts,
+            rent_micros + charges.rent_micros,
+            losses_micros + gaps.losses_micros,
+        )
     return replace(
         run,
         postings=merge_postings(postings, network.site_count),
-        amounts=amounts,
+        rent_micros=rent_micros,
+        losses_micros=losses_micros,
+        suspense=suspense,
         weights_wh=run.weights_wh + series.gross_wh[sites].sum(2),
         is_present=run.is_present | (series.quality[sites] != Quality.ABSENT).any(2),
         charged_count=indexes.stop,
@@ -139,39 +155,31 @@ def _charge_intervals(
 
 
 def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
-    """Late energy was part of its balance's gap in the days of its estimate, so it returns to that pool."""
-    day, network = run.validation, run.validation.network
-    late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
-    gaps_micros = sum_residuals(network, late_micros)
-    values = GapValues(gaps_micros, 0 * gaps_micros, 0 * gaps_micros)
-    amounts = add_amounts(network, run.amounts, 0, values, day.is_in_doubt[:, 0])
-    late = (
-        Posting(LineKind.CORRECTION, market, late_micros[: network.site_count, market])
-        for market in range(MARKET_COUNT)
-    )
-    postings = (*run.postings, *late)
+    window, network = run.validation.window, run.validation.network
     weights_wh = np.maximum(run.weights_wh, run.is_present) * network.is_member[:, None]
-    shares = share_pools(network, amounts, postings, weights_wh, history.balancing_micros)
-    suspense_micros = amounts.suspense_micros.sum(1)
+    payments_micros = (run.suspense.balances_micros - history.suspense.get_balances(network.node_count)).sum(
+        1
+    )
+    surplus_micros = history.balancing_micros + sum_postings(run.postings) + sum_amounts(payments_micros)
+    shares = share_pools(network, run.rent_micros, run.losses_micros, weights_wh, surplus_micros)
     summary = DaySummary(
-        day.window.first_interval,
-        day.window.billed_count,
+        window.first_interval,
+        window.billed_count,
         shares.rent_pool,
         shares.balancing_pool,
         tuple(
-            (get_feeder(node), int(suspense_micros[node]))
-            for node in np.flatnonzero(suspense_micros).tolist()
+            (get_feeder(node), int(payments_micros[node]))
+            for node in np.flatnonzero(payments_micros).tolist()
         ),
         history.balancing_micros - shares.remainder_micros,
     )
     return replace(
         run,
-        postings=merge_postings((*postings, *shares.postings), network.site_count),
-        amounts=amounts,
+        postings=merge_postings((*run.postings, *shares.postings), network.site_count),
         weights_wh=weights_wh,
         summary=summary,
         loss_weights_wh=shares.loss_weights_wh,
-    ), replace(history, balancing_micros=shares.remainder_micros)
+    ), replace(history, suspense=run.suspense, balancing_micros=shares.remainder_micros)
 
 
 def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) -> list[FinalBill]:
@@ -195,7 +203,7 @@ def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) 
                 int(day.late.prices[site, market]),
                 int(run.weights_wh[site, market]),
                 tuple(
-                    Pool(int(run.amounts.losses_micros[node, market]), int(loss_weights_wh[node, market]))
+                    Pool(int(run.losses_micros[node, market]), int(loss_weights_wh[node, market]))
                     for node in day.network.tree.get_site_path(site, market)[:-1]
                 ),
             )

@@ -16,6 +16,7 @@ from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.uncertified_trades import Denial
 from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
@@ -30,6 +31,12 @@ class ProjectedDeviation(Record, frozen=True):
     projected_w: int
 
 
+class GapRuling(Record, frozen=True):
+    node: int
+    verdict: Verdict
+    liable_site: int | None = None
+
+
 class IntervalTerms(Record, frozen=True):
     plan: PlannedInterval
     # Without its arrays by site, and without what only later plans need.
@@ -40,6 +47,7 @@ class IntervalTerms(Record, frozen=True):
     approved_peak_micros_per_kw: int
     projected_deviations: tuple[ProjectedDeviation, ...]
     denials: tuple[Denial, ...]
+    rulings: tuple[GapRuling, ...]
     digest: Digest = ZERO_DIGEST
 
     def load_position(self, site_count: int) -> Position:
@@ -57,7 +65,7 @@ def freeze_terms(
     height: int,
     redispatch: Redispatch | None = None,
     denials: Sequence[Denial] = (),
-    ruled_nodes: Sequence[int] = (),
+    rulings: Sequence[GapRuling] = (),
 ) -> IntervalTerms:
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
@@ -78,7 +86,7 @@ def freeze_terms(
             pack_table(node_prices),
             network.parameters,
             height,
-            tuple(ruled_nodes),
+            tuple(ruling.node for ruling in rulings),
         ),
         replace(
             position,
@@ -93,6 +101,7 @@ def freeze_terms(
         approved_peak_micros_per_kw,
         projected_deviations,
         tuple(denials),
+        tuple(rulings),
     )
     return replace(terms, digest=hash_record(b"interval terms", terms))
 

@@ -110,6 +110,13 @@ def remove_meter(
     )
 
 
+def raise_rating(old: OpenDays, installation: int, rating_w: Sequence[int]) -> OpenDays:
+    """`rating_w` is by market. It applies to all days whose run has not started."""
+    ratings_w = old.installations.ratings_w.copy()
+    ratings_w[installation] = np.maximum(ratings_w[installation], rating_w)
+    return replace(old, installations=replace(old.installations, ratings_w=ratings_w))
+
+
 def get_end_interval(days: OpenDays, delay_day_count: int) -> int:
     """Return the first interval that has no room yet. Its readings and its provisional run have to wait."""
     return days.first_open_interval + (delay_day_count + _SPARE_DAY_COUNT) * HORIZON
@@ -181,7 +188,9 @@ def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
     pages = {interval: page for interval, page in old.pages.items() if interval <= end_interval}
     validation = start_validation(_rewind_network(old, network, window), old.installations, window, pages)
     open_pages = {interval: page for interval, page in old.pages.items() if interval >= day.end_interval}
-    return replace(old, days=old.days[1:], pages=open_pages, run=start_run(validation, day.postings))
+    return replace(
+        old, days=old.days[1:], pages=open_pages, run=start_run(validation, old.history, day.postings)
+    )
 
 
 def _rewind_network(days: OpenDays, network: MeterNetwork, window: Window) -> MeterNetwork:

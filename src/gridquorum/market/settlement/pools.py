@@ -1,8 +1,8 @@
 """Shares a day's pools by the sites' energy, and closes its books in double entry. Amounts are in micros.
 
 Every line has one of the district's accounts as its counterparty. The rent account and the feeders' loss
-accounts are emptied each day. A *suspense account* pays for a balance's gap until a ruling decides who does.
-The balancing account takes everything else, and keeps only what the rounding of the shares leaves.
+accounts are emptied each day. The suspense accounts are in `suspense.py`. The balancing account takes
+everything else, and keeps only what the rounding of the shares leaves.
 """
 
 from collections.abc import Iterable
@@ -10,77 +10,44 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement.amounts import sum_amounts
-from gridquorum.market.settlement.charges import GapValues
-from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.final_bills import Pool
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
-
-
-class PoolAmounts(Record, frozen=True):
-    rent_micros: int
-    # By node and market: what the sites below it share, and what its suspense account pays.
-    losses_micros: Int64Array
-    suspense_micros: Int64Array
 
 
 class Shares(NamedTuple):
     postings: list[Posting]
     rent_pool: Pool
     balancing_pool: Pool
-    # By node and market, as `PoolAmounts.losses_micros`.
+    # By node and market.
     loss_weights_wh: Int64Array
     # The balancing account's new balance.
     remainder_micros: int
 
 
-def create_pool_amounts(node_count: int) -> PoolAmounts:
-    zeros = np.zeros((node_count, MARKET_COUNT), np.int64)
-    return PoolAmounts(0, zeros, zeros)
-
-
-def add_amounts(
-    network: MeterNetwork, old: PoolAmounts, rent_micros: int, values: GapValues, is_in_doubt: Mask
-) -> PoolAmounts:
-    """Add one interval. While a node's gap `is_in_doubt`, its sites share only the expected losses."""
-    excess_micros = values.gaps_micros - values.losses_micros
-    waiting_micros = excess_micros * is_in_doubt[:, None]
-    # A false check meter leaves a gap in its own balance, and the opposite one in the balance above.
-    opposites_micros = np.stack((-waiting_micros.clip(0), (-waiting_micros).clip(0)))
-    limits_micros = network.sum_children(opposites_micros)
-    waiting_micros = np.where(is_in_doubt[:, None], waiting_micros, excess_micros.clip(*limits_micros))
-    shared_micros = values.gaps_micros - waiting_micros
-    # The district's gap is part of what the other lines leave over.
-    shared_micros[ROOT] = 0
-    suspense_micros = old.suspense_micros + waiting_micros + values.premiums_micros * is_in_doubt[:, None]
-    return PoolAmounts(old.rent_micros + rent_micros, old.losses_micros + shared_micros, suspense_micros)
-
-
 def share_pools(
     network: MeterNetwork,
-    amounts: PoolAmounts,
-    postings: Iterable[Posting],
+    rent_micros: int,
+    losses_micros: Int64Array,
     weights_wh: Int64Array,
-    balance_micros: int,
+    surplus_micros: int,
 ) -> Shares:
-    """`postings` has the day's other lines, and `balance_micros` what the balancing account had before it."""
+    """`losses_micros` is by node and market. `surplus_micros` is the balancing account's so far."""
     tree, total_weights_wh = network.tree, weights_wh.sum(1)
     loss_weights_wh, shares = tree.sum_subtrees(weights_wh), []
     for market in range(MARKET_COUNT):
         nodes, lines_micros = network.site_nodes[:, market], np.zeros(network.site_count, np.int64)
         for _ in tree.levels:
-            pools = amounts.losses_micros[nodes, market], loss_weights_wh[nodes, market]
+            pools = losses_micros[nodes, market], loss_weights_wh[nodes, market]
             lines_micros += compute_shares(*pools, weights_wh[:, market])
             nodes = network.parents[nodes]
         shares.append(Posting(LineKind.FEEDER_LOSS, market, lines_micros))
-    rent_pool = Pool(-amounts.rent_micros, sum_amounts(total_weights_wh))
+    rent_pool = Pool(-rent_micros, sum_amounts(total_weights_wh))
     shares.append(share_pool(LineKind.RENT, rent_pool, total_weights_wh))
-    balance_micros += sum_postings((*postings, *shares)) + sum_amounts(amounts.suspense_micros)
+    balance_micros = surplus_micros + sum_postings(shares)
     balancing_pool = Pool(-balance_micros, rent_pool.total_weight_wh)
     shares.append(share_pool(LineKind.BALANCING, balancing_pool, total_weights_wh))
     return Shares(

@@ -1,0 +1,111 @@
+"""Keeps the value of a gap that is in doubt, so that no site pays for it until a ruling decides who does.
+
+Each balance has a *suspense account*. A ruling empties it in the final run of the ruling's own interval, when
+every reading that the ruling has judged is final. Amounts are in micros.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import field
+
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.postings import Posting
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.settlement.amounts import split_amount, sum_amounts
+from gridquorum.market.settlement.charges import GapValues
+from gridquorum.market.settlement.interval_terms import GapRuling
+from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Verdict
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+
+
+class SuspenseAccounts(Record, frozen=True):
+    # By node and market: what each has paid for its gap.
+    balances_micros: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
+    # By site, market and node on its path, from its own upwards: its energy while that node's gap has been in
+    # doubt. None while no gap is.
+    weights_wh: Int64Array | None = None
+
+    def get_balances(self, node_count: int) -> Int64Array:
+        return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))
+
+
+class GapSettlement(NamedTuple):
+    accounts: SuspenseAccounts
+    # By node and market: what the sites below it share as losses.
+    losses_micros: Int64Array
+    postings: list[Posting]
+
+
+def settle_gaps(
+    network: MeterNetwork,
+    old: SuspenseAccounts,
+    values: GapValues,
+    is_in_doubt: Mask,
+    gross_wh: Int64Array,
+    rulings: Sequence[GapRuling],
+) -> GapSettlement:
+    """Add one interval, and then apply its `rulings`. `is_in_doubt` is by node, and `gross_wh` by site.
+
+    While a node's gap is in doubt, its sites share only the expected losses.
+    """
+    old_micros, excess_micros = (
+        old.get_balances(network.node_count),
+        values.gaps_micros - values.losses_micros,
+    )
+    doubted_micros = (old_micros + excess_micros + values.premiums_micros) * is_in_doubt[:, None]
+    balances_micros = _offset_balances(network, old_micros + excess_micros, doubted_micros, is_in_doubt)
+    losses_micros = np.where(
+        is_in_doubt[:, None], values.losses_micros, values.gaps_micros + old_micros - balances_micros
+    )
+    postings, weights_wh = [], None
+    if is_in_doubt.any():
+        paths, weights_wh = (
+            _list_paths(network),
+            np.zeros((network.site_count, MARKET_COUNT, 1 + MAX_DEPTH), np.int64),
+        )
+        if old.weights_wh is not None:
+            weights_wh[: len(old.weights_wh)] = old.weights_wh
+        weights_wh += (gross_wh * network.is_member[:, None])[..., None]
+        weights_wh *= is_in_doubt[paths] & (paths >= 0)
+        for ruling in rulings:
+            is_below, parent = paths == ruling.node, network.parents[ruling.node]
+            postings += _charge_gap(ruling, balances_micros[ruling.node], (weights_wh * is_below).sum(2))
+            if ruling.verdict == Verdict.CHECK_METER_FALSE and ruling.node != ROOT:
+                # That energy never existed, so it cancels the opposite gap of the balance above.
+                balances_micros[parent] += balances_micros[ruling.node]
+            balances_micros[ruling.node], weights_wh[is_below] = 0, 0
+    # The district's gap is part of what the other lines leave over.
+    losses_micros[ROOT] = 0
+    return GapSettlement(SuspenseAccounts(balances_micros, weights_wh), losses_micros, postings)
+
+
+def _offset_balances(
+    network: MeterNetwork, gaps_micros: Int64Array, doubted_micros: Int64Array, is_in_doubt: Mask
+) -> Int64Array:
+    """A false check meter leaves the opposite of its own gap in the balance above, which waits with it."""
+    limits_micros = network.sum_children(np.stack((-doubted_micros.clip(0), (-doubted_micros).clip(0))))
+    return np.where(is_in_doubt[:, None], doubted_micros, gaps_micros.clip(*limits_micros))
+
+
+def _list_paths(network: MeterNetwork) -> Int64Array:
+    """Return by site and market the nodes from its own to ROOT, followed by -1."""
+    nodes = [network.site_nodes]
+    for _ in range(MAX_DEPTH):
+        nodes.append(np.where(nodes[-1] > ROOT, network.parents[nodes[-1]], -1))
+    return np.stack(nodes, 2)
+
+
+def _charge_gap(ruling: GapRuling, balance_micros: Int64Array, weights_wh: Int64Array) -> list[Posting]:
+    """`balance_micros` is by market. The balancing pool takes what no site is charged."""
+    if ruling.verdict == Verdict.SITE_LIABLE:
+        is_liable = np.arange(len(weights_wh)) == ruling.liable_site
+        return [Posting(LineKind.RESTITUTION, None, sum_amounts(balance_micros) * is_liable)]
+    if ruling.verdict == Verdict.CHECK_METER_FALSE:
+        return []
+    shares_micros = sum(map(split_amount, balance_micros.tolist(), weights_wh.T))
+    return [Posting(LineKind.FEEDER_LOSS, None, np.asarray(shares_micros))]
