@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.balancing import margins
 from gridquorum.market.balancing.limits import list_limits
-from gridquorum.market.solve import lifecycle as solve_lifecycle
+from gridquorum.market.solve import opening
 from gridquorum.market.solve import triggers as solve_triggers
 from gridquorum.market.topology.limit_flows import get_own_flows, list_limit_meters, split_directions
 from gridquorum.protocol.units import HORIZON, HOUR_MS, QWH_PER_WH
@@ -92,7 +92,7 @@ def run_day(options, day):
                     topology, limits_w, errors_w, shift_w, margins.MarginCuts(tuple(limits_w))
                 )
 
-            patches.enter_context(mock.patch.object(solve_lifecycle, "compute_margins", without_margins))
+            patches.enter_context(mock.patch.object(opening, "compute_margins", without_margins))
         if "corrections" in options.without:
             patches.enter_context(mock.patch.object(solve_triggers, "find_due_correction", lambda *_: None))
         start_ms = scenario.convert_minute_to_ms(0)

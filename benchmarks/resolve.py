@@ -55,13 +55,13 @@ def format_distribution(values, unit, precision=2):
 
 
 def list_load_step_delays_s(report):
-    """Return the time from each load step until the sites held the first schedule that started after it."""
+    """Return the time from each load step until the sites held the first schedule that planned it."""
     solves = [solve for solve in report.solves if solve.outcome == "published"]
-    start_minutes = [solve.start_minute for solve in solves]
+    target_minutes = [solve.target_minute for solve in solves]
     delays_s = []
     for event in report.events:
         if event.type == "load_step" and event.fired:
-            for solve in solves[bisect.bisect_left(start_minutes, event.start_minute) :][:1]:
+            for solve in solves[bisect.bisect_left(target_minutes, event.start_minute) :][:1]:
                 delays_s.append(60 * (solve.start_minute - event.start_minute) + solve.duration_seconds)
     return delays_s
 

@@ -22,11 +22,13 @@ Pacing a failing solve until its timeout left no time for the retry, so an infea
 
 In 210 random districts with a slow site, load steps and outages, none had a failed solve, or a price outside 0.07 to 0.36 for tariffs of 0.10 to 0.30. Before, 20 had failed solves.
 
-**Still open:** If only a slow site can balance, a second load step took up to 67 s to be planned, and 76 s with a battery and an agent of 4.5 s. That site needs several answers for each of two solves.
+**Left open by that fix:** If only a slow site can balance, a second load step took up to 67 s to be planned, and 76 s with a battery and an agent of 4.5 s. That site needs several answers for each of two solves.
 Of 80 random second steps beside a grid agent of 2.2 to 4.5 s, five took 65 to 77 s. All were of 600 kW with an agent of over 4 s, and their own solve took 34 to 48 s. The last case of
-`test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minute` is expected to fail.
+`test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minute` showed it.
 Letting further drift replace a young drift solve that a large site paces was tried and not kept. It plans that case in 42 s, but delays the first step, and any third one.
 Of 250 random districts with up to four steps, 17 instead of 21 took 60 s or more if a solve could be replaced for 7.5 s: five were fixed, one was broken, and the worst still took 75 s. With 15 s, four of 100 were fixed and three were broken.
+
+**Since then:** The open solve [takes in](solve-revisions.md) the second step, and one [time budget](solve-time-budget.md) has replaced the drift deadlines. That test passes. A site that is slow enough can still delay a plan beyond 60 s, if only it can balance.
 
 **Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the scarcity price can drop a feasible shift.
 

@@ -15,9 +15,11 @@ rounds. Otherwise it opens the next solve. A restart that fails, unless as infea
 **Second step.** A withdrawal in the first 15 s still timed out a solve whose `min_round_count` took over 45 s, and a liar did so eight times in a row without a charge.
 So the withdrawn attempt's rounds now count towards that minimum. Refusing an early withdrawal instead would have published a failed plant.
 
-**Still open.** An overdue search needs about nine rounds, and a restart has only half of the remaining time for them. In one process and without forced rounds, a withdrawal after 28 s timed out a solve with rounds of 2 s, and one after 12 s
+**Left open by that fix.** An overdue search needs about nine rounds, and a restart has only half of the remaining time for them. In one process and without forced rounds, a withdrawal after 28 s timed out a solve with rounds of 2 s, and one after 12 s
 a solve with rounds of 4 s. Both finished without it. An earlier closing deadline, ten rounds before the timeout, saved the early cases but with prices up to 18% off, and not the late ones with rounds of 3 s.
-Two cases of `test_withdrawal_does_not_time_out_a_solve_with_slow_rounds` are expected to fail.
+Two cases of `test_withdrawal_does_not_time_out_a_solve_with_slow_rounds` showed it.
 
-**Test.** `tests/market/test_unfollowed_schedules.py`, `test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds`, `test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds` and `test_restart_that_times_out_is_followed_by_another_solve`.
+**Closed.** A withdrawal [revises](solve-revisions.md) the open solve, which keeps its rounds, and is taken in only while twelve rounds at the present pace fit its [time budget](solve-time-budget.md).
+
+**Test.** `tests/market/test_unfollowed_schedules.py`, `test_withdrawal_does_not_time_out_a_solve_of_200_rounds` and `test_revised_solve_that_times_out_is_followed_by_another_solve`.
 `tests/market/test_slow_sites.py`, `test_late_outage_fails_no_solve_that_awaits_a_slow_site`.

@@ -24,7 +24,7 @@ treated like one that fails just after the publication.
 At first a withdrawal counted for only 15 s. With the limit removed, 32 false withdrawals after 16 to 40 s failed no solve, beside a slow site and with rounds of 25 ms to 1 s. Drift was planned within 58 s
 if they came before 30 s, and after 62 s for one at 36 s. So the limit is now 30 s, when the solve becomes overdue, unless [the restart could not finish](bug-late-withdrawal-times-out.md).
 
-**Still open.** A plant that fails later is published, until the next solve. No limit can end that: a withdrawal in the last seconds either is ignored, or leaves no time for a plan, and any site could then
+**Still open.** A withdrawal now [revises](solve-revisions.md) the open solve, for up to 45 s. A plant that fails later is published, until the next solve. No limit can end that: a withdrawal in the last seconds either is ignored, or leaves no time for a plan, and any site could then
 fail every slow solve at no cost. The last case of `test_solve_does_not_publish_bids_that_were_withdrawn_late` is expected to fail.
 
 **Test.** `tests/market/test_unfollowed_schedules.py`, and the restored

@@ -8,7 +8,6 @@ from msgspec import structs
 from gridquorum import market
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.ranges import clip_to_range
-from gridquorum.market.solve.phases import include_all_rows
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32
@@ -143,7 +142,7 @@ class ObservedDistrict(InProcessDistrict):
         if end.is_retried:
             record.retry_count += 1
             return
-        start_ms = parent.solve.task.deadline_ms - parent.roster.parameters.solve_timeout_ms
+        start_ms = parent.solve.task.budget.deadline_ms - parent.roster.parameters.solve_timeout_ms
         record.duration_ms, record.failure = block.time_ms - start_ms, end.failure
         if end.failure is not None:
             record.contained_inputs = self._describe_contained_inputs(parent.solve)
@@ -177,7 +176,9 @@ class ObservedDistrict(InProcessDistrict):
         return self.agents[bid.site].sign_payload(bid)
 
     def _describe_contained_inputs(self, solve):
-        contained_w = clip_to_range(include_all_rows(solve).bids.answers.power_w, solve.bids.limits.metered_w)
+        contained_w = clip_to_range(
+            solve.include_all_rows().bids.answers.power_w, solve.bids.limits.metered_w
+        )
         sites = self.scenario.sites
         return PlanInputs(
             solve.task.first_interval,

@@ -16,7 +16,7 @@ from tests.market_scenarios.sites import create_grid, create_load, create_site
 # the scenario that must detect it.
 PLANTED_CHANGES = {
     "GUARD_DIVISOR": ("4", "test_corrections.py::test_flexible_load_keeps_the_limit[grid]"),
-    "_retry_infeasible": ("state", "test_bid_ranges.py::test_impossible_need_is_cut_and_marked"),
+    "plan_release": ("None", "test_bid_ranges.py::test_impossible_need_is_cut_and_marked"),
     "CALLS_PER_PERIOD": ("1", "test_payments.py::test_unpaid_call_is_flagged_until_it_is_paid"),
     "find_non_convex": (
         "np.zeros(len(answers.power_w), np.bool_)",

@@ -5,7 +5,7 @@ import numpy as np
 from gridquorum import market
 from gridquorum.market.core.arrays import stack_bounds
 from gridquorum.market.core.solve_task import SolveTask
-from gridquorum.market.solve.lifecycle import start_solve
+from gridquorum.market.solve.controller import start_solve
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.entry_table import EntryTable

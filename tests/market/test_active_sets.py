@@ -5,13 +5,13 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.solve import active_set
-from gridquorum.market.solve.participation import (
+from gridquorum.market.solve.search import BALANCING_ACTIVE_ROUND_COUNT
+from gridquorum.market.solve.site_tracker import (
     FULL_ROUND_LENGTH,
     MAX_ACTIVE_ROUND_COUNT,
     MAX_LATE_ROUND_COUNT,
     MAX_STALE_ROUND_COUNT,
 )
-from gridquorum.market.solve.search import BALANCING_ACTIVE_ROUND_COUNT
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import SIGNATURE_OFFSET, parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -173,7 +173,7 @@ def test_active_rounds_do_not_shorten_the_time_for_a_late_bid():
 def test_overdue_solve_closes_with_few_full_rounds():
     district = create_district()
     district.demand_w[6:] *= 3
-    while not district.state.solve.is_past_closing_deadline:
+    while not district.state.solve.is_past_search_deadline:
         district.commit(elapsed_ms=5000, closes_round=False)
 
     asked_sets = run_rounds(district, district.create_bids)

@@ -254,7 +254,7 @@ def test_padding_a_block_with_forgeries_adds_no_signature_checks(district, monke
 
 def test_forger_keeps_its_last_signed_vector_in_an_overdue_solve(district):
     district.commit(district.create_bids())
-    while not district.state.solve.is_past_closing_deadline:
+    while not district.state.solve.is_past_search_deadline:
         district.commit(elapsed_ms=5000, closes_round=False)
     signed_bid = district.create_bid(2)
     district.commit([*district.create_bids(excluded=[2]), signed_bid])

@@ -56,7 +56,7 @@ def test_late_and_repeated_bids_in_any_order_are_rejected_as_one_by_one(seed):
         bids = [entry.payload for entry in entries]
         expected = list_expected_reasons(bids, open_round, heard_rounds, seen_bids)
         assert {item.entry_index: item.reason for item in district.commit(entries).rejections} == expected
-        assert district.state.solve.participation.heard_rounds.tolist() == heard_rounds
+        assert district.state.solve.tracker.heard_rounds.tolist() == heard_rounds
 
 
 def test_one_kept_bid_does_not_keep_a_padded_block_in_memory():

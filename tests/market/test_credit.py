@@ -157,10 +157,10 @@ def test_infeasible_solve_is_retried_at_the_metered_range():
     district = create_tight_district()
     last_row_w = district.get_schedule_w()[SITE]
     district.open_solve()
-    deadline_ms = district.state.solve.task.deadline_ms
+    deadline_ms = district.state.solve.task.budget.deadline_ms
     end = run_with_firm_bid(district, LIMIT_W)
     assert (end.failure.cause, end.failure.sites[0], end.is_retried) == (FailureCause.INFEASIBLE, SITE, True)
-    assert district.state.solve.task.deadline_ms == deadline_ms
+    assert district.state.solve.task.budget.deadline_ms == deadline_ms
     plausible_w = last_row_w[0].max() * 5 // 4 + 10_000
     assert district.get_request(SITE).limits.allowed[0] == Bounds(plausible_w, LIMIT_W)
     assert district.get_request(2).limits.allowed[0].max_supply_w == LIMIT_W, "standby plant stays available"

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.protocol.entry_table import EntryTable
-from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.outcome import Revision, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
@@ -167,7 +167,7 @@ def test_only_the_infeasible_shift_is_dropped():
     parameters = MarketParameters(min_round_count=20)
     district = InProcessDistrict(replace(scenario, sites=(first, second, grid)), parameters)
     district.run_until(16)
-    assert any(end.is_retried for end in district.solve_ends)
+    assert any(Revision.SHIFT in end.revisions for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None
     electricity, heat = district.state.balancing.drift.accounts
     assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)

@@ -6,7 +6,7 @@ from gridquorum.market.balancing.margins import MarginCuts, compute_margins
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.topology.feeder_limits import UNLIMITED_W
 from gridquorum.market.topology.limit_flows import GRID_LIMIT
-from gridquorum.protocol.outcome import Margin
+from gridquorum.protocol.outcome import Margin, Revision
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
@@ -48,8 +48,8 @@ def test_the_margin_covers_the_surveyed_losses(kind):
 def test_a_margin_that_cannot_be_kept_gives_way(kind):
     district = start_district(kind, plant_kw=645, feeder_loss_fraction=0.02)
     district.run_until(0.11)
-    assert all(end.is_retried for end in district.solve_ends if end.failure)
-    assert [end.failure is None for end in district.solve_ends[-2:]] == [False, True]
+    assert not any(end.failure for end in district.solve_ends)
+    assert district.solve_ends[-1].revisions == (Revision.MARGINS,)
     feeders = [margin.feeder for margin in district.state.schedule.plan.margins]
     assert feeders == ([None] if kind == "feeder" else [])
 

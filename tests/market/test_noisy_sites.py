@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from gridquorum.protocol.outcome import Revision
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
@@ -42,7 +43,7 @@ def check_plans(monkeypatch, plant, load_kw, adder_micros_per_kwh, is_noisy=True
     parameters = MarketParameters(metering=metering)
     attack = SiteAttack(("kiosk",), "adaptive", at_minute=-15, duration_minutes=15)
     district, plans = list_published_plans(-1, sites, [attack] * is_noisy, parameters=parameters)
-    assert district.solve_ends[0].is_retried and not district.flags
+    assert Revision.RANGES in district.solve_ends[0].revisions and not district.flags
     heat_w = min(plan.power_w[1, HEAT].min() for plan in plans)
     assert heat_w == pytest.approx(1000 * load_kw, abs=parameters.balance_tolerance_w)
     assert max(plan.prices.max() for plan in plans) < PRICE_SCALE / 4

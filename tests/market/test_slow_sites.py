@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from gridquorum.market.balancing import drift_trigger
-from gridquorum.market.solve import lifecycle as solve_lifecycle
-from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
+from gridquorum.market.solve import releases
+from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
-from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.outcome import FailureCause, Revision, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import (
     ELECTRICITY,
@@ -41,9 +41,10 @@ def close_rounds_quickly(monkeypatch):
 
 
 @pytest.fixture
-def postpone_retry(monkeypatch):
-    """An infeasible shift is then retried only after its proof, as an infeasible range or margin is."""
-    monkeypatch.setattr(solve_lifecycle, "find_unfollowed_shifts", lambda *_: np.False_)
+def postpone_release(monkeypatch):
+    """An infeasible shift is then dropped only after its proof, as an infeasible range or margin is."""
+    rows = [row._replace(results=row.results & ~releases.Result.PACED) for row in releases.RELEASES]
+    monkeypatch.setattr(releases, "RELEASES", rows)
 
 
 @cache
@@ -72,6 +73,9 @@ def replan_outage(grid_kw, *events):
     outage = DeviceOutage(sites=("works",), device_type="generator", at_minute=2)
     columns = {"tariff": np.repeat([0.1, 0.2, 0.3, 0.2], 24)}
     district = start_district(sites, (outage, *events), columns, on_block=record_result)
+    district.run_until(1)
+    # A solve that takes long enough would otherwise take in the outage's drift, which has other prices.
+    district.physics.advance = lambda _: []
     district.run_until(2.01)
     assert not district.flags
     return results[0]
@@ -87,9 +91,9 @@ def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, 
     assert duration_ms < 45_000
 
 
-@pytest.mark.usefixtures("postpone_retry")
-def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
-    """Nobody can follow the shift of heat, which the paced rounds take over 30 s to prove."""
+@pytest.mark.usefixtures("postpone_release")
+def test_release_after_the_closing_deadline_still_awaits_a_slow_site():
+    """Nobody can follow the shift of heat, which the paced rounds prove only after the search deadline."""
     loads = create_load(200), create_load(1000, "heat")
     works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
     events = (
@@ -98,8 +102,8 @@ def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
     district.run_until(2.01)
-    assert [end.is_retried for end in district.solve_ends[2:]] == [True, False]
-    assert district.time_ms % 60_000 > 30_000
+    assert district.solve_ends[2].revisions == (Revision.SHIFT,)
+    assert district.time_ms % 60_000 > 20_000
     assert district.solve_ends[-1].failure is None
     assert district.state.schedule.plan.rounds.all()
 
@@ -158,8 +162,8 @@ def run_load_steps(slow_site, delay_ms, step_times_s):
 
     def record_solve(block, transition):
         time_s, outcome = (block.time_ms - start_ms) / 1000, transition.outcome
-        if outcome.open_solve:
-            start_times_s.setdefault(outcome.open_solve.solve, time_s)
+        if solve := outcome.open_solve:
+            start_times_s[solve.solve] = (solve.target_time_ms - start_ms) / 1000
         if (end := outcome.solve_end) and end.failure is None:
             shift_w = transition.state.schedule.plan.shift_w[:, 0]
             solves.append((start_times_s[end.solve], time_s, shift_w))
@@ -224,9 +228,9 @@ def test_drift_of_a_meter_without_allowance_is_planned_within_a_minute(delay_ms,
     assert max(latencies_s) < 60
 
 
-@pytest.mark.parametrize(("outage_s", "is_restarted"), [(140, True), (149, False)])
-def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_restarted):
-    """The CHP withdraws its bids 18 or 28 s into the drift solve."""
+@pytest.mark.parametrize(("outage_s", "is_taken_in"), [(140, True), (149, False)])
+def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_taken_in):
+    """The CHP fails 18 or 28 s after the drift solve has opened."""
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=4800),
         LoadStep(sites=("works",), market="electricity", delta_kw=120, at_minute=2),
@@ -236,10 +240,10 @@ def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_restart
     district.run_until(1)
     for time_s in range(118, 155):
         district.run_until(time_s / 60)
-    causes = [
-        end.failure and end.failure.cause for end in district.solve_ends if end.trigger == Trigger.DRIFT
-    ]
-    assert causes == [FailureCause.WITHDRAWN] * is_restarted + [None]
+    (end,) = (end for end in district.solve_ends if end.trigger == Trigger.DRIFT)
+    assert end.failure is None and (Revision.WITHDRAWAL in end.revisions) == is_taken_in
+    district.run_until(3.5)
+    assert not district.state.schedule.plan.power_w[2].any(), "the failed CHP is still scheduled"
 
 
 def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None):
@@ -288,10 +292,7 @@ def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
     assert_tariff_prices(plans)
 
 
-@pytest.mark.parametrize(
-    "delta_kw",
-    [200, pytest.param(600, marks=mark_known_bug("two solves need more answers than fit in 60 s"))],
-)
+@pytest.mark.parametrize("delta_kw", [200, 600])
 def test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minute(delta_kw):
     step_s, end_times_s = 126, []
 
@@ -335,15 +336,16 @@ def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, de
         create_site("plant", generator, electricity=(0, 400)),
         create_site("store", battery, electricity=(200, 200)),
     )
-    assert {end.failure.cause for end in district.solve_ends if end.failure} == {FailureCause.WITHDRAWN}
+    assert not any(end.failure for end in district.solve_ends)
+    assert any(Revision.WITHDRAWAL in end.revisions for end in district.solve_ends)
     assert all(plan.rounds.all() for plan in plans)
     assert_tariff_prices(plans)
 
 
 @pytest.mark.parametrize("delay_ms", [1900, 2800, 4500])
-@pytest.mark.usefixtures("postpone_retry")
-def test_late_retry_awaits_the_first_bid_of_a_slow_site(delay_ms):
-    """Nobody can follow the shift of heat, so the solve is retried after the closing deadline."""
+@pytest.mark.usefixtures("postpone_release")
+def test_late_release_awaits_the_first_bid_of_a_slow_site(delay_ms):
+    """Nobody can follow the shift of heat, so it is dropped after the closing deadline."""
     loads = create_load(200), create_load(1000, "heat")
     works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
     events = (
@@ -352,14 +354,14 @@ def test_late_retry_awaits_the_first_bid_of_a_slow_site(delay_ms):
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
     district.run_until(2.01)
-    assert district.solve_ends[2].is_retried and list_final_failures(district) == []
+    assert district.solve_ends[2].revisions == (Revision.SHIFT,) and list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
     assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, abs=0.02)
 
 
 @pytest.mark.parametrize("delay_ms", [3500, 4500])
-@pytest.mark.usefixtures("postpone_retry")
-def test_pacing_leaves_time_to_retry_without_an_infeasible_shift(delay_ms):
+@pytest.mark.usefixtures("postpone_release")
+def test_pacing_leaves_time_to_drop_an_infeasible_shift(delay_ms):
     loads = create_load(200), create_load(1000, "heat")
     works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
     events = (
@@ -368,7 +370,7 @@ def test_pacing_leaves_time_to_retry_without_an_infeasible_shift(delay_ms):
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
     district.run_until(2.01)
-    assert district.solve_ends[2].is_retried and list_final_failures(district) == []
+    assert district.solve_ends[2].revisions == (Revision.SHIFT,) and list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
 
 
@@ -385,7 +387,7 @@ def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_elect
     assert_tariff_prices(plans)
 
 
-def test_late_retry_beside_four_slow_sites_has_accurate_prices():
+def test_late_release_beside_four_slow_sites_has_accurate_prices():
     events = (
         SiteSlow(sites=("grid",), at_minute=1, delay_ms=3200),
         SiteSlow(sites=("offices",), at_minute=1, delay_ms=3700),

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from gridquorum import market
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
-from gridquorum.protocol.outcome import FailureCause, Reason, Trigger
+from gridquorum.protocol.encoding import decode_vector64, encode_vector32
+from gridquorum.protocol.outcome import FailureCause, Reason, Revision, Trigger
 from gridquorum.protocol.payloads import Fallback, SolveRequest
 from gridquorum.protocol.units import HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from tests.market.district import FIRST_INTERVAL, ROUND_MS, District
@@ -254,14 +254,10 @@ def test_shift_is_met_or_else_dropped_within_the_same_deadline(shift_w, is_feasi
     target_w = np.zeros(VECTOR_SHAPE, np.int64)
     target_w[HEAT, :8] = shift_w
     district.open_shifted_solve(target_w)
-    deadline_ms = district.state.solve.task.deadline_ms
+    deadline_ms = district.state.solve.task.budget.deadline_ms
     solve_end = district.run_solve()
-    assert (solve_end.failure is None, solve_end.is_retried) == (is_feasible, not is_feasible)
-    if not is_feasible:
-        retry = district.outcome.open_solve
-        assert (retry.solve, retry.round, decode_vector32(retry.shift_w).any()) == (2, 1, False)
-        assert district.state.solve.task.deadline_ms == deadline_ms
-        assert district.run_solve().failure is None
+    assert (solve_end.solve, solve_end.failure) == (1, None) and district.time_ms <= deadline_ms
+    assert solve_end.revisions == (Revision.SHIFT,) * (not is_feasible)
     assert np.abs(district.get_schedule_w().sum(0) - target_w * is_feasible).max() <= 10_000
 
 

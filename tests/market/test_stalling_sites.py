@@ -1,10 +1,7 @@
 """A starved agent runs in short bursts. It answers the newest round at once, so its bids are never late."""
 
-import numpy as np
 import pytest
 
-from gridquorum.market.solve.pacing import MAX_UNPACED_ROUND_COUNT, Pacing
-from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage
@@ -84,20 +81,3 @@ def test_site_that_answers_one_round_per_pause_fails_no_solve(site, pause_ms):
     assert list_final_failures(district) == []
     assert len(prices) >= 2
     assert not district.flags
-
-
-@pytest.mark.parametrize("round_ms", [25, 300, 1000])
-@pytest.mark.parametrize(("latency_percent", "is_slow"), [(70, False), (100, False), (1000, True)])
-def test_site_that_has_stalled_sets_no_quicker_pace_than_the_others(round_ms, latency_percent, is_slow):
-    """A paced round awaits only the slow sites, so a quicker one would make all other bids late."""
-    pacing, missed_count = Pacing.create(1, 0), 0
-    gaps = (MAX_STALE_ROUND_COUNT + 1, MAX_UNPACED_ROUND_COUNT)
-    for is_heard in [True, *[False] * gaps[0], True, *[False] * gaps[1]]:
-        answered_rounds = np.array([is_heard * len(pacing.start_times_ms)])
-        time_ms = pacing.start_times_ms[-1] + round_ms
-        pacing = pacing.close_round(answered_rounds, np.array([missed_count]), time_ms)
-        missed_count = 0 if is_heard else missed_count + 1
-    assert pacing.is_slow.all()
-    time_ms += min(round_ms * latency_percent // 100, 2000)
-    pacing = pacing.close_round(np.array([len(pacing.start_times_ms)]), np.array([missed_count]), time_ms)
-    assert pacing.is_slow.all() == is_slow

@@ -5,7 +5,7 @@ from copy import copy
 import pytest
 
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.outcome import FailureCause, Revision, Trigger
 from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
@@ -27,53 +27,56 @@ def test_solve_does_not_publish_the_supply_of_a_plant_that_has_failed():
     assert position is None or not position.power_w[PLANT].any()
 
 
-def test_restarted_solve_plans_without_the_failed_plant_and_needs_no_other():
+def test_revised_solve_plans_without_the_failed_plant_and_needs_no_other():
     district = run_district(
         create_scenario(), 0, DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
     )
-    assert [end.failure and end.failure.cause for end in district.solve_ends[1:]] == [
-        FailureCause.WITHDRAWN,
-        None,
+    assert [(end.failure, end.revisions) for end in district.solve_ends[1:]] == [
+        (None, (Revision.WITHDRAWAL,))
     ]
     assert not district.state.schedule.plan.power_w[PLANT].any() and not district.flags
 
 
 def withdraw_after(district, delay_ms):
-    """The blocks are close enough not to count as a halt."""
-    for _ in range(3):
-        district.commit(elapsed_ms=delay_ms // 4 + 1, closes_round=False)
+    """Site 1 withdraws its bids, and the next block closes a round. No gap is long enough for a halt."""
+    for _ in range(5):
+        district.commit(elapsed_ms=delay_ms // 6 + 1, closes_round=False)
     request = SolveRequest(1, district.height, district.outcome.open_solve.solve)
-    district.commit([district.sign(request, 1)], elapsed_ms=delay_ms // 4 + 1, closes_round=False)
+    district.commit([district.sign(request, 1)], elapsed_ms=delay_ms // 6 + 1, closes_round=False)
+    district.commit(district.create_bids())
 
 
-@pytest.mark.parametrize(("delay_ms", "restart_count"), [(0, 2), (8000, 2), (16_000, 1), (30_000, 0)])
-def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_count):
+@pytest.mark.parametrize(("delay_ms", "revision_count"), [(0, 2), (8000, 2), (23_000, 1), (45_000, 0)])
+def test_withdrawals_are_few_and_leave_time_to_search_and_keep_the_deadline(delay_ms, revision_count):
     district = District()
     district.run_solve()
-    first_solve, deadline_ms = district.open_solve().solve, district.state.solve.task.deadline_ms
-    for _ in range(4):
+    solve, deadline_ms = district.open_solve().solve, district.state.solve.task.budget.deadline_ms
+    for _ in range(revision_count):
         withdraw_after(district, delay_ms)
-        assert district.state.solve.task.deadline_ms == deadline_ms
-        if district.outcome.solve_end is None:
-            break
-    assert district.outcome.open_solve.solve == first_solve + restart_count
-    assert district.run_solve().failure is None
+        assert not district.state.is_solve_requested
+    withdraw_after(district, delay_ms)
+    task = district.state.solve.task
+    assert (task.revisions, task.budget.deadline_ms) == ((Revision.WITHDRAWAL,) * revision_count, deadline_ms)
+    end = district.run_solve()
+    assert (end.solve, end.failure, district.state.is_solve_requested) == (solve, None, True)
 
 
 @pytest.mark.parametrize(
     "delay_ms",
-    [16_000, 29_000, pytest.param(31_000, marks=mark_known_bug("an overdue solve has no time to restart"))],
+    [16_000, 29_000, 31_000, pytest.param(46_000, marks=mark_known_bug("no time is left to search"))],
 )
 def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
+    """The withdrawn bid is the last one that site 1 sends."""
     district = District()
     district.run_solve()
-    solve = district.open_solve().solve
+    district.open_solve()
     withdraw_after(district, delay_ms)
-    district.run_solve()
-    assert district.state.schedule.plan.solve != solve
+    end = district.outcome.solve_end or district.run_solve(lambda: district.create_bids(excluded=[1]))
+    assert (end.solve, end.failure) == (2, None)
+    assert district.get_rows()[1].is_held
 
 
-def run_long_solve(round_ms, withdrawal_ms, restart_round_ms=None):
+def run_long_solve(round_ms, withdrawal_ms, later_round_ms=None):
     """Return the district and the end of a roll of 200 rounds, from which site 1 withdraws its bids."""
     district = District(site_count=2, min_round_count=200)
     district.run_solve()
@@ -82,38 +85,23 @@ def run_long_solve(round_ms, withdrawal_ms, restart_round_ms=None):
     while True:
         round_number += 1
         requests = [district.sign(SolveRequest(1, 1, solve), 1)] * (round_number == withdrawal_round)
-        elapsed_ms = restart_round_ms if restart_round_ms and round_number > withdrawal_round else round_ms
+        elapsed_ms = later_round_ms if later_round_ms and round_number > withdrawal_round else round_ms
         end = district.commit([*district.create_bids(), *requests], elapsed_ms=elapsed_ms).solve_end
         if end is not None and not end.is_retried:
             return district, end
 
 
 @pytest.mark.parametrize(
-    ("round_ms", "withdrawal_ms", "is_restarted"),
-    [(120, 20_000, True), (160, 17_000, True), (160, 29_000, False), (210, 20_000, False)],
+    ("round_ms", "withdrawal_ms"),
+    [(120, 20_000), (160, 17_000), (160, 29_000), (210, 20_000), (250, 14_500), (280, 5000)],
 )
-def test_late_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withdrawal_ms, is_restarted):
+def test_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withdrawal_ms):
     district, end = run_long_solve(round_ms, withdrawal_ms)
-    assert end.failure is None
-    assert (end.solve, district.state.is_solve_requested) == (2 + is_restarted, not is_restarted)
+    assert (end.solve, end.failure, end.revisions) == (2, None, (Revision.WITHDRAWAL,))
+    assert end.round_count >= 200 and not district.state.is_solve_requested
 
 
-@pytest.mark.parametrize(("round_ms", "withdrawal_ms"), [(250, 14_500), (280, 5000)])
-def test_early_withdrawal_does_not_time_out_a_solve_of_200_rounds(round_ms, withdrawal_ms):
-    _, end = run_long_solve(round_ms, withdrawal_ms)
-    assert (end.solve, end.failure) == (3, None)
-    assert withdrawal_ms // round_ms + end.round_count >= 200
-
-
-@pytest.mark.parametrize(
-    ("round_ms", "withdrawal_round"),
-    [
-        (4000, None),
-        (3000, 4),
-        (4000, 3),
-        (3000, 9),
-    ],
-)
+@pytest.mark.parametrize(("round_ms", "withdrawal_round"), [(4000, None), (3000, 4), (4000, 3), (3000, 9)])
 def test_withdrawal_does_not_time_out_a_solve_with_slow_rounds(round_ms, withdrawal_round):
     district = District()
     district.run_solve()
@@ -133,8 +121,8 @@ def test_accurate_solve_is_not_repeated_because_its_forced_rounds_took_long():
     assert district.state.solve is None
 
 
-def test_restart_that_times_out_is_followed_by_another_solve():
-    district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000, restart_round_ms=400)
+def test_revised_solve_that_times_out_is_followed_by_another_solve():
+    district, end = run_long_solve(round_ms=280, withdrawal_ms=10_000, later_round_ms=400)
     assert end.failure.cause == FailureCause.TIMEOUT
     assert district.open_solve().trigger == Trigger.REQUEST
 

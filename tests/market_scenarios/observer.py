@@ -189,6 +189,8 @@ class Observer:
         causes = dict.fromkeys(item.failure.cause.name.lower() for item in self._attempts[:-1])
         text = f"{self._attempts[0].trigger.name.lower()}: "
         text += f"retried ({', '.join(causes)}), " if causes else ""
+        revisions = ", ".join(revision.name.lower() for revision in end.revisions)
+        text += f"revised ({revisions}), " if revisions else ""
         text += "published" if end.failure is None else f"failed ({end.failure.cause.name.lower()})"
         self._print_event(self._start_minute, text)
         self._attempts, self._start_minute = [], None

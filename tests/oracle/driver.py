@@ -11,13 +11,13 @@ from msgspec import structs
 
 from gridquorum import market
 from gridquorum.market.core.solve_task import SolveTask
-from gridquorum.market.solve.lifecycle import start_solve
+from gridquorum.market.solve.controller import start_solve
 from gridquorum.protocol.changes import FeederLimits
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.outcome import Request, Trigger
+from gridquorum.protocol.outcome import Request, Revision, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Fallback
 from gridquorum.protocol.steps import decode_steps
@@ -109,36 +109,19 @@ class Driver:
         self.state = start_solve(
             parent, block, SolveTask(trigger, block.time_ms // INTERVAL_MS + 1, self.shift_w)
         )
-        task, result = self.state.solve.task, self._run_attempt(step)
-        while self._is_range_retry(task) or self._is_retry_justified():
-            task = self.state.solve.task
-            self.shift_w = task.shift_w
-            result = self._run_attempt(step)
+        result = Result(KINDS[step], *self._run_rounds())
         if not result.is_published:
-            # A retry would solve another problem than the oracle.
+            # A retry, or a release that is not justified, solves another problem than the oracle.
             self.state = structs.replace(parent, solve_count=self.state.solve_count)
         return result
 
-    def _run_attempt(self, step):
-        self.problems = list(map(self.create_problem, range(len(self.keys))))
-        return Result(KINDS[step], *self._run_rounds())
-
-    def _is_range_retry(self, task):
-        """Whether `task` is retried with wider bid ranges. The oracle has none, so it still compares."""
-        retry = self.state.solve
-        return retry is not None and len(retry.task.range_extensions_w) > len(task.range_extensions_w)
-
-    def _is_retry_justified(self):
-        """Whether a balanced solve is retried with its shift, or without one that the oracle finds scarce."""
-        retry, parameters = self.state.solve, self.genesis.parameters
-        if retry is None or self.solve_end.max_imbalance_w > parameters.balance_tolerance_w:
-            return False
-        if self.solve_end.failure.feeder is not None:
-            return False
-        is_dropped = retry.task.shift_w != self.shift_w
-        if not is_dropped.any():
-            return bool(retry.task.range_extensions_w)
-        if retry.task.shift_w[is_dropped].any():
+    def _is_release_justified(self):
+        """Whether the last release drops a scarce shift, or leaves the problem that the oracle solves."""
+        task, parameters = self.state.solve.task, self.genesis.parameters
+        if task.revisions[-1] != Revision.SHIFT:
+            return task.revisions[-1] != Revision.FALLBACKS
+        is_dropped = task.shift_w != self.shift_w
+        if task.shift_w[is_dropped].any():
             return False
         # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
         inputs, signs = self.describe_inputs(), -np.sign(self.shift_w)
@@ -220,10 +203,18 @@ class Driver:
     def _run_rounds(self):
         outcome, _ = self._commit([], closes_round=False)
         plans, arrivals, execution_ms, asked_shares = {}, defaultdict(list), [], []
-        histories = [SolveHistory(outcome.open_solve.solve, problem) for problem in self.problems]
+        self.problems, histories = [None] * len(self.keys), {}
+        self.solve_end = None
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
             solve = outcome.open_solve
+            if solve.round == solve.revision_round:
+                if solve.round > 1 and not self._is_release_justified():
+                    return solve.round - 1, False, execution_ms, asked_shares
+                self.shift_w = self.state.solve.task.shift_w
+                for site in np.flatnonzero(self.state.solve.tracker.terms_rounds == solve.round).tolist():
+                    self.problems[site] = self.create_problem(site)
+                    histories[site] = SolveHistory(solve.solve, self.problems[site])
             asked_shares.append(len(self.state.solve.bids.sites) / len(self.keys))
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():

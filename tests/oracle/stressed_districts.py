@@ -51,7 +51,7 @@ class StressedDistrict:
         """Draw the next solve's inputs, and return its key of KINDS."""
         driver, random = self.driver, self._random
         step = "c"
-        if driver.solve_end is not None:
+        if driver.height:
             step = str(random.choice(list(STEP_PROBABILITIES), p=list(STEP_PROBABILITIES.values())))
         driver.change_inputs("r" if step == "o" else step)
         if step == "o":

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.core.columns import Axis, add_rows
-from gridquorum.market.solve import lifecycle as solve_lifecycle
+from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from tests.known_bugs import mark_known_bug
@@ -139,7 +139,7 @@ def test_losses_do_not_cut_a_real_draw():
 
 
 def test_comparison_detects_a_harmless_shift_that_is_dropped(monkeypatch):
-    monkeypatch.setattr(solve_lifecycle, "find_harmful_shifts", lambda _, solve: solve.task.shift_w != 0)
+    monkeypatch.setattr(releases, "find_overloading_shifts", lambda _, solve: solve.task.shift_w != 0)
     driver = StressedDistrict(1, max_site_count=12).driver
     assert driver.run_step("c").is_published
     assert not driver.run_step("d").is_published and is_feasible(driver)

@@ -64,7 +64,7 @@ def count_missed_rounds(cluster):
     def has_every_site_its_row():
         nonlocal max_count
         if solve := cluster.hosts[-1].node.chain.tip.state.solve:
-            max_count = max(max_count, solve.round - 1 - int(solve.participation.heard_rounds.min()))
+            max_count = max(max_count, solve.round - 1 - int(solve.tracker.heard_rounds.min()))
         return all(client.row and client.row.binding_interval is not None for client in clients)
 
     assert cluster.scheduler.run_until(has_every_site_its_row, SOLVE_TIMEOUT_MS, poll_interval_ms=5)

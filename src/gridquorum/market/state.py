@@ -76,7 +76,7 @@ class State(Record, frozen=True):
     drift_delay_end_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
     missed_solve: MissedSolve | None = None
-    # Whether the last solve ran out of time, and is to be repeated.
+    # Whether the plan in force is provisional, and its solve is to be repeated.
     is_repeat_due: bool = False
     repeat: Repeat = Repeat()
     # Since when drift has been waiting for a solve that was open.

@@ -83,10 +83,25 @@ class FailureCause(IntEnum):
     INTERRUPTED = 2
     # Like INFEASIBLE, but the solve ran out of steps or time before the answers proved that.
     UNCONVERGED = 3
-    # A site withdrew its bids. Such a solve is always retried.
+    # Before rules version 4: a site withdrew its bids, and the solve was retried.
     WITHDRAWN = 4
     # The repeat of an overdue solve gave way to the solve that the same block opens.
     SUPERSEDED = 5
+
+
+class Revision(IntEnum):
+    """Why an open solve has changed its terms."""
+
+    # It has given up a constraint that the market itself imposes.
+    RANGES = 0
+    MARGINS = 1
+    RAMPS = 2
+    FALLBACKS = 3
+    SHIFT = 4
+    # It has taken in a trigger. No site is named, since that would show whose plant has failed.
+    DRIFT = 5
+    LIMIT = 6
+    WITHDRAWAL = 7
 
 
 class Rejection(Record, frozen=True):
@@ -149,6 +164,10 @@ class OpenSolve(Record, frozen=True):
     ramp_excesses_w: tuple[int, int] = (0, 0)
     # Of the block that opened `round`.
     view: Counter = 0
+    # The first round after the latest revision of the solve's terms.
+    revision_round: Counter = 1
+    # The block time up to which `shift_w` includes the drift. 0 before rules version 4.
+    target_time_ms: Counter = 0
 
     @property
     def request_id(self) -> tuple[int, int, int]:
@@ -177,6 +196,8 @@ class SolveEnd(Record, frozen=True):
     failure: SolveFailure | None
     # Whether the solve that the same block opens replaces this failed one.
     is_retried: bool = False
+    # Each kind once, in the order of its first use. It includes those of the solves that this one retries.
+    revisions: tuple[Revision, ...] = ()
 
 
 class MissedSolve(Record, frozen=True):
@@ -260,7 +281,7 @@ class Outcome(Record, frozen=True):
 
 
 class SiteLimits(Record, frozen=True):
-    """What a site's meter history allows it to bid in one solve, by market."""
+    """What a site's meter history allows it to bid, by market."""
 
     allowed: tuple[Bounds, Bounds]
     # A bid beyond these needs a notice.
@@ -296,6 +317,9 @@ class Request(Record, frozen=True):
     # Only for the grid connection: what it is to keep free of its export limit, and of its import limit.
     margins_w: PowerVector | None = None
     correction: SiteCorrection | None = None
+    # The first round with these terms. When it changes, the site's earlier bids no longer count, and the
+    # site freezes its inputs anew.
+    terms_round: Counter = 1
 
     @property
     def last_settled_round(self) -> int:

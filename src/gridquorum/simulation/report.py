@@ -35,6 +35,10 @@ class SolveReport(Struct, kw_only=True):
     height: int
     max_imbalance_kw: float
     start_minute: float
+    # Until when its target includes the drift.
+    target_minute: float = 0.0
+    # What it has taken in or given up while it was open.
+    revisions: list[str] = []
     first_interval_start: str
     failure: FailureReport | None = None
     held_site_count: int = 0

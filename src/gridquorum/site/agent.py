@@ -76,7 +76,7 @@ class SiteAgent:
         self._handled_row: VerifiedRow | None = None
         # The request that the planner has no result for yet.
         self._pending_request: VerifiedRequest | None = None
-        self._logged_solve = 0
+        self._logged_target = (0, 0)
         self._latest_entries: dict[type, Entry] = {}
         self._rejections = Rejections()
         self._is_recording = self._is_closed = False
@@ -158,12 +158,13 @@ class SiteAgent:
         if (request := self._choose_request()) is None or self._is_recording or self._is_closed:
             return
         solve = request.header.outcome.open_solve
-        if solve is not None and solve.solve > self._logged_solve:
-            self._logged_solve, trigger = solve.solve, solve.trigger.name.lower()
+        if solve is not None and (solve.solve, solve.target_time_ms) > self._logged_target:
+            self._logged_target, trigger = (solve.solve, solve.target_time_ms), solve.trigger.name.lower()
             extra = {
                 "solve": solve.solve,
                 "trigger": trigger,
                 "block_time_ms": request.header.context.time_ms,
+                "target_time_ms": solve.target_time_ms,
             }
             _logger.info("solve %d (%s) is in round %d", solve.solve, trigger, solve.round, extra=extra)
         if solve is not None and not self.core.is_solve_recorded(solve.solve):

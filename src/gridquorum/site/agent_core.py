@@ -101,7 +101,6 @@ class AgentCore:
         self._correction_plan: LocalPlan | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = self._is_outage_announced = False
-        self._withdrawn_solve = 0
         self._held_request_times_ms: list[int] = []
         # The missed solve, or else the schedule in force, at the latest of those requests.
         self._held_request_solve: int | None = None
@@ -162,13 +161,15 @@ class AgentCore:
             self._min_round_id = (solve.solve + 1, 0)
             return None
         self._min_round_id = round_id
-        if history is None:
+        self._shift_w = decode_power_vector(solve.shift_w)
+        if history is None or history.terms_round != request.terms_round:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
             self.record_site_count(header.outcome.site_count)
             problem = self._create_problem(solve, request, header)
-            self._history = history = SolveHistory(solve.solve, problem, solve.round)
-            self._shift_w = decode_power_vector(solve.shift_w)
+            first_round = solve.round if history is None else history.first_round
+            self._history = history = SolveHistory(solve.solve, problem, first_round, request.terms_round)
+            self._tariff_solve = 0  # The new inputs may have another tariff.
             self.controller.freeze_inputs()
             if problem.remainder is not None and not problem.has_grid:
                 uncontrolled_w = tuple(round(W_PER_KW * item) for item in problem.uncontrolled_kw.tolist())
@@ -264,9 +265,8 @@ class AgentCore:
             return None
         record, withdrawn_solve = self.controller.record, None
         is_urgent = record.has_new_outage and not self._is_outage_announced
-        if (solve := header.outcome.open_solve) is not None and self._must_withdraw(solve):
-            self._withdrawn_solve = withdrawn_solve = solve.solve
-            is_urgent = True
+        if (solve := header.outcome.open_solve) is not None and self._withdraw_bids(solve):
+            withdrawn_solve, is_urgent = solve.solve, True
         if is_urgent or (record.needs_solve and not self._is_change_announced):
             self._is_change_announced, self._fallback_review_interval = True, 0
             self._is_outage_announced |= is_urgent
@@ -301,22 +301,11 @@ class AgentCore:
         if self._unsigned_plan is None:
             return None
         (solve, _, _), _, plan = self._unsigned_plan
-        if solve == self._tariff_solve:
-            return self._withdraw_outdated_offer(plan)
-        if not self._has_current_devices(plan):
+        if solve == self._tariff_solve or not self._has_current_devices(plan):
             return None
         self._tariff_solve, self._published_plan = solve, None
         self._offer_controls_kw = select_own_controls(self.planner, plan) if self.planner.has_grid else {}
         return self._sign_tariff(plan, solve)
-
-    def _withdraw_outdated_offer(self, plan: LocalPlan) -> Entry | None:
-        """The tariff's limits assume that the site's other devices keep the power of its first bid."""
-        tariff = self._tariff
-        if tariff is None or not tariff.is_offer or not has_changed_controls(plan, self._offer_controls_kw):
-            return None
-        self._tariff = tariff = replace(tariff, is_offer=False)
-        self._tariff_forecast = None  # `declare_limits` renews the offer after the solve.
-        return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
 
     def revise_tariff(self) -> Entry | None:
         """Return the tariff of the published bid if its own devices differ from the first bid's.
@@ -382,12 +371,14 @@ class AgentCore:
         if self.row is not None and self._history is None:
             self.planner.prepare_problem(max(self.row.first_interval + 1, self.controller.interval))
 
-    def _must_withdraw(self, solve: OpenSolve) -> bool:
-        """Whether a device has failed since the inputs of `solve` were frozen."""
+    def _withdraw_bids(self, solve: OpenSolve) -> bool:
+        """Return True once, if a device has failed since the inputs of `solve` were frozen."""
         history = self._history
-        if history is None or history.solve != solve.solve or solve.solve == self._withdrawn_solve:
+        if history is None or history.solve != solve.solve or history.is_withdrawn:
             return False
-        return self.controller.record.needs_solve and self.planner.has_lost_device(history.problem)
+        needs_solve = self.controller.record.needs_solve
+        history.is_withdrawn = needs_solve and self.planner.has_lost_device(history.problem)
+        return history.is_withdrawn
 
     def _request_solve_if_held(self, header: Header) -> bool:
         """A site is held if it starts during a solve, and has no row if nobody was heard in the first one.

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
-from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.site_tracker import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int64Array
 from gridquorum.site.planner import LocalPlan, LocalProblem
@@ -53,10 +53,10 @@ class _Record:
 class SolveHistory:
     """The site does not learn of every acceptance, so it checks against all answers that may be accepted."""
 
-    def __init__(self, solve: int, problem: LocalProblem, first_round: int = 1) -> None:
-        """`first_round` is the first that this run of the agent has seen."""
-        self.solve, self.first_round = solve, first_round
-        self.problem = problem
+    def __init__(self, solve: int, problem: LocalProblem, first_round: int = 1, terms_round: int = 1) -> None:
+        """`first_round` is the first that this run of the agent has seen. `terms_round` is the request's."""
+        self.solve, self.first_round, self.terms_round = solve, first_round, terms_round
+        self.problem, self.is_withdrawn = problem, False
         self._records: dict[int, _Record] = {}
         # The term of the latest request, and the round that it reported as heard.
         self._latest_report = (-1, 0)

@@ -26,7 +26,7 @@ def check_cuts(district, ledger, signed, documents, verdict):
             # A correction can make a row count as missed, which the bills do not show.
             previous_row = None if has_correction else previous_rows.get(row.site)
             history_w = _compute_history_w(district, documents, row.site, previous_row, solve)
-            bounds_w = np.hstack(signed.get_bounds_w(row.site, solve.first_height))
+            bounds_w = np.hstack(signed.get_bounds_w(row.site, solve.terms_height))
             for market, column in np.argwhere(row.is_cut).tolist():
                 interval = row.first_interval + column
                 is_corrected = solve.is_correction and interval == solve.first_interval
@@ -57,10 +57,10 @@ def _compute_history_w(district, documents, site, previous_row, solve):
     """Return by market the range that no limit excludes. A grid connection has no trading limit."""
     if district.sites[site].is_grid_connection:
         return np.array([(-np.inf, np.inf)] * 2)
-    bills = [document.bills[site] for document in documents if document.height < solve.first_height]
+    bills = [document.bills[site] for document in documents if document.height < solve.terms_height]
     powers_w = [(0, 0), *(4 * np.array(bill.metered_wh) for bill in bills if not bill.is_estimated)]
     # In its first day a site's last row counts as metered, unless it keeps missing its rows.
-    is_reliable = np.isinf(compute_cap_w(district, documents, site, solve.first_height)).all()
+    is_reliable = np.isinf(compute_cap_w(district, documents, site, solve.terms_height)).all()
     if previous_row and is_reliable and len(powers_w) < wire.HORIZON:
         powers_w += list(previous_row.power_w.T)
     return np.stack((np.min(powers_w, 0), np.max(powers_w, 0)), 1)

@@ -28,8 +28,8 @@ def compute_fallback_cuts_w(district, signed, solve, rows, previous_rows):
 
 
 def _measure_cut_w(signed, solve, row, previous_row):
-    held_w = signed.compute_held_w(row, previous_row, solve.first_height)
-    held_w = held_w.clip(*signed.get_bounds_w(row.site, solve.first_height))
+    held_w = signed.compute_held_w(row, previous_row, solve.terms_height)
+    held_w = held_w.clip(*signed.get_bounds_w(row.site, solve.terms_height))
     is_cut = row.is_cut & (row.power_w == row.power_w.clip(held_w.clip(max=0), held_w.clip(0)))
     if previous_row:
         is_cut &= np.arange(-wire.HORIZON, 0) >= previous_row.first_interval - row.first_interval

@@ -43,6 +43,13 @@ class Solve:
     # Of a failed solve: the interval that its failure names, and whether its last block opens a retry.
     failure_interval: int | None = None
     is_retried: bool = False
+    # The block that has last revised its terms, among them `shift`, and the first round with those terms.
+    revision_height: int | None = None
+    revision_round: int = 1
+
+    @property
+    def terms_height(self):
+        return self.revision_height or self.first_height
 
     @property
     def is_published(self):
@@ -137,3 +144,8 @@ class Ledger:
             self.solves[header.open_solve[0]] = Solve(
                 *header.open_solve, header.height, deadline_height, header.opens_correction
             )
+        if header.open_solve:
+            solve = self.solves[header.open_solve[0]]
+            if header.revision_round != solve.revision_round:
+                solve.revision_height, solve.revision_round = header.height, header.revision_round
+                solve.shift = header.open_solve[2]

@@ -56,9 +56,9 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
             previous_row = previous_rows and previous_rows[row.site]
             caps_w = []
             if row.site in lying_sites and not row.round:
-                caps_w.append(compute_cap_w(district, bills, row.site, solve.first_height))
+                caps_w.append(compute_cap_w(district, bills, row.site, solve.terms_height))
                 if previous_row:
-                    caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.first_height))
+                    caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.terms_height))
             offered_w = (
                 None if row.round else compute_offered_range_w(district, ledger, signed, solve, row.site)
             )
@@ -86,14 +86,14 @@ def _check_feeders(district, solve, rows, in_force_w, signed, verdict):
 def _check_row(solve, row, previous_row, caps_w, offered_w, fallback_cuts_w, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
-    lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
+    lower_w, upper_w = signed.get_bounds_w(row.site, solve.terms_height)
     if (row.power_w < lower_w).any() or (row.power_w > upper_w).any():
         verdict.fail("bounded", f"{location} exceeds its signed bounds")
     verdict.count("signed")
     if row.round:
         expected_w = signed.get_bid_w(row.site, solve, row.round)
     else:
-        expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
+        expected_w = signed.compute_held_w(row, previous_row, solve.terms_height).clip(lower_w, upper_w)
         if is_within_range(row.power_w[0], offered_w):
             verdict.count("offered rows")
             expected_w[0] = row.power_w[0]

@@ -122,35 +122,35 @@ class SignedEntries:
         return -bounds[:, 1:], bounds[:, :1]
 
     def compute_feeder_limits_w(self, feeder, market, solve):
-        """Return the draw and the supply limit of each interval, as they were when the solve opened."""
+        """Return the draw and the supply limit of each interval, as of the solve's last terms."""
         approved_w, restricted_w = self._district.feeder_limits_w[feeder, market], {}
         for height, first_interval, pairs_w in self._restrictions.get((feeder, market), []):
-            if height <= solve.first_height:
+            if height <= solve.terms_height:
                 restricted_w.update(enumerate(pairs_w, first_interval))
         intervals = range(solve.first_interval, solve.first_interval + wire.HORIZON)
         return np.minimum([restricted_w.get(interval, approved_w) for interval in intervals], approved_w).T
 
     def find_contract_w(self, site, solve):
         """Return a grid connection's import and export limit in the solve's first interval, or None."""
-        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)) is None:
+        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)) is None:
             return None
         column = solve.first_interval - tariff[3]
         return tariff[6] if column == -1 else wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
 
     def find_tariff_limits_w(self, site, solve):
         """Return a grid connection's import and export limit by interval, or None."""
-        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)) is None:
+        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)) is None:
             return None
         return np.roll(wire.decode_vector(tariff[5]), tariff[3] - solve.first_interval, 1)
 
     def find_offered_limits_w(self, site, solve):
         """Return the import and the export limit by interval, or None unless the tariff is an offer."""
-        tariff = self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)
+        tariff = self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)
         return self.find_tariff_limits_w(site, solve) if tariff and any(tariff[9:10]) else None
 
     def has_price_range(self, site, solve):
-        """Whether the prices of the site's tariff only bound its marginal cost."""
-        return any(self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)[11:12])
+        """Whether the prices of the site's tariff only bound its marginal cost, as with several grids."""
+        return any(self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)[11:13])
 
     def list_import_prices(self, interval, max_height):
         """Return the interval's import price in each tariff up to `max_height`."""
@@ -245,7 +245,7 @@ class SignedEntries:
         """Return the mean of the solve's first interval at a meter's latest power; None if it is unknown."""
         end_ms = (solve.first_interval + 1) * wire.INTERVAL_MS
         readings = sorted(
-            (item[1:] for item in self._readings.get(key, ()) if item[0] <= solve.first_height),
+            (item[1:] for item in self._readings.get(key, ()) if item[0] <= solve.terms_height),
             key=lambda item: item[0],
         )
         if len(readings) < 2 or (start_wh := self._registers_wh.get((key, solve.first_interval))) is None:

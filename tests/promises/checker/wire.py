@@ -97,6 +97,11 @@ class Header:
         return solve and (solve[0], solve[2], solve[6])
 
     @property
+    def revision_round(self):
+        """Before rules version 4, no solve was revised."""
+        return next(iter(self.outcome[1][10:]), 1)
+
+    @property
     def opens_correction(self):
         return self.outcome[1][1] == CORRECTION
 

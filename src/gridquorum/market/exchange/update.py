@@ -105,7 +105,7 @@ class WarmStart(Record, frozen=True):
     reference_w: Annotated[Int64Array, BY_SITE]
     weights: Annotated[Logarithms, BY_SITE]
     premiums: Premiums = ()
-    # How many published solves in a row, up to this one, were overdue.
+    # How many published solves in a row, up to this one, were provisional.
     overdue_count: int = 0
     # The steps so far, if this is an unfinished search and no published plan.
     step_count: int = 0

@@ -21,8 +21,8 @@ from gridquorum.market.exchange.certificate import find_wide_sites
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
 from gridquorum.market.exchange.weights import compute_steps
 from gridquorum.market.exchange.zones import Congestion
-from gridquorum.market.solve.participation import MAX_ACTIVE_ROUND_COUNT
 from gridquorum.market.solve.search_state import Evaluation, Search
+from gridquorum.market.solve.site_tracker import MAX_ACTIVE_ROUND_COUNT
 from gridquorum.protocol.units import Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at

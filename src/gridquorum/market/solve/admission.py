@@ -17,7 +17,7 @@ from gridquorum.market.exchange.convexity import Answers, find_non_convex
 from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT, Participation
+from gridquorum.market.solve.site_tracker import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT, SiteTracker
 from gridquorum.market.solve.submissions import SiteEntries, Submissions
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry
@@ -156,6 +156,22 @@ class BidTable(Struct, frozen=True):
         violation_counts[sites] = MAX_VIOLATION_COUNT
         return structs.replace(self, violation_counts=violation_counts)
 
+    def replace_terms(self, terms: "BidTable", is_revised: Mask) -> "BidTable":
+        """Take the limits and held vectors of the new table `terms`, and forget the revised sites' bids.
+
+        All sites must be asked.
+        """
+        table = structs.replace(
+            self,
+            bounds_w=terms.bounds_w,
+            max_width_w=terms.max_width_w,
+            held_w=terms.held_w,
+            limits=terms.limits,
+            violation_counts=np.maximum(self.violation_counts, terms.violation_counts),
+            has_first=self.has_first & ~is_revised,
+        )
+        return table.discard_vectors(np.flatnonzero(is_revised | (self.accepted_rounds == 0)).tolist())
+
     def discard_vectors(self, sites: list[int]) -> "BidTable":
         """Put `sites`, which the open round asks, back at their held vectors."""
         is_kept = ~np.isin(np.arange(len(self.held_w)), sites)
@@ -201,24 +217,17 @@ class Admission:
         self._rounds = dict(bids.rounds)
 
     def admit(
-        self,
-        submissions: Submissions,
-        exchange: Exchange,
-        participation: Participation,
-        first_open_round: int,
+        self, submissions: Submissions, exchange: Exchange, tracker: SiteTracker, time_ms: int
     ) -> Int64Array:
-        """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids.
-
-        The rounds from `first_open_round` on stay open to late bids, whatever their age.
-        """
-        heard_rounds = participation.heard_rounds.copy()
+        """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids."""
+        heard_rounds, first_open_round = tracker.heard_rounds.copy(), tracker.find_first_open_round(time_ms)
         # An answer does not age while its site is not asked.
-        is_standing = (participation.skipped_rounds == self._round) & (self._accepted_rounds > 0)
+        is_standing = (tracker.skipped_rounds == self._round) & (self._accepted_rounds > 0)
         self._accepted_rounds[is_standing] = self._round
         no_entries = SiteEntries.create(len(heard_rounds))
         self._rounds[self._round] = RoundRecord(self._table.sites, exchange.requests, no_entries)
         if len(submissions):
-            newest = self._select_newest(submissions, heard_rounds, participation.skipped_rounds)
+            newest = self._select_newest(submissions, heard_rounds, tracker.skipped_rounds)
             is_contained = self._violation_counts[newest.sites] >= MAX_VIOLATION_COUNT
             if len(newest := newest.reject(is_contained, Reason.CONTAINED, self._findings)):
                 self._check_vectors(newest, exchange.zones)

@@ -1,82 +1,26 @@
-"""What a failed solve's last vectors show: whether a retry can help, and which sites to name."""
+"""What a failed solve's last vectors show: where the imbalance is, and which sites to name."""
 
 from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.credit.ranges import SUPPLY, clip_to_range, measure_range
+from gridquorum.market.credit.ranges import SUPPLY, clip_to_range
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
-from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.membership.declarations import SiteDeclarations
-from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
-from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
-from gridquorum.market.solve.range_extensions import plan_extension
-from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.solve.budget import Stage
+from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, RETURN_TIMEOUT_MS
+from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
-from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
-# Of the imbalance. With no room to spare, the price would stay at its maximum.
-RANGE_EXTENSION_FACTOR: Final = 2
 # A price that differs from the first by less than this fraction is as accurate as any other.
 CHANGED_PRICE_DIVISOR: Final = 20
 # A large supplier has this fraction of a market's supply bounds.
 LARGE_SUPPLY_DIVISOR: Final = 4
-# A site counts as ramping if its change is more than this fraction of the largest.
-RAMPING_SITE_DIVISOR: Final = 8
-# This many retries divide an imbalance among the sites that are still ramping.
-SHARED_RAMP_RETRY_COUNT: Final = 4
-
-
-def relax_ramps(solve: Solve, tolerance_w: int) -> Task | None:
-    """Return a retry that lets generators begin beyond their ramps, if a ramp can be the cause.
-
-    That is so where the first interval would fail without its shift, and some sites help more in the second.
-    They share the imbalance, and then what is left of it. Since some may be unable to, the last retry gives
-    each all that is left.
-    """
-    excess_w, power_w = find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
-    shift_w, signs = solve.task.shift_w[:, 0], np.sign(excess_w[0])
-    excess_w[0] = signs * (np.abs(excess_w[0]) + (shift_w * signs).clip(max=0)).clip(0)
-    largest_w = excess_w[np.abs(excess_w).argmax(0), np.arange(MARKET_COUNT)]
-    signs = np.sign(largest_w)
-    task, help_w = solve.task, (power_w[..., 0] - power_w[..., 1]) * signs
-    is_ramping = _find_large_changes(help_w)
-    if task.unrelaxed_w is not None:
-        # A site that has left its last share unused only seems to ramp, because of its load.
-        has_used_share = _find_large_changes((task.unrelaxed_w - power_w[..., 0]) * signs)
-        is_ramping &= has_used_share | (signs * task.ramp_excesses_w <= 0)
-    site_counts = is_ramping.sum(0)
-    if task.ramp_retry_count > SHARED_RAMP_RETRY_COUNT or not site_counts.any():
-        return None
-    # With no room to spare, the price would stay at its maximum.
-    added_w = (largest_w + signs * tolerance_w) * (site_counts > 0)
-    added_w //= site_counts.clip(1) if task.ramp_retry_count < SHARED_RAMP_RETRY_COUNT else 1
-    electricity_w, heat_w = (added_w + task.ramp_excesses_w).tolist()
-    return replace(
-        task,
-        ramp_excesses_w=(electricity_w, heat_w),
-        ramp_retry_count=task.ramp_retry_count + 1,
-        unrelaxed_w=power_w[..., 0].astype(np.int64),
-    )
-
-
-def _find_large_changes(change_w: Int64Array) -> Mask:
-    return np.asarray(change_w > np.maximum(change_w.max(0) // RAMPING_SITE_DIVISOR, MIN_TOLERANCE_W))
-
-
-def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
-    """Return what a retry adds to the ranges that keep trusted sites from removing the imbalance, if any."""
-    excess_w = find_failing_excesses(solve, tolerance_w)
-    if not exceeds_shift(solve, excess_w, tolerance_w):
-        return None
-    # A shortage, which is an excess of draw, needs supply.
-    needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
-    return plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
@@ -98,12 +42,10 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
     )
 
 
-def describe_missed_solve(solve: Solve) -> MissedSolve | None:
+def describe_missed_solve(solve: Solve, is_failed: bool) -> MissedSolve | None:
     """Name the sites that an ended solve has lacked, if they broke no rule and had a choice."""
     bids = solve.bids
-    sites = np.flatnonzero(
-        find_missing_sites(solve) & ((bids.accepted_rounds > 0) | (solve.failure_cause is not None))
-    )
+    sites = np.flatnonzero(find_missing_sites(solve) & ((bids.accepted_rounds > 0) | is_failed))
     # The widest, which are the likeliest to change the result.
     sites = sites[np.argsort(-bids.max_width_w[sites], kind="stable")][:MAX_NAMED_SITE_COUNT]
     return MissedSolve(solve.number, tuple(sites.tolist())) if len(sites) else None
@@ -111,8 +53,8 @@ def describe_missed_solve(solve: Solve) -> MissedSolve | None:
 
 def may_await_suppliers(solve: Solve) -> bool:
     """Whether `solve` is no correction, has awaited no lost supplier yet, and has the time to do so."""
-    is_early = solve.time_ms + RETURN_TIMEOUT_MS < solve.task.closing_deadline_ms
-    return is_early and not solve.task.lost_sites and solve.correction is None
+    stage = solve.task.budget.get_stage(solve.time_ms + RETURN_TIMEOUT_MS, solve.tracker.round_ms)
+    return stage == Stage.SEARCH and not solve.task.lost_sites and solve.correction is None
 
 
 def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()) -> tuple[int, ...]:
@@ -122,7 +64,7 @@ def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()
     Prices that a grid connection's offer has kept do not count, since its own bids may differ.
     An infeasible solve also awaits those whose `standings` show a recent request for a solve.
     """
-    prices, participation = solve.search.prices, solve.participation
+    prices, tracker = solve.search.prices, solve.tracker
     has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
     if prices is None or has_expired or not may_await_suppliers(solve):
         return ()
@@ -131,7 +73,7 @@ def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()
     is_needed = is_changed | solve.is_at_offer[:, None]
     supply_w = solve.bids.bounds_w[..., SUPPLY]
     is_large = (supply_w * (LARGE_SUPPLY_DIVISOR * supply_w >= supply_w.sum(0)) * is_needed).any(1)
-    was_present = participation.is_expected | (participation.heard_rounds > 0)
+    was_present = tracker.was_present | (tracker.heard_rounds > 0)
     # A slow supplier stops being expected like a dead one, but it requests a solve whenever it is held.
     if standings and solve.failure_cause == FailureCause.INFEASIBLE:
         was_present |= np.array([item.request_debt_end_ms > solve.time_ms for item in standings])

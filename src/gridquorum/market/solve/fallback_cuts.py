@@ -14,7 +14,7 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.solve import Solve, Task
-from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.outcome import Revision
 from gridquorum.protocol.units import HEAT, HORIZON, Int64Array
 
 MAX_FALLBACK_CUT_COUNT: Final = 3
@@ -22,16 +22,14 @@ MAX_FALLBACK_CUT_COUNT: Final = 3
 RESERVE_DIVISOR: Final = 8
 
 
-def plan_fallback_cuts(
-    solve: Solve, grid_sites: Sequence[int], covered_count: int
-) -> tuple[Task, SolveFailure] | None:
-    """Return a retry that cuts the fallbacks which overload a feeder or the grid connection, and its cause.
+def plan_fallback_cuts(solve: Solve, grid_sites: Sequence[int], covered_count: int) -> Task | None:
+    """Return a task that cuts the fallbacks which overload a feeder or the grid connection.
 
     An overload within the balance tolerance counts too, since it would be published at the maximum price.
     The last schedule covers the solve's first `covered_count` intervals.
     """
     task, bids, zones = solve.task, solve.bids, solve.exchange.zones
-    if task.fallback_cut_count >= MAX_FALLBACK_CUT_COUNT or solve.correction or not bids.is_silent.any():
+    if task.revisions.count(Revision.FALLBACKS) >= MAX_FALLBACK_CUT_COUNT or not bids.is_silent.any():
         return None
     excess_w = find_failing_excesses(solve, 0)
     # A store also spreads an overload into the feeder's slack, where it fails nothing but sets the price.
@@ -44,20 +42,14 @@ def plan_fallback_cuts(
     excess_w[0, HEAT] = 0
     is_eligible = bids.is_silent
     is_eligible[list(grid_sites)] = False
-    cuts_w = dict(task.fallback_cuts_w)
-    is_cut = np.zeros(excess_w.shape, np.bool_)
+    cuts_w, is_cut = dict(task.fallback_cuts_w), False
     for zone in np.flatnonzero(excess_w.any((1, 2))).tolist():
         sites = np.flatnonzero(is_eligible & ((zones.site_zones == zone) | (zone == 0)))
         fallbacks_w = bids.held_w[sites] * (np.arange(HORIZON) >= covered_count)
         for site, cut_w in zip(sites.tolist(), _share_excess(excess_w[zone], fallbacks_w), strict=True):
             if cut_w.any():
-                cuts_w[site] = cuts_w.get(site, 0) + cut_w
-                is_cut[zone] |= cut_w != 0
-    if not is_cut.any():
-        return None
-    zone, market, offset = map(int, np.unravel_index(np.abs(excess_w * is_cut).argmax(), excess_w.shape))
-    failure = SolveFailure(market, task.first_interval + offset, int(excess_w[zone, market, offset]))
-    return replace(task, fallback_cuts_w=cuts_w, fallback_cut_count=task.fallback_cut_count + 1), failure
+                cuts_w[site], is_cut = cuts_w.get(site, 0) + cut_w, True
+    return replace(task, fallback_cuts_w=cuts_w) if is_cut else None
 
 
 def apply_fallback_cuts(task: Task, held_w: Int64Array) -> None:

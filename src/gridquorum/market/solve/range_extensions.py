@@ -1,4 +1,4 @@
-"""Credit must neither stop a plan nor set an unusual price, so a retry widens the bid ranges that do."""
+"""Credit must neither stop a plan nor set an unusual price, so a release widens the bid ranges that do."""
 
 from typing import Final
 
@@ -7,20 +7,22 @@ import numpy as np
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import measure_range
+from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
 
 MAX_RANGE_EXTENSION_COUNT: Final = 3
 RANGE_GROWTH_FACTOR: Final = 4
-# The ratio of a site's bounds only estimates that of its plant, so each further retry multiplies it by this.
+# Of the imbalance. With no room to spare, the price would stay at its maximum.
+RANGE_EXTENSION_FACTOR: Final = 2
+# The ratio of a site's bounds only estimates that of its plant, so each release multiplies it by this.
 COUPLING_GROWTH_FACTOR: Final = 4
 
 
-def plan_extension(
+def _plan_extension(
     solve: Solve, is_trusted: Mask, signs: Int64Array, needed_w: Int64Array
 ) -> Int64Array | None:
-    """Return what a retry adds to the ranges that keep trusted sites from helping, if any.
+    """Return what a release adds to the ranges that keep trusted sites from helping, if any.
 
     `signs` is 1 where a site's market lacks supply, and -1 where it lacks draw. `needed_w` is the range to
     add there. A CHP or a heat pump may be limited in the other market, whose range then grows in proportion.
@@ -41,10 +43,20 @@ def plan_extension(
     extension_w = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
     is_eligible = is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0)
     if (containment := solve.task.containment) is not None:
-        # The retry would remove it again.
+        # The containment would remove it again.
         extension_w *= ~containment.is_narrowed
     added_w: Int64Array = np.minimum(extension_w, bounds_w - allowed_w) * is_eligible[:, None, None]
     return added_w if added_w.any() else None
+
+
+def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
+    """Return what to add to the ranges that keep trusted sites from removing the imbalance, if any."""
+    excess_w = find_failing_excesses(solve, tolerance_w)
+    if not exceeds_shift(solve, excess_w, tolerance_w):
+        return None
+    # A shortage, which is an excess of draw, needs supply.
+    needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
+    return _plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
 
 
 def plan_scarcity_extension(
@@ -54,14 +66,14 @@ def plan_scarcity_extension(
     is_repaired: Mask,
     usual_prices: Int64Array,
     scarcity_price: int,
-) -> tuple[Int64Array, SolveFailure] | None:
-    """Return the extension that retries a balanced solve, and its failure, if ranges bind at unusual prices.
+) -> Int64Array | None:
+    """Return the extension for a balanced solve, if ranges bind at unusual prices.
 
-    No imbalance shows what is needed, so each retry multiplies those ranges. A site that `is_failing` has
+    No imbalance shows what is needed, so each release multiplies those ranges. A site that `is_failing` has
     missed its rows, so its ranges only double, and unless it `is_repaired` only above `scarcity_price`.
     """
     prices = solve.search.prices
-    if not solve.is_published or prices is None:
+    if prices is None:
         return None
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():
@@ -74,9 +86,4 @@ def plan_scarcity_extension(
     )
     signs = np.sign(spread(prices)) * is_high
     needed_w = solve.bids.limits.allowed_w * np.where(is_failing, 1, RANGE_GROWTH_FACTOR - 1)
-    if (extension_w := plan_extension(solve, is_trusted, signs, needed_w)) is None:
-        return None
-    zone, market, offset = map(int, np.unravel_index(np.abs(prices).argmax(), prices.shape))
-    # The imbalance is the power that the ranges withhold from the scarcest interval.
-    imbalance_w = int(np.sign(prices[zone, market, offset]) * extension_w[:, market].sum())
-    return extension_w, SolveFailure(market, solve.task.first_interval + offset, imbalance_w)
+    return _plan_extension(solve, is_trusted, signs, needed_w)

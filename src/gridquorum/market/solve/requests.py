@@ -8,7 +8,7 @@ from msgspec import Struct
 from gridquorum.market.core.schedule import Correction
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, BidRanges
 from gridquorum.market.exchange.update import Exchange
-from gridquorum.market.solve.participation import Participation
+from gridquorum.market.solve.site_tracker import SiteTracker
 from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
 from gridquorum.protocol.encoding import encode_vector64
 from gridquorum.protocol.merkle import Document
@@ -17,7 +17,7 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 
 class RequestTerms(Struct, frozen=True):
-    """By site: the fields that are the same in every round."""
+    """By site: the fields that are the same in every round until a revision."""
 
     limits_and_salts: Encoded
     margins_and_corrections: Encoded
@@ -49,7 +49,7 @@ def encode_terms(
 
 
 def build_request_document(
-    sites: Int64Array, exchange: Exchange, participation: Participation, terms: RequestTerms
+    sites: Int64Array, exchange: Exchange, tracker: SiteTracker, terms: RequestTerms
 ) -> Document:
     requests = exchange.requests
     premiums = requests.zone_prices - requests.prices
@@ -59,12 +59,13 @@ def build_request_document(
     )
     leaves = join_columns(
         Numbers(sites, [len(Request.__struct_fields__)]),
-        Numbers(participation.heard_rounds[sites]),
+        Numbers(tracker.heard_rounds[sites]),
         PowerVectors(requests.reference_w),
         Encoded.from_rows(requests.step_bits),
         terms.limits_and_salts.select(sites),
         zone_premiums.select(exchange.zones.site_zones),
-        Numbers(participation.skipped_rounds[sites]),
+        Numbers(tracker.skipped_rounds[sites]),
         terms.margins_and_corrections.select(sites),
+        Numbers(tracker.terms_rounds[sites]),
     )
     return Document(leaves, hash_leaves(leaves))

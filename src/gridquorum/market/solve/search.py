@@ -61,6 +61,8 @@ CLOSING_SCALE_SHIFTS: Final = (3, 10)
 LATE_CLOSING_SCALE_SHIFT: Final = 2
 MAX_STEP_COUNT: Final = 480
 MIN_STEP_SCALE: Final = 4
+# What a balancing step leaves of the step scale: if no site is late, and if one is.
+BALANCING_SCALE_EIGHTHS: Final = (3, 5)
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 # After this many steps, a search adapts the weights slowly.
@@ -274,7 +276,9 @@ def _choose_step_scale(search: Search, round_input: RoundInput, is_step: bool) -
     exchange, proof = search.exchange, search.proof
     if search.phase == Phase.BALANCING:
         is_shrunk = is_step and search.verdict not in (Verdict.CERTIFIED, Verdict.PROVISIONAL)
-        return max(exchange.step_scale * 5 // 8 if is_shrunk else exchange.step_scale, MIN_STEP_SCALE)
+        has_late_site = bool((round_input.is_late & round_input.is_awaited).any())
+        eighths = BALANCING_SCALE_EIGHTHS[has_late_site] if is_shrunk else 8
+        return max(exchange.step_scale * eighths // 8, MIN_STEP_SCALE)
     if proof is None:
         return exchange.full_step_scale
     first_shift, last_shift = CLOSING_SCALE_SHIFTS

@@ -1,37 +1,40 @@
-"""The state of one solve, and what it shows to sites and readers. `phases.py` changes it."""
+"""The state of one solve, and what it shows to sites and readers. `rounds.py` advances it."""
 
 from functools import cached_property
 from typing import Final
 
 import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from gridquorum.market.balancing.margins import MarginCuts, Margins
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Correction, Plan
 from gridquorum.market.core.solve_task import CorrectionTask
+from gridquorum.market.credit.ranges import measure_range
 from gridquorum.market.exchange.update import Exchange, WarmStart
+from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.drift_deadlines import MAX_SHORTENED_GAP_PERCENT, DriftDeadlines
+from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.grid_offer import GridOffer
-from gridquorum.market.solve.pacing import MAX_UNPACED_ROUND_COUNT, Pacing
-from gridquorum.market.solve.participation import (
-    RETURN_ROUND_COUNT,
-    Grace,
-    Participation,
-)
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
+from gridquorum.market.solve.search import start_search
 from gridquorum.market.solve.search_state import Phase, Search, Verdict
+from gridquorum.market.solve.site_tracker import (
+    MAX_ACTIVE_ROUND_COUNT,
+    MAX_STALE_ROUND_COUNT,
+    SiteState,
+    SiteTracker,
+)
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import FailureCause, OpenSolve, Trigger
+from gridquorum.protocol.outcome import FailureCause, OpenSolve, Revision, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
-# Pacing leaves this fraction of an attempt's time to a retry. A cold solve needs more rounds.
-RETRY_TIME_DIVISOR: Final = 5
-COLD_RETRY_TIME_DIVISOR: Final = 20
+# A site that was silent in the last solve gets no grace period, but this many rounds to return.
+RETURN_ROUND_COUNT: Final = 8
 
 
 class FirstValues(Struct, frozen=True):
@@ -63,61 +66,56 @@ class Containment(Struct, frozen=True):
 
 
 class Task(Struct, frozen=True):
-    """What to solve. The sites' vectors are to sum to shift_w. A retry keeps both deadlines."""
+    """What to solve. The sites' vectors are to sum to shift_w. Revisions and retries change it."""
 
     trigger: Trigger
     first_interval: int
     shift_w: Int64Array
-    closing_deadline_ms: int
-    deadline_ms: int
+    budget: Budget
     containment: Containment | None = None
     margin_cuts: MarginCuts = MarginCuts()
     correction: CorrectionTask | None = None
-    # The markets in which a retry has returned to the shift in force.
+    # Where a release has reduced the shift, the sign that it had.
+    released_signs: Int64Array | None = None
+    # The markets in which a release has returned to the shift in force.
     restored_markets: tuple[int, ...] = ()
-    # What each retry so far has added to the sites' allowed ranges.
+    # What each release so far has added to the sites' allowed ranges.
     range_extensions_w: tuple[Int64Array, ...] = ()
     # The silent large suppliers that this solve, or an earlier attempt, has awaited beyond the grace period.
     lost_sites: tuple[int, ...] = ()
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
-    ramp_retry_count: int = 0
-    # By site and market: the first interval's power before the latest of those retries.
+    # By site and market: the first interval's power before the latest of those releases.
     unrelaxed_w: Int64Array | None = None
-    # By silent site: what the retries so far have taken off its held vector.
+    # By silent site: what the releases so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
-    fallback_cut_count: int = 0
-    withdrawal_count: int = 0
-    # The closed rounds of the withdrawn attempts. They count towards `min_round_count`.
-    withdrawn_round_count: int = 0
-    drift_deadlines: DriftDeadlines = DriftDeadlines()
+    revisions: tuple[Revision, ...] = ()
+    # When the solve has last taken in drift.
+    drift_time_ms: int | None = None
     # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
     # The overdue search that it resumes, instead of starting from the last plan.
     search: WarmStart | None = None
     # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.
     min_allowed_w: Int64Array | None = None
-    # How many published solves in a row before this repeat were overdue.
+    # How many published solves in a row before this repeat were provisional.
     overdue_count: int = 0
 
-    @property
-    def start_ms(self) -> int:
-        """Of the first attempt, or of the last one that followed a withdrawal."""
-        return 2 * self.closing_deadline_ms - self.deadline_ms
 
-    @property
-    def strict_deadline_ms(self) -> int:
-        """Half of the time until the closing deadline. A later retry is less likely to finish."""
-        own_ms = self.closing_deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 2
-        return min(own_ms, self.drift_deadlines.strict_ms)
-
-    @property
-    def pacing_deadline_ms(self) -> int:
-        """It is after the closing deadline, since the others could not balance without a large site."""
-        return (self.closing_deadline_ms + self.deadline_ms) // 2
-
-    def get_min_round_count(self, parameters: MarketParameters) -> int:
-        return max(parameters.min_round_count - self.withdrawn_round_count, 0)
+def create_search(
+    task: Task,
+    exchange: Exchange,
+    bids: BidTable,
+    parameters: MarketParameters,
+    is_cold: bool,
+    first_round: int = 1,
+) -> Search:
+    """A correction's first value may reach the held one, even beyond the site's range."""
+    limits_w = np.maximum(bids.limits.allowed_w, measure_range(bids.held_w[..., :1]))
+    step_count = task.search.step_count if task.search else 0
+    return start_search(
+        exchange, bids.answers, task.shift_w, limits_w, parameters, is_cold, first_round, step_count
+    )
 
 
 class Solve(Struct, frozen=True, dict=True):
@@ -126,14 +124,12 @@ class Solve(Struct, frozen=True, dict=True):
     warm_start: WarmStart | None
     search: Search
     bids: BidTable
-    participation: Participation
+    tracker: SiteTracker
     # Of the latest block.
     term: int
     time_ms: int
     # When the solve opened, or last saw a new leader or the end of a halt.
     term_start_ms: int
-    grace: Grace
-    pacing: Pacing
     terms: RequestTerms
     margins: Margins
     correction: Correction | None
@@ -142,6 +138,13 @@ class Solve(Struct, frozen=True, dict=True):
     offer_round: int = 0
     # The round that sites are to answer now.
     round: int = 1
+    # As in `OpenSolve`.
+    revision_round: int = 1
+    # The triggers that the solve takes in when the open round closes, and the sites that have withdrawn.
+    pending_revisions: tuple[Revision, ...] = ()
+    withdrawn_sites: tuple[int, ...] = ()
+    # Only a revision returns it to SEARCH.
+    stage: Stage = Stage.SEARCH
     is_published: bool = False
     submission_count: int = 0
     is_interrupted: bool = False
@@ -149,6 +152,8 @@ class Solve(Struct, frozen=True, dict=True):
     # Where the search stood when it became overdue.
     unfinished_search: WarmStart | None = None
     first_values: FirstValues | None = None
+    # The task after a release for which the solve has had no time.
+    postponed_task: Task | None = None
 
     @property
     def site_count(self) -> int:
@@ -167,10 +172,6 @@ class Solve(Struct, frozen=True, dict=True):
         """The district's prices in the first round."""
         prices: Int64Array = self.search.first_prices[0]
         return prices
-
-    @property
-    def is_slow(self) -> Mask:
-        return self.pacing.is_slow & ~self.bids.is_contained
 
     @property
     def is_at_offer(self) -> Mask:
@@ -193,66 +194,39 @@ class Solve(Struct, frozen=True, dict=True):
         return self.is_published and self.search.verdict == Verdict.CERTIFIED
 
     @property
-    def is_past_closing_deadline(self) -> bool:
-        return self.time_ms >= self.task.closing_deadline_ms or self.is_shortened
-
-    @property
-    def has_time_for_retry(self) -> bool:
-        """A later retry might not finish."""
-        return self.time_ms < self.task.closing_deadline_ms
-
-    @property
-    def is_shortened(self) -> bool:
-        """Whether drift has ended the search. A grace period, the defence against censors, goes first."""
-        return (
-            self.time_ms >= self.task.drift_deadlines.closing_ms
-            and self.search.gap_percent <= MAX_SHORTENED_GAP_PERCENT
-            and not self.grace.is_active(self.time_ms, self.round)
-        )
-
-    @property
-    def extended_pacing_deadline_ms(self) -> int:
-        """For a large site that misses whole paced rounds, or one without which the solve would fail."""
-        divisor = COLD_RETRY_TIME_DIVISOR if self.is_cold else RETRY_TIME_DIVISOR
-        return self.task.deadline_ms - (self.task.deadline_ms - self.pacing.start_times_ms[0]) // divisor
-
-    @property
-    def is_paced(self) -> bool:
-        """A first bid is awaited whatever the time. Drift ends only the pacing that no slow site needs."""
-        if not self.pacing.is_active(self.time_ms):
-            return self.lacks_slow_site
-        is_needed = self.lacks_slow_site or self.has_stale_slow_site(MAX_UNPACED_ROUND_COUNT)
-        return is_needed or not self.is_shortened
-
-    @property
-    def lacks_slow_site(self) -> bool:
-        """Whether a slow site has yet to send its first bid."""
-        return bool((self.is_slow & (self.participation.heard_rounds == 0)).any())
-
-    @property
     def is_in_grace(self) -> bool:
-        return self.grace.is_active(self.time_ms, self.round) and not self.is_past_closing_deadline
+        return self.tracker.grace.is_active(self.time_ms, self.round)
+
+    @property
+    def is_past_search_deadline(self) -> bool:
+        return self.stage != Stage.SEARCH
+
+    def has_search_time(self, delay_ms: int = 0) -> bool:
+        """Whether a search could begin after `delay_ms`, if its plan were deferred."""
+        budget = self.task.budget.defer()
+        return budget.get_stage(self.time_ms + delay_ms, self.tracker.round_ms) == Stage.SEARCH
 
     @cached_property
     def is_waiting(self) -> bool:
-        is_unheard = self.participation.find_unheard(self.round) & ~self.bids.is_contained
-        # The rounds that await a lost site outlast the grace period.
-        is_returning = self.is_paced and (self.is_slow & is_unheard).any()
-        return (
+        """Whether the search lacks a site that may be censored, reconnecting or lagging."""
+        tracker = self.tracker
+        is_awaited = tracker.is_paced(self.stage) or self.is_in_grace
+        return bool(
             not self.bids.accepted_rounds.any()
-            or bool(is_returning)
-            or (self.is_in_grace and bool(is_unheard.any()))
+            or tracker.find_sites(SiteState.EXPECTED).any()
+            or tracker.lacks_first_bid()
+            or (is_awaited and tracker.has_lag(MAX_STALE_ROUND_COUNT))
         )
 
     @property
     def may_end(self) -> bool:
+        bids = self.bids
         # A site whose bounds are 0, such as one that has left, has no other answer than its held vector.
-        is_absent = (self.bids.accepted_rounds == 0) & ~self.bids.is_contained
-        may_return = (
-            self.round < RETURN_ROUND_COUNT and self.exchange.width_w[is_absent[self.bids.sites]].any()
-        )
-        is_renewing = self.participation.find_renewing(self.round, self.bids.answered_rounds)
-        return not (self.is_waiting or may_return or (is_renewing & ~self.bids.is_contained).any())
+        may_return = (bids.accepted_rounds == 0) & (bids.max_width_w > 0) & (self.round < RETURN_ROUND_COUNT)
+        # An expired standing answer is awaited until its site has missed too many rounds.
+        is_expired = (bids.answered_rounds > 0) & (self.round - bids.answered_rounds > MAX_ACTIVE_ROUND_COUNT)
+        is_renewing = is_expired & (self.round - self.tracker.skipped_rounds <= MAX_STALE_ROUND_COUNT)
+        return not (self.is_waiting or ((may_return | is_renewing) & ~bids.is_contained).any())
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
@@ -272,7 +246,7 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def request_document(self) -> Document:
-        return build_request_document(self.bids.sites, self.exchange, self.participation, self.terms)
+        return build_request_document(self.bids.sites, self.exchange, self.tracker, self.terms)
 
     @cached_property
     def leaf_indexes(self) -> dict[int, int]:
@@ -281,31 +255,25 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
-        is_awaited = self.is_slow & (self.participation.skipped_rounds < self.round)
-        if not (self.is_paced and is_awaited.any()):
-            is_awaited = self.participation.find_awaited(self.round, self.is_in_grace)
-        return frozenset(np.flatnonzero(is_awaited & ~self.bids.is_contained).tolist())
-
-    def has_stale_slow_site(self, max_round_count: int) -> bool:
-        """Whether a slow site's accepted vector is over `max_round_count` rounds old."""
-        rounds = self.bids.accepted_rounds
-        return bool((self.is_slow & (rounds > 0) & (self.round - rounds > max_round_count)).any())
+        return frozenset(np.flatnonzero(self.tracker.find_awaited_sites(self.stage)).tolist())
 
     def is_bid_pending(self, bid: Bid) -> bool:
         return (
             bid.solve == self.number
             and (bid.round == self.round or bid.round in self.bids.rounds)
-            and bid.round > int(self.participation.heard_rounds[bid.site])
-            and bid.round > int(self.participation.skipped_rounds[bid.site])
+            and bid.round > int(self.tracker.heard_rounds[bid.site])
+            and bid.round > int(self.tracker.skipped_rounds[bid.site])
         )
 
-    def list_overrunning_sites(self) -> tuple[int, ...]:
-        """Return the slow sites, if pacing has been extended for one of them."""
-        has_overrun = self.pacing.is_active(self.task.pacing_deadline_ms)
-        return tuple(np.flatnonzero(self.is_slow & has_overrun).tolist())
+    def replace_search(self, search: Search) -> "Solve":
+        return replace(self, search=search, bids=self.bids.replace_rows(search.sites, search.answers))
 
-    def find_responsive_sites(self) -> Mask:
-        return self.participation.find_responsive(self.round)
+    def include_all_rows(self) -> "Solve":
+        """Return the solve with the rows of all sites, even if the open round is active."""
+        return self.replace_search(include_all_sites(replace(self.search, answers=self.bids.answers)))
+
+    def fail(self, cause: FailureCause) -> "Solve":
+        return replace(self.include_all_rows(), is_published=False, failure_cause=cause)
 
     def describe(self) -> OpenSolve:
         task = self.task
@@ -319,6 +287,8 @@ class Solve(Struct, frozen=True, dict=True):
             encode_power_vector(task.shift_w),
             self.request_document.root,
             task.ramp_excesses_w,
+            revision_round=self.revision_round,
+            target_time_ms=task.drift_time_ms or task.budget.start_ms,
         )
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:
@@ -334,8 +304,7 @@ class Solve(Struct, frozen=True, dict=True):
                 is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
                 is_cut[site] |= cut_w != 0
         terms = self.margins.published, self.correction, is_cut, curtailed_sites, self.is_certified
-        is_overdue = self.search.phase == Phase.BALANCING and not self.is_certified
-        overdue_count = (task.overdue_count + 1) * is_overdue
+        overdue_count = (task.overdue_count + 1) * (not self.is_certified)
         return (
             Plan(
                 self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms

@@ -10,21 +10,20 @@ from msgspec.structs import replace
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.failures import may_await_suppliers
 from gridquorum.market.solve.grid_offer import GridOffer
-from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
+from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, SiteState
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.units import ELECTRICITY
 
 
 def discard_stale_grid_bid(solve: Solve) -> Solve:
     """Call before the open round closes. The site then counts as silent."""
-    offer, bids, participation = solve.grid_offer, solve.bids, solve.participation
+    offer, bids, tracker = solve.grid_offer, solve.bids, solve.tracker
     if offer is None or solve.is_closing or may_await_suppliers(solve):
         return solve
     site = offer.site
-    if not bids.accepted_rounds[site] or bids.violation_counts[site] or solve.is_slow[site]:
+    if not bids.accepted_rounds[site] or bids.violation_counts[site]:
         return solve
-    last_round = max(participation.arrival_rounds[site], participation.skipped_rounds[site])
-    if solve.round - 1 - last_round <= MAX_STALE_ROUND_COUNT:
+    if tracker.states[site] == SiteState.LAGGING or tracker.missed_counts[site] <= MAX_STALE_ROUND_COUNT:
         return solve
     # A first silence may be brief, so it must not cost the district the site's own devices.
     if not solve.task.lost_sites and solve.correction is None and _exceeds_offer(solve, offer):

@@ -13,11 +13,13 @@ from gridquorum.market.balancing.corrections import (
 from gridquorum.market.balancing.drift_trigger import SLOW_SOLVE_MS, get_gathering_ms, restore_allowances
 from gridquorum.market.balancing.projection import MAX_READING_AGE_MS
 from gridquorum.market.core.block import BlockInput, Findings
-from gridquorum.market.solve.drift_deadlines import shorten_drift_deadlines
-from gridquorum.market.solve.lifecycle import start_shifted_solve, start_solve
+from gridquorum.market.solve.budget import Stage
+from gridquorum.market.solve.controller import start_shifted_solve, start_solve
+from gridquorum.market.solve.revisions import may_take_in, take_in_drift
+from gridquorum.market.solve.site_tracker import PACED_ROUND_MS
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
-from gridquorum.protocol.outcome import FailureCause, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.outcome import FailureCause, Revision, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
 
 # A meter signs 4 to 5 s after a boundary.
@@ -31,8 +33,9 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     boundary_ms = state.rolled_interval * INTERVAL_MS
     due_ms, trigger = state.balancing.drift.trigger.due_ms, Trigger.DRIFT
     due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
-    if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > time_ms):
-        due_ms, trigger = time_ms, Trigger.REQUEST
+    request_ms = time_ms if state.is_solve_requested else max(state.repeat.start_ms, time_ms)
+    if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > request_ms):
+        due_ms, trigger = request_ms, Trigger.REQUEST
     delay_ms = state.roster.parameters.roll_delay_ms
     if due_ms is not None and state.solve_count:
         if (start_ms := max(due_ms, time_ms)) < boundary_ms:
@@ -71,25 +74,34 @@ def start_due_solve(state: State, block: BlockInput) -> State:
 def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
     """A slow solve leaves no time to wait for an allowance, and itself limits the rate of solves."""
     drift = state.balancing.drift
-    # Only a large site paces a solve beyond its closing deadline.
-    is_paced = solve.pacing.is_active(solve.task.closing_deadline_ms) and solve.pacing.has_used_window
-    is_slow = is_paced or time_ms - solve.task.start_ms >= SLOW_SOLVE_MS
+    times_ms = solve.tracker.start_times_ms[-2:]
+    is_paced = solve.tracker.paced_stage == Stage.BALANCE and times_ms[-1] - times_ms[0] >= PACED_ROUND_MS
+    is_slow = is_paced or time_ms - solve.task.budget.start_ms >= SLOW_SOLVE_MS
     if not (is_slow and (drift.trigger.allowance_times_ms > time_ms).any()):
         return state
     drift = replace(drift, trigger=restore_allowances(drift.trigger, time_ms))
     return replace(state, balancing=replace(state.balancing, drift=drift))
 
 
+def _may_take_in_drift(state: State, solve: Solve, block: BlockInput) -> bool:
+    """Only a round that this block has opened can change. A correction would trade the drift instead."""
+    inputs = state.balancing_input
+    is_searching = block.closes_round and not solve.is_past_search_deadline
+    return (
+        is_searching
+        and may_take_in(solve, Revision.DRIFT, block.time_ms)
+        and not (find_due_correction(inputs, block.time_ms) or is_correction_expected(inputs, block.time_ms))
+    )
+
+
 def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
-    """Replace the open `solve` if it is a repeat, and otherwise shorten it for the drift that is due."""
+    """Replace the open `solve` if it is a repeat, and otherwise let it take in the drift that is due."""
     state = _restore_allowances(state, solve, block.time_ms)
     due_ms, task = state.balancing.drift.trigger.due_ms, solve.task
-    if due_ms is not None and due_ms <= block.time_ms and state.drift_wait_start_ms is None:
-        state = replace(state, drift_wait_start_ms=block.time_ms)
-        if not solve.is_cold:
-            timeout_ms = state.roster.parameters.solve_timeout_ms
-            deadlines = shorten_drift_deadlines(task.drift_deadlines, block.time_ms, timeout_ms)
-            state = replace(state, solve=replace(solve, task=replace(task, drift_deadlines=deadlines)))
+    if due_ms is not None and due_ms <= block.time_ms:
+        if _may_take_in_drift(state, solve, block):
+            return take_in_drift(replace(state, drift_wait_start_ms=None), solve, block)
+        state = replace(state, drift_wait_start_ms=state.drift_wait_start_ms or block.time_ms)
     if not task.is_repeat:
         return state
     successor = start_due_solve(replace(state, solve=None), block)

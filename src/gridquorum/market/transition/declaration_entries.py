@@ -7,7 +7,7 @@ from msgspec import structs
 from gridquorum.market.core.block import Findings, IndexedEntry
 from gridquorum.market.membership.declarations import Declaration, apply_declaration, limit_request_rate
 from gridquorum.market.membership.membership import apply_notice, find_notice_error
-from gridquorum.market.solve.withdrawals import withdraw_bids
+from gridquorum.market.solve.revisions import record_limit_change, record_withdrawal
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_limits import compute_feeder_limits
 from gridquorum.market.topology.restrictions import apply_restriction, is_signed_by_owner
@@ -35,10 +35,10 @@ def apply_declarations(
             elif reason is None and isinstance(payload, SolveRequest):
                 standings[site], reason = limit_request_rate(standings[site], time_ms, payload.is_urgent)
                 state = _expect_site(state, site)
-                state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
                 if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:
-                    solve = withdraw_bids(state.solve, time_ms, state.roster.parameters)
-                    state = structs.replace(state, solve=solve)
+                    state = record_withdrawal(state, site, time_ms)
+                elif reason is None:
+                    state = structs.replace(state, is_solve_requested=True)
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
@@ -92,5 +92,5 @@ def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> 
         compute_feeder_limits(members, item, payload.feeder, state.rolled_interval)
         for item in (state.restrictions, restrictions)
     )
-    is_requested = state.is_solve_requested or bool((old_w != new_w).any())
-    return structs.replace(state, restrictions=restrictions, is_solve_requested=is_requested), reason
+    state = structs.replace(state, restrictions=restrictions)
+    return record_limit_change(state, time_ms) if (old_w != new_w).any() else state, reason

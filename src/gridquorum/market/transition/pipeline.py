@@ -11,7 +11,7 @@ from gridquorum.market.credit.credit import record_violations
 from gridquorum.market.membership.verdicts import record_verdicts, select_fresh_entries
 from gridquorum.market.settlement.penalties import charge_violations
 from gridquorum.market.settlement.settlement import extend_secret
-from gridquorum.market.solve.lifecycle import advance_solve
+from gridquorum.market.solve.controller import advance_solve
 from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.triggers import expedite_due_solve, start_due_solve

@@ -47,8 +47,8 @@ def get_missed_round_counts(state: State) -> dict[int, int]:
     """Return the sites that did not answer the last round, with their counts of consecutive missed rounds."""
     if (solve := state.solve) is None:
         return {}
-    participation = solve.participation
-    counts = solve.round - 1 - np.maximum(participation.heard_rounds, participation.skipped_rounds)
+    tracker = solve.tracker
+    counts = solve.round - 1 - np.maximum(tracker.heard_rounds, tracker.skipped_rounds)
     sites = np.flatnonzero(counts > 0)
     return dict(zip(sites.tolist(), counts[sites].tolist(), strict=True))
 

@@ -46,6 +46,7 @@ class _Timing:
     row_times_ms: dict[int, float] = field(default_factory=dict)
     excused_sites: set[int] = field(default_factory=set)
     first_header: Header | None = None
+    target_time_ms: int = 0
     binding_interval: int | None = None
 
 
@@ -128,6 +129,7 @@ class Recorder:
             self._record_time(solve.solve, False, now_ms)
             timing = self._timings[solve.solve]
             timing.first_header = timing.first_header or header
+            timing.target_time_ms = solve.target_time_ms
             timing.excused_sites |= self.injector.get_excused_sites()
 
     def close(self) -> None:
@@ -168,6 +170,10 @@ class Recorder:
             height=header.context.height,
             max_imbalance_kw=end.max_imbalance_w / 1000,
             start_minute=convert_to_minute(first_header.context.time_ms, self.genesis.first_interval),
+            target_minute=convert_to_minute(
+                self._timings[end.solve].target_time_ms, self.genesis.first_interval
+            ),
+            revisions=[revision.name.lower() for revision in end.revisions],
             first_interval_start=self.output.format_interval(first_header.outcome.open_solve.first_interval),
             failure=failure,
             is_interrupted=first_header.context.time_ms < self._resume_time_ms,

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.site_tracker import MAX_LATE_ROUND_COUNT
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary
 from gridquorum.site.agent_core import AgentCore

@@ -20,9 +20,10 @@ from gridquorum.simulation.scenario import Scenario
 class _LogRecord(msgspec.Struct, frozen=True):
     time: datetime.datetime
     solve: int
-    # Set when the agent first sees the solve open.
+    # Set when the agent first sees the solve open, and when that has taken in drift.
     trigger: str | None = None
     block_time_ms: int | None = None
+    target_time_ms: int = 0
     # Set when its set-points follow the solve's schedule.
     is_held: bool | None = None
     round: int = 0
@@ -46,8 +47,8 @@ class StepTiming(msgspec.Struct, frozen=True):
 
     time_ms: int
     delta_kw: float
-    # The first published solve that opened after the meters had measured the new power, and the time from
-    # the step until all its sites' set-points.
+    # The first published solve that opened or took in drift after the meters had measured the new power, and
+    # the time from the step until all its sites' set-points.
     solve: int | None
     duration_seconds: float | None
 
@@ -66,6 +67,7 @@ def measure_trial(scenario: Scenario, log_directories: Iterable[Path]) -> TrialR
     openings: dict[int, tuple[int, str]] = {}
     # By solve and log, the first record of its set-points.
     adoptions: defaultdict[int, dict[str, _LogRecord]] = defaultdict(dict)
+    target_times_ms: defaultdict[int, int] = defaultdict(int)
     last_time_ms = 0
     for path in paths:
         for record in _read_records(path):
@@ -73,6 +75,7 @@ def measure_trial(scenario: Scenario, log_directories: Iterable[Path]) -> TrialR
             if record.block_time_ms is not None and record.trigger is not None:
                 opening = record.block_time_ms, record.trigger
                 openings[record.solve] = min(opening, openings.get(record.solve, opening))
+                target_times_ms[record.solve] = max(target_times_ms[record.solve], record.target_time_ms)
             elif record.is_held is not None:
                 adoptions[record.solve].setdefault(path.name, record)
     solves = []
@@ -85,7 +88,7 @@ def measure_trial(scenario: Scenario, log_directories: Iterable[Path]) -> TrialR
         solves.append(
             SolveTiming(solve, trigger, start_ms, len(records), held_count, round_count, duration_s)
         )
-    steps = [_time_step(*step, solves) for step in _list_steps(scenario, last_time_ms)]
+    steps = [_time_step(*step, solves, target_times_ms) for step in _list_steps(scenario, last_time_ms)]
     return TrialReport(len(scenario.sites), len(paths), solves, steps)
 
 
@@ -109,9 +112,12 @@ def _list_steps(scenario: Scenario, end_ms: int) -> Iterator[tuple[int, float]]:
                 yield time_ms, len(event.sites) * (event.delta_kw if is_start else -event.delta_kw)
 
 
-def _time_step(time_ms: int, delta_kw: float, solves: list[SolveTiming]) -> StepTiming:
+def _time_step(
+    time_ms: int, delta_kw: float, solves: list[SolveTiming], target_times_ms: dict[int, int]
+) -> StepTiming:
     for solve in solves:
-        if solve.start_ms > time_ms + POWER_SPAN_MS and solve.duration_seconds is not None:
+        target_time_ms = max(solve.start_ms, target_times_ms[solve.solve])
+        if target_time_ms > time_ms + POWER_SPAN_MS and solve.duration_seconds is not None:
             duration_s = round((solve.start_ms - time_ms) / 1000 + solve.duration_seconds, 3)
             return StepTiming(time_ms, delta_kw, solve.solve, duration_s)
     return StepTiming(time_ms, delta_kw, None, None)

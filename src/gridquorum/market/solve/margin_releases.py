@@ -8,14 +8,13 @@ from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
 
 
 def plan_margin_removal(topology: Topology, solve: Solve) -> MarginCuts | None:
-    """Return the cuts for the retry of an infeasible solve; None if no margin binds.
+    """Return the cuts for an infeasible solve; None if no margin binds.
 
-    The first retry removes those of the overloaded feeders, or else those that bind. The second has none.
+    The first release removes those of the overloaded feeders, or else those that bind. The second has none.
     """
     margins, cuts = solve.margins, solve.task.margin_cuts
     tolerance_w = topology.members.parameters.balance_tolerance_w
@@ -28,36 +27,29 @@ def plan_margin_removal(topology: Topology, solve: Solve) -> MarginCuts | None:
     return replace(cuts, removed_limits=tuple(sorted(limits)))
 
 
-def plan_margin_reduction(topology: Topology, solve: Solve) -> tuple[MarginCuts, SolveFailure] | None:
-    """Return the cuts and the failure of a balanced solve, if an allowance binds in scarcity."""
-    prices = solve.search.prices
-    if not solve.is_published or prices is None or solve.correction or not solve.has_time_for_retry:
+def plan_margin_reduction(topology: Topology, solve: Solve) -> MarginCuts | None:
+    """Return the cuts for a balanced solve, if an allowance binds in scarcity."""
+    if (prices := solve.search.prices) is None:
         return None
     return _plan_error_removal(topology, solve, prices) or _plan_slack_reduction(topology, solve, prices)
 
 
-def _plan_slack_reduction(
-    topology: Topology, solve: Solve, prices: Int64Array
-) -> tuple[MarginCuts, SolveFailure] | None:
+def _plan_slack_reduction(topology: Topology, solve: Solve, prices: Int64Array) -> MarginCuts | None:
     """A flow that cannot leave a feeder's slack raises the price to its maximum, within the limit."""
     zones, cuts = solve.exchange.zones, solve.task.margin_cuts
     excess_w = zones.find_excesses(zones.sum_rows(solve.bids.answers.power_w))
     threshold, cap = compute_price_thresholds(topology)
-    # A real cost could otherwise cause a retry of every solve.
+    # A real cost could otherwise cause a release in every solve.
     if solve.warm_start and any(np.abs(item).max() > threshold for _, item in solve.warm_start.premiums):
         threshold = cap
     excess_w *= (prices - prices[0]) * np.sign(excess_w) > threshold
     if cuts.full_feeders or not excess_w.any():
         return None
     feeders = tuple(zones.feeders[zone - 1] for zone in np.flatnonzero(excess_w.any((1, 2))).tolist())
-    zone, market, offset = map(int, np.unravel_index(np.abs(excess_w).argmax(), excess_w.shape))
-    failure = SolveFailure(market, solve.task.first_interval + offset, int(excess_w[zone, market, offset]))
-    return replace(cuts, full_feeders=feeders), failure
+    return replace(cuts, full_feeders=feeders)
 
 
-def _plan_error_removal(
-    topology: Topology, solve: Solve, prices: Int64Array
-) -> tuple[MarginCuts, SolveFailure] | None:
+def _plan_error_removal(topology: Topology, solve: Solve, prices: Int64Array) -> MarginCuts | None:
     """The allowance for losses stays, since they are certain."""
     task, margins = solve.task, solve.margins
     if task.margin_cuts.reduced_limits or not margins.errors_w.any():
@@ -69,7 +61,4 @@ def _plan_error_removal(
     is_binding = margins.find_binding(topology, solve.bids.answers.power_w, tolerance_w)
     if not (errors_w := margins.errors_w * (is_scarce & is_binding)).any():
         return None
-    _, market, direction, offset = map(int, np.unravel_index(errors_w.argmax(), errors_w.shape))
-    imbalance_w = int(errors_w.max() * DIRECTION_SIGNS[direction])
-    cuts = replace(task.margin_cuts, reduced_limits=tuple(margins.limits[errors_w.any((1, 2, 3))].tolist()))
-    return cuts, SolveFailure(market, task.first_interval + offset, imbalance_w)
+    return replace(task.margin_cuts, reduced_limits=tuple(margins.limits[errors_w.any((1, 2, 3))].tolist()))

@@ -1,0 +1,240 @@
+"""Applies a block's time and bids to a solve, and decides when it awaits its sites (see `site_tracker.py`).
+
+1. Rounds are paced until the balance deadline once the LAGGING sites have over 1/8 of a market's first steps.
+   If the search so far has lacked them, it begins again. Smaller ones pace it until the search deadline, from
+   when it would end or fail, or becomes long. So no solve ends before they have answered its last prices.
+2. Until a LAGGING site's first bid, each round repeats its requests.
+3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline.
+4. If the grace period ends without a large supplier, and its market's prices change, the search begins again
+   and awaits that site once more, as if it were LAGGING.
+5. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
+   period, or from a LAGGING site. Any other is held, and asks for the next solve.
+6. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
+   for it (see `grid_offer.py`). Rule 4 applies to it whatever the prices.
+7. A solve has failed as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If
+   no site is heard at all, it times out sooner.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.exchange.convexity import derive_answers
+from gridquorum.market.exchange.update import Exchange, start_exchange
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.solve.admission import Admission
+from gridquorum.market.solve.budget import Budget, Stage
+from gridquorum.market.solve.failures import list_lost_suppliers
+from gridquorum.market.solve.search_state import Phase
+from gridquorum.market.solve.site_tracker import (
+    CONNECTING_GRACE_FACTOR,
+    MAX_STALE_ROUND_COUNT,
+    SiteState,
+    SiteTracker,
+)
+from gridquorum.market.solve.solve import Solve, create_search
+from gridquorum.market.solve.submissions import Submissions
+from gridquorum.protocol.entry_table import SignatureChecker
+from gridquorum.protocol.outcome import FailureCause
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.steps import expand_steps
+from gridquorum.protocol.units import ELECTRICITY
+
+# LAGGING sites are large if they have over this fraction of a market's first steps.
+LARGE_STEP_DIVISOR: Final = 8
+# Smaller ones set the pace of a search with this many steps.
+TYPICAL_STEP_COUNT: Final = 40
+# A longer gap between two blocks is a halt of the ledger, not a slow round.
+MAX_BLOCK_GAP_MS: Final = 10_000
+# A solve without any bid ends after this fraction of its timeout, in which a censor would have been removed.
+UNHEARD_TIMEOUT_DIVISOR: Final = 3
+
+
+def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
+    """Apply a block's time and term: rule 7, and the start of a grace period."""
+    gap_ms, budget, tracker = block.time_ms - solve.time_ms, solve.task.budget, solve.tracker
+    follows_halt = gap_ms > MAX_BLOCK_GAP_MS
+    # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
+    is_restarted = block.term != solve.term or follows_halt
+    is_unheard = not tracker.heard_rounds.any()
+    term_start_ms = block.time_ms if is_restarted else solve.term_start_ms
+    if is_unheard or (is_restarted and block.time_ms < budget.due_ms):
+        is_connecting = solve.is_cold or gap_ms > parameters.grace_ms
+        tracker = tracker.expect_held_sites().start_grace(parameters.grace_ms, block.time_ms, is_connecting)
+    is_interrupted = solve.is_interrupted or follows_halt
+    solve = replace(
+        solve,
+        term=block.term,
+        time_ms=block.time_ms,
+        tracker=tracker,
+        stage=max(solve.stage, _find_stage(budget, tracker, block.time_ms)),
+        is_interrupted=is_interrupted,
+        term_start_ms=term_start_ms,
+    )
+    # The plan would be due before the sites have reconnected.
+    lacks_grace = block.time_ms + CONNECTING_GRACE_FACTOR * parameters.grace_ms > budget.due_ms
+    if block.time_ms > budget.deadline_ms or (follows_halt and lacks_grace):
+        return solve.fail(FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT)
+    # A returning site asks for another solve, but not for a correction. A first solve's are still connecting.
+    is_abandoned = UNHEARD_TIMEOUT_DIVISOR * (block.time_ms - term_start_ms) > parameters.solve_timeout_ms
+    if (
+        is_unheard
+        and is_abandoned
+        and solve.round > MAX_STALE_ROUND_COUNT
+        and not (solve.is_cold or solve.correction)
+    ):
+        return solve.fail(FailureCause.TIMEOUT)
+    return solve
+
+
+def admit_round(
+    solve: Solve, submissions: Submissions, roster: Roster, check: SignatureChecker, findings: Findings
+) -> Solve:
+    """Admit the bids that close the open round. If the search must wait, the result has the next one open."""
+    parameters = roster.parameters
+    parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
+    if absent_sites := _list_absent_suppliers(solve):
+        tracker = solve.tracker.await_sites(absent_sites, Stage.BALANCE)
+        solve = replace(solve, tracker=tracker, task=replace(solve.task, lost_sites=absent_sites))
+        return _restart_search(solve.include_all_rows(), parameters)
+    solve = _await_large_sites(parent, solve, parameters)
+    if solve.round > parent.round:
+        return solve
+    solve = _answer_for_grid(solve)
+    # The prices would overshoot around its held row, and it has too few answers to undo that.
+    return replace(solve, round=solve.round + 1) if solve.tracker.lacks_first_bid() else solve
+
+
+def await_lagging_sites(solve: Solve, parameters: MarketParameters) -> Solve | None:
+    """Apply the second part of rule 1 to an evaluated round. Return None unless pacing begins."""
+    tracker, search = solve.tracker, solve.search
+    if tracker.paced_stage is not None or not tracker.find_sites(SiteState.LAGGING).any():
+        return None
+    is_due = solve.is_closing or search.step_count >= TYPICAL_STEP_COUNT or search.failing_signs is not None
+    is_paced = is_due and _may_begin_pacing(solve, parameters)
+    return replace(solve, tracker=replace(tracker, paced_stage=Stage.SEARCH)) if is_paced else None
+
+
+def defer_failure(solve: Solve, is_proven: bool) -> Solve | None:
+    """Apply rule 3. Return None if the solve is to fail."""
+    tracker = solve.tracker
+    # A LAGGING site's answers to the smallest steps are still to come.
+    if not is_proven and tracker.find_sites(SiteState.LAGGING).any():
+        return solve
+    if tracker.has_lag(MAX_STALE_ROUND_COUNT) and solve.stage <= Stage.BALANCE:
+        return replace(solve, tracker=replace(tracker, paced_stage=Stage.BALANCE))
+    return None
+
+
+def find_held_sites(solve: Solve) -> Mask:
+    """Return the sites whose vectors are fixed unless an offer answers for them."""
+    bids, tracker = solve.bids, solve.tracker
+    is_absent = (bids.accepted_rounds == 0) & tracker.find_sites(SiteState.HELD)
+    ages = solve.round - np.maximum(bids.accepted_rounds, tracker.terms_rounds - 1)
+    is_fixed: Mask = bids.is_contained | is_absent | (ages > MAX_STALE_ROUND_COUNT)
+    return is_fixed
+
+
+def _find_stage(budget: Budget, tracker: SiteTracker, time_ms: int) -> Stage:
+    """A grace period, the defence against censors, prolongs the search."""
+    is_in_grace = tracker.find_sites(SiteState.EXPECTED).any() and tracker.grace.is_active(
+        time_ms, tracker.round
+    )
+    return (
+        Stage.SEARCH
+        if is_in_grace and tracker.heard_rounds.any()
+        else budget.get_stage(time_ms, tracker.round_ms)
+    )
+
+
+def _admit_bids(
+    solve: Solve, submissions: Submissions, roster: Roster, check: SignatureChecker, findings: Findings
+) -> Solve:
+    is_overdue = solve.search.phase == Phase.BALANCING and bool(solve.bids.accepted_rounds.any())
+    may_join = _find_joinable_sites(solve, roster.parameters, is_overdue)
+    admission = Admission(solve.bids, solve.round, is_overdue, may_join, roster.district, check, findings)
+    rejection_count = len(findings.rejections)
+    heard_rounds = admission.admit(submissions, solve.exchange, solve.tracker, solve.time_ms)
+    accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
+    bids = admission.build_table()
+    return replace(
+        solve,
+        bids=bids,
+        tracker=solve.tracker.close_round(heard_rounds, bids.is_contained, solve.time_ms),
+        submission_count=solve.submission_count + accepted_count,
+    )
+
+
+def _find_joinable_sites(solve: Solve, parameters: MarketParameters, is_overdue: bool) -> Mask:
+    """Apply rule 5. Shrinking steps could not follow a new vector."""
+    is_early = solve.task.budget.is_early(solve.time_ms) or solve.round <= parameters.min_round_count
+    is_open = is_early or solve.is_cold or solve.is_in_grace
+    return (solve.tracker.find_sites(SiteState.LAGGING) | is_open) & (not is_overdue)
+
+
+def _list_absent_suppliers(solve: Solve) -> tuple[int, ...]:
+    """Apply rule 4."""
+    is_absent = solve.tracker.was_present & (solve.tracker.heard_rounds == 0)
+    if solve.is_waiting or solve.search.phase == Phase.BALANCING or not is_absent.any():
+        return ()
+    return tuple(site for site in list_lost_suppliers(solve) if is_absent[site])
+
+
+def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
+    is_overdue = solve.search.phase == Phase.BALANCING or solve.is_past_search_deadline
+    return not is_overdue and solve.round >= parameters.min_round_count
+
+
+def _await_large_sites(parent: Solve, solve: Solve, parameters: MarketParameters) -> Solve:
+    """Apply the first part of rule 1. If the search begins again, the result has the next round open."""
+    was_lagging, is_lagging = (item.tracker.find_sites(SiteState.LAGGING) for item in (parent, solve))
+    is_first_bid = (parent.bids.accepted_rounds == 0) & (solve.bids.accepted_rounds > 0) & ~was_lagging
+    # A first bid in a paced round may be only a few rounds late, though its site has missed many.
+    is_paced = was_lagging.any() and parent.tracker.is_paced(parent.stage)
+    is_first_bid &= is_lagging | (is_paced & (parent.tracker.missed_counts >= MAX_STALE_ROUND_COUNT))
+    if not ((is_first_bid | (is_lagging & ~was_lagging)).any() and _may_begin_pacing(solve, parameters)):
+        return solve
+    is_counted = is_lagging | is_first_bid
+    if solve.tracker.paced_stage == Stage.BALANCE:
+        # Only further large sites restart the search again, and each of them once.
+        is_counted = is_first_bid & (parent.tracker.heard_rounds == 0)
+    full = solve.include_all_rows()
+    first = _create_first_exchange(full, parameters)
+    lagging_step_w = first.zones.sum_steps(first.step_bits, is_counted)
+    if (LARGE_STEP_DIVISOR * lagging_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
+        return solve
+    tracker = replace(solve.tracker, paced_stage=Stage.BALANCE)
+    if is_first_bid.any():
+        return _restart_search(replace(full, tracker=tracker), parameters)
+    return replace(solve, tracker=tracker)
+
+
+def _create_first_exchange(full: Solve, parameters: MarketParameters) -> Exchange:
+    width_w = full.bids.bounds_w.sum(2, keepdims=True)
+    return start_exchange(parameters, width_w, full.warm_start, full.task.first_interval, full.exchange.zones)
+
+
+def _restart_search(full: Solve, parameters: MarketParameters) -> Solve:
+    """Open the next round, which asks all sites. Late answers to the abandoned search would mislead it."""
+    exchange, round_number = _create_first_exchange(full, parameters), full.round + 1
+    search = create_search(full.task, exchange, full.bids, parameters, full.is_cold, round_number)
+    return replace(full, search=search, bids=replace(full.bids, rounds={}), round=round_number)
+
+
+def _answer_for_grid(solve: Solve) -> Solve:
+    """Apply rule 6. Every round asks a silent site."""
+    offer, bids = solve.grid_offer, solve.bids
+    if offer is None or not (bids.is_silent[offer.site] and find_held_sites(solve)[offer.site]):
+        return solve
+    is_grid = bids.sites == offer.site
+    request = solve.exchange.requests.select(is_grid)
+    prices = request.zone_prices[solve.exchange.zones.site_zones[is_grid]]
+    terms = request.reference_w, expand_steps(request.step_bits), prices
+    power_w = bids.held_w[[offer.site]]
+    power_w[0, ELECTRICITY] = offer.compute_answer(*(item[0, ELECTRICITY] for item in terms))
+    answer = derive_answers(power_w, request.reference_w, request.step_bits, prices)
+    bids = replace(bids, answers=bids.answers.replace_rows(is_grid, answer))
+    return replace(solve, bids=bids, offer_round=solve.round)

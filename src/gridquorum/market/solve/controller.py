@@ -1,0 +1,220 @@
+"""Opens a solve, and decides after each block whether it goes on, is revised, is retried or ends.
+
+When a round has closed, the first of these that applies is done:
+
+1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
+2. If it has ended without a large supplier that has just fallen silent, a retry awaits that site.
+3. It gives up a constraint, or a retry contains the bids that stop it (see `releases.py`).
+4. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
+5. It has failed. A retry follows a halt of the ledger, and a correction that asked for too much relief.
+
+A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
+budget and the sites that set the pace.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.balancing.balancing import plan_target
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.core.solve_task import SolveTask
+from gridquorum.market.solve.attendance import advance_time
+from gridquorum.market.solve.budget import Budget, Stage
+from gridquorum.market.solve.correction_retries import relax_correction, reopen_limits
+from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
+from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
+from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
+from gridquorum.market.solve.releases import may_publish, plan_release
+from gridquorum.market.solve.relief_prices import record_first_values
+from gridquorum.market.solve.revisions import (
+    defer_late_task,
+    has_taken_request,
+    revise_solve,
+    take_in_pending,
+)
+from gridquorum.market.solve.rounds import close_round
+from gridquorum.market.solve.search_state import Verdict
+from gridquorum.market.solve.site_tracker import SiteState
+from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.solve.stale_grid import discard_stale_grid_bid
+from gridquorum.market.solve.submissions import Submissions
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.units import INTERVAL_MS
+
+# A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
+SITES_PER_COLD_TIMEOUT: Final = 8000
+
+
+def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
+    trigger_ms, state = state.drift_wait_start_ms or block.time_ms, replace(state, drift_wait_start_ms=None)
+    terms, timeout_ms = (
+        (request.trigger, request.first_interval, request.shift_w),
+        state.roster.parameters.solve_timeout_ms,
+    )
+    if request.correction is not None:
+        budget = Budget(block.time_ms, min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS))
+        # Margins that the plan in force could not keep would only cost a retry.
+        return _open_solve(state, block, Task(*terms, budget, None, state.margin_cuts, request.correction))
+    if is_cold := state.warm_start is None:
+        timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
+    is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
+    task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
+    if is_repeat:
+        task = _resume_task(state, block, task)
+    state = replace(state, rolled_interval=task.first_interval, is_solve_requested=False, is_repeat_due=False)
+    # The grace period would end before the slow sites' first bids.
+    return _open_solve(state, block, task, state.slow_sites)
+
+
+def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
+    """Open a solve whose target repays the balancing account's drift."""
+    balancing, request = plan_target(state.balancing_input, trigger, block.time_ms)
+    return start_solve(replace(state, balancing=balancing), block, request)
+
+
+def advance_solve(state: State, block: BlockInput, submissions: Submissions, findings: Findings) -> State:
+    """Apply a block's time and bids to the open solve, if there is one."""
+    parameters = state.roster.parameters
+    solve = state.solve and advance_time(state.solve, block, parameters)
+    open_number = solve.number if solve is not None and not solve.has_ended else -1
+    current = submissions.reject(submissions.solves != open_number, Reason.WRONG_SOLVE, findings)
+    current = current.reject(np.full(len(current), not block.closes_round), Reason.WRONG_ROUND, findings)
+    if solve is None:
+        return state
+    if solve.has_ended:
+        return _end_solve(state, solve, block, findings)
+    if not block.closes_round:
+        return replace(state, solve=solve)
+    solve = close_round(
+        discard_stale_grid_bid(solve), current, state.roster, block.check_signatures, findings
+    )
+    return _decide_next_step(state, record_first_values(solve), block, findings)
+
+
+def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    if solve.pending_revisions:
+        return take_in_pending(state, solve, block)
+    if solve.has_ended and (lost_sites := list_lost_suppliers(solve, state.membership.declarations)):
+        # A restarted agent can answer only a solve with a new number.
+        cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
+        solve = solve.fail(cause)
+        return _end_solve(state, solve, block, findings, replace(solve.task, lost_sites=lost_sites))
+    if release := plan_release(state, solve):
+        revision, task = release
+        if revision is None:
+            return _end_solve(state, solve, block, findings, task)
+        if may_publish(state, solve):
+            # The repeat then has the wider ranges, and the time for any other release.
+            search = replace(solve.search, verdict=Verdict.PROVISIONAL)
+            solve = replace(solve, search=search, postponed_task=task)
+            return _end_solve(state, solve, block, findings)
+        task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, revision))
+        return revise_solve(state, solve, block, task, is_continued=False)
+    return _end_solve(state, solve, block, findings) if solve.has_ended else replace(state, solve=solve)
+
+
+def _end_solve(
+    state: State, solve: Solve, block: BlockInput, findings: Findings, retry: Task | None = None
+) -> State:
+    failure, max_imbalance_w = find_failure(state, solve), solve.max_imbalance_w
+    state = _record_attendance(reopen_limits(replace(state, solve=None), solve, block.time_ms), solve)
+    if failure is None:
+        state, max_imbalance_w = publish_solve(state, solve, block.height, findings)
+    elif retry is not None:
+        state = _open_retry(state, solve, block, retry)
+    else:
+        state = _handle_failure(state, solve, failure, block)
+    # A correction that fails, or that plans one interval, does not make up for the solve before it.
+    is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
+    if state.solve is None and (is_complete or (failure and state.missed_solve is None)):
+        state = replace(state, missed_solve=describe_missed_solve(solve, is_failed=failure is not None))
+    findings.solve_end = SolveEnd(
+        solve.number,
+        solve.task.trigger,
+        solve.round - 1,
+        solve.submission_count,
+        max_imbalance_w,
+        failure,
+        is_retried=state.solve is not None,
+        revisions=tuple(dict.fromkeys(solve.task.revisions)),
+    )
+    return state
+
+
+def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
+    task = solve.task
+    state = replace(state, balancing=replace(state.balancing, after_failure_ms=block.time_ms + 1))
+    if failure.cause == FailureCause.INTERRUPTED:
+        return _restart_after_halt(state, solve, block)
+    # The solve had only part of its timeout for the requests that it took in.
+    if failure.cause != FailureCause.INFEASIBLE and has_taken_request(solve):
+        state = replace(state, is_solve_requested=True)
+    if failure.cause == FailureCause.TIMEOUT:
+        return state
+    if task.correction is None:
+        return charge_failure(state, solve, failure)
+    state, correction = relax_correction(state, task.correction, solve, failure, block.time_ms)
+    return _open_retry(state, solve, block, replace(task, correction=correction)) if correction else state
+
+
+def _record_attendance(state: State, solve: Solve) -> State:
+    """Record the sites that the next solve awaits."""
+    tracker = solve.tracker
+    if solve.failure_cause != FailureCause.INTERRUPTED and tracker.heard_rounds.any():
+        # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
+        state = replace(state, is_site_expected=tracker.heard_rounds > 0)
+    if solve.correction is None and not state.roster.parameters.min_round_count:
+        state = replace(state, slow_sites=tracker.list_slow_sites())
+    return state
+
+
+def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
+    repeat, is_trusted = state.repeat, find_creditworthy_sites(state, block.time_ms)[:, None, None]
+    return replace(
+        task,
+        is_repeat=True,
+        search=repeat.search,
+        min_allowed_w=None if repeat.min_allowed_w is None else repeat.min_allowed_w * is_trusted,
+        overdue_count=state.warm_start.overdue_count if state.warm_start else 0,
+        range_extensions_w=tuple(item * is_trusted for item in repeat.range_extensions_w),
+    )
+
+
+def _open_solve(
+    state: State,
+    block: BlockInput,
+    task: Task,
+    lagging_sites: tuple[int, ...] = (),
+    paced_stage: Stage = Stage.BALANCE,
+) -> State:
+    solve = create_solve(state, block, task)
+    if lagging_sites:
+        solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))
+    return replace(state, solve=solve, solve_count=solve.number)
+
+
+def _open_retry(state: State, ended: Solve, block: BlockInput, task: Task) -> State:
+    """It has no time to find the lagging sites again."""
+    task, tracker = defer_late_task(task, block.time_ms), ended.tracker
+    lagging_sites = tuple(np.flatnonzero(tracker.find_sites(SiteState.LAGGING)).tolist())
+    if task.lost_sites != ended.task.lost_sites:
+        return _open_solve(state, block, task, task.lost_sites + lagging_sites)
+    if tracker.paced_stage is None:
+        return _open_solve(state, block, task)
+    return _open_solve(state, block, task, lagging_sites, tracker.paced_stage)
+
+
+def _restart_after_halt(state: State, ended: Solve, block: BlockInput) -> State:
+    task = ended.task
+    if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
+        request = SolveTask(task.trigger, task.first_interval, task.shift_w)
+        state = start_solve(replace(state, is_repeat_due=task.is_repeat), block, request)
+    else:
+        state = start_shifted_solve(state, block, Trigger.ROLL)
+    if (solve := state.solve) is None:
+        return state
+    tracker = solve.tracker.start_grace(state.roster.parameters.grace_ms, block.time_ms, is_connecting=True)
+    return replace(state, solve=replace(solve, tracker=tracker))

@@ -1,0 +1,187 @@
+"""What the market itself imposes must neither stop a plan nor set a price, so a solve gives it up.
+
+When a search reaches a result, the first row of RELEASES that applies changes the solve's task. No row takes
+back what another has given up, and each has a limit, so the releases end. A release revises the open solve
+(see `revisions.py`). Containment narrows what sites may bid instead, and is a retry under a new number.
+"""
+
+from collections.abc import Callable
+from enum import Flag, auto
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.balancing.balancing import stack_shifts_w
+from gridquorum.market.balancing.corrections import LEAD_MS, MIN_REMAINING_MS
+from gridquorum.market.credit.ranges import find_failing_ranges, find_suspended_sites
+from gridquorum.market.settlement.prices import compute_highest_usual_prices
+from gridquorum.market.solve.budget import Stage
+from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
+from gridquorum.market.solve.failures import find_failing_excesses
+from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
+from gridquorum.market.solve.margin_releases import plan_margin_reduction, plan_margin_removal
+from gridquorum.market.solve.opening import find_creditworthy_sites
+from gridquorum.market.solve.ramp_releases import relax_ramps
+from gridquorum.market.solve.range_extensions import plan_range_extension, plan_scarcity_extension
+from gridquorum.market.solve.repaired_ranges import find_repaired_sites
+from gridquorum.market.solve.shifts import (
+    compute_price_thresholds,
+    find_overloading_shifts,
+    find_scarce_shifts,
+    reduce_shift,
+    release_shift,
+)
+from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, SiteState
+from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import FailureCause, Revision
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+
+class Result(Flag):
+    """What a search has reached."""
+
+    BALANCED = auto()
+    INFEASIBLE = auto()
+    # No result yet. A large site sets the pace, so proving a shortage would leave no time to resolve it.
+    PACED = auto()
+
+
+class Release(NamedTuple):
+    # None for a retry.
+    revision: Revision | None
+    results: Result
+    # Returns None if the constraint is not in the way.
+    plan_task: Callable[[State, Solve], Task | None]
+    is_for_corrections: bool = False
+
+
+def plan_release(state: State, solve: Solve) -> tuple[Revision | None, Task] | None:
+    """Return the kind and the task of the first release that applies to `solve`, if any."""
+    result = _classify_result(solve)
+    for release in RELEASES if result else ():
+        is_eligible = result & release.results and (release.is_for_corrections or solve.correction is None)
+        if is_eligible and (task := release.plan_task(state, solve)):
+            return release.revision, task
+    return None
+
+
+def may_publish(state: State, solve: Solve) -> bool:
+    """Whether a plan is better than a release that has no time to search. None may pass the grid contract."""
+    if not solve.is_published or solve.has_search_time():
+        return False
+    return solve.correction is not None or not find_overloading_shifts(state.roster.topology, solve).any()
+
+
+def _classify_result(solve: Solve) -> Result:
+    if solve.failure_cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
+        return Result.INFEASIBLE
+    if solve.is_published:
+        return Result.BALANCED
+    tracker = solve.tracker
+    if (
+        solve.has_ended
+        or tracker.paced_stage != Stage.BALANCE
+        or not tracker.find_sites(SiteState.LAGGING).any()
+    ):
+        return Result(0)
+    return Result(0) if tracker.lacks_first_bid() or tracker.has_lag(MAX_STALE_ROUND_COUNT) else Result.PACED
+
+
+def _contain_contradictions(state: State, solve: Solve) -> Task | None:
+    """A site that contradicts itself would use up the time for the releases."""
+    task = _contain_excesses(state, solve)
+    held_sites = task.containment.held_sites if task and task.containment else []
+    return task if solve.bids.find_contradictions()[held_sites].any() else None
+
+
+def _contain_excesses(state: State, solve: Solve) -> Task | None:
+    tolerance_w = state.roster.parameters.balance_tolerance_w
+    covered_count = _count_covered_intervals(state, solve.task)
+    is_unannounced = find_unannounced_departures(
+        solve, state.membership.declarations, covered_count, tolerance_w
+    )
+    is_suspended = find_suspended_sites(state.credit.ranges, solve.time_ms // INTERVAL_MS)
+    containment = plan_containment(solve, is_suspended, is_unannounced, tolerance_w)
+    return None if containment is None else replace(solve.task, containment=containment)
+
+
+def _extend_ranges(state: State, solve: Solve) -> Task | None:
+    task, parameters = solve.task, state.roster.parameters
+    is_eligible = find_creditworthy_sites(state, solve.time_ms)
+    is_failing = np.asarray(find_failing_ranges(state.credit.ranges).any((1, 2)))
+    if task.correction is not None:
+        # A correction widens ranges only while it has time, and relies on no site that has missed its rows.
+        has_time = solve.time_ms < task.budget.deadline_ms - 2 * (LEAD_MS + MIN_REMAINING_MS)
+        is_eligible = is_eligible & ~is_failing & has_time & task.budget.is_early(solve.time_ms)
+    if solve.failure_cause is not None:
+        extension_w = plan_range_extension(solve, is_eligible, parameters.balance_tolerance_w)
+    else:
+        prices = compute_highest_usual_prices(parameters, state.settlement.price_history, task.first_interval)
+        scarcity_price, _ = compute_price_thresholds(state.roster.topology)
+        is_repaired = find_repaired_sites(state, solve.time_ms)
+        extension_w = plan_scarcity_extension(
+            solve, is_eligible, is_failing, is_repaired, prices, scarcity_price
+        )
+    if extension_w is None:
+        return None
+    return replace(task, range_extensions_w=(*task.range_extensions_w, extension_w))
+
+
+def _cut_margins(state: State, solve: Solve) -> Task | None:
+    plan_cuts = plan_margin_reduction if solve.failure_cause is None else plan_margin_removal
+    cuts = plan_cuts(state.roster.topology, solve)
+    return None if cuts is None else replace(solve.task, margin_cuts=cuts)
+
+
+def _relax_ramps(state: State, solve: Solve) -> Task | None:
+    """After a relaxed plan, the generators are still catching up with their rows."""
+    if state.schedule is not None and not state.is_ramp_relaxed:
+        plan = state.schedule.plan
+        # A solve was published in the interval in which this one opened, or in the one before.
+        if plan.first_interval - (plan.correction is None) >= solve.task.first_interval - 2:
+            return None
+    return relax_ramps(solve, state.roster.parameters.balance_tolerance_w)
+
+
+def _cut_fallbacks(state: State, solve: Solve) -> Task | None:
+    covered_count = _count_covered_intervals(state, solve.task)
+    return plan_fallback_cuts(solve, state.roster.topology.grid_sites, covered_count)
+
+
+def _drop_harmful_shifts(state: State, solve: Solve) -> Task | None:
+    if not solve.task.shift_w.any():
+        return None
+    topology = state.roster.topology
+    is_harmful = find_overloading_shifts(topology, solve) | find_scarce_shifts(topology, solve)
+    return release_shift(solve.task, solve.task.shift_w * ~is_harmful) if is_harmful.any() else None
+
+
+def _drop_market_shift(state: State, solve: Solve) -> Task | None:
+    """Give up the shift of the market with the largest shortage, or with the largest shift that is scarce."""
+    if solve.has_ended:
+        sizes_w = np.abs(find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)).max(0)
+    else:
+        sizes_w = np.abs(solve.task.shift_w) * find_scarce_shifts(state.roster.topology, solve)
+    if not (solve.has_ended or sizes_w.any()):
+        return None
+    old_shift_w = stack_shifts_w(state.settlement.positions, solve.task.first_interval)
+    return reduce_shift(solve, int(sizes_w.max(1).argmax()), old_shift_w)
+
+
+def _count_covered_intervals(state: State, task: Task) -> int:
+    """Return how many of the first intervals of `task` the last schedule covers."""
+    return state.schedule.plan.first_interval + HORIZON - task.first_interval if state.schedule else 0
+
+
+RELEASES: Final = (
+    Release(None, Result.INFEASIBLE, _contain_contradictions),
+    Release(Revision.RANGES, Result.BALANCED | Result.INFEASIBLE, _extend_ranges, is_for_corrections=True),
+    Release(Revision.SHIFT, Result.BALANCED, _drop_harmful_shifts),
+    Release(Revision.MARGINS, Result.BALANCED | Result.INFEASIBLE, _cut_margins),
+    Release(Revision.RAMPS, Result.INFEASIBLE, _relax_ramps),
+    Release(None, Result.INFEASIBLE, _contain_excesses),
+    Release(Revision.FALLBACKS, Result.BALANCED | Result.INFEASIBLE, _cut_fallbacks),
+    Release(Revision.SHIFT, Result.INFEASIBLE | Result.PACED, _drop_market_shift),
+)

@@ -1,0 +1,149 @@
+"""A *revision* changes the terms of an open solve, which keeps its number, its rounds and its time budget.
+
+A solve is revised to take in a trigger, or to give up a constraint (see `releases.py`). Only the sites whose
+own terms change are *revised*: their bids are discarded, and they freeze their inputs anew. The others' bids
+stand, as do their convexity histories and their violations.
+
+1. New drift changes the shift, a restriction changes a feeder's limit, and a site whose device has failed
+   withdraws its bids. The search continues from its latest prices and vectors.
+2. A trigger can be false, so a solve takes in only a few of each kind, and only while it has time to search.
+   Any other waits for the next solve.
+3. A constraint that stops a plan drives prices far from their optimum, so after a release the search begins
+   again from the last plan.
+4. A revision that is not early defers the plan (see `budget.py`), unless it takes in drift.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.balancing.balancing import plan_target
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.block import BlockInput
+from gridquorum.market.exchange.update import start_exchange
+from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
+from gridquorum.market.solve.opening import create_solve
+from gridquorum.market.solve.repeats import save_search
+from gridquorum.market.solve.site_tracker import SiteState
+from gridquorum.market.solve.solve import Solve, Task, create_search
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import Revision
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
+
+# A load step can reach the ledger in two blocks.
+MAX_TRIGGER_COUNTS: Final = {Revision.DRIFT: 4, Revision.LIMIT: 2, Revision.WITHDRAWAL: 2}
+
+
+def may_take_in(solve: Solve, revision: Revision, time_ms: int) -> bool:
+    """Apply rule 2. Drift and limits concern the next interval on. A repeat gives way instead."""
+    is_current = solve.task.first_interval == time_ms // INTERVAL_MS + 1
+    # A large change that has no rounds to search would delay the plan of the earlier triggers.
+    search_ms = BALANCE_ROUND_COUNT * solve.tracker.round_ms * (revision != Revision.DRIFT)
+    return (
+        (is_current or revision == Revision.WITHDRAWAL)
+        and not solve.task.is_repeat
+        and solve.task.revisions.count(revision) < MAX_TRIGGER_COUNTS[revision]
+        and solve.has_search_time(time_ms - solve.time_ms + search_ms)
+    )
+
+
+def has_taken_request(solve: Solve) -> bool:
+    """Whether `solve` stands in for a requested solve."""
+    return not {Revision.LIMIT, Revision.WITHDRAWAL}.isdisjoint(
+        solve.task.revisions + solve.pending_revisions
+    )
+
+
+def record_withdrawal(state: State, site: int, time_ms: int) -> State:
+    """`site` has withdrawn its bids from the open solve."""
+    if (solve := state.solve) is None or not may_take_in(solve, Revision.WITHDRAWAL, time_ms):
+        return replace(state, is_solve_requested=True)
+    solve = replace(solve, withdrawn_sites=tuple(sorted({*solve.withdrawn_sites, site})))
+    # A correction may plan only one interval.
+    is_requested = state.is_solve_requested or solve.correction is not None
+    return replace(state, solve=_add_pending(solve, Revision.WITHDRAWAL), is_solve_requested=is_requested)
+
+
+def record_limit_change(state: State, time_ms: int) -> State:
+    if (solve := state.solve) is None or not may_take_in(solve, Revision.LIMIT, time_ms):
+        return replace(state, is_solve_requested=True)
+    return replace(state, solve=_add_pending(solve, Revision.LIMIT))
+
+
+def take_in_pending(state: State, solve: Solve, block: BlockInput) -> State:
+    """`block` has closed a round of `solve`, which continues even if that round has ended it."""
+    task = defer_late_task(solve.task, block.time_ms)
+    task = replace(task, revisions=task.revisions + solve.pending_revisions)
+    return revise_solve(state, solve, block, task, is_continued=solve.failure_cause is None)
+
+
+def take_in_drift(state: State, solve: Solve, block: BlockInput) -> State:
+    """What a release has given up stays so, unless the drift has reversed."""
+    balancing, request = plan_target(state.balancing_input, solve.task.trigger, block.time_ms)
+    task, shift_w = solve.task, request.shift_w
+    if task.released_signs is not None:
+        shift_w = np.where(np.sign(shift_w) == task.released_signs, task.shift_w, shift_w)
+    task = replace(
+        task, shift_w=shift_w, revisions=(*task.revisions, Revision.DRIFT), drift_time_ms=block.time_ms
+    )
+    return revise_solve(replace(state, balancing=balancing), solve, block, task, is_continued=True)
+
+
+def defer_late_task(task: Task, time_ms: int) -> Task:
+    """Apply rule 4."""
+    return task if task.budget.is_early(time_ms) else replace(task, budget=task.budget.defer())
+
+
+def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_continued: bool) -> State:
+    """Give the round that `block` has opened the terms of `task`. That round asks all sites."""
+    parameters, new = state.roster.parameters, create_solve(state, block, task)
+    old = replace(solve.include_all_rows(), tracker=solve.tracker.ask_all_sites())
+    is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
+    # A correction's first values change with its start time.
+    if is_continued := is_continued and new.correction is None:
+        width_w, warm_start = new.bids.bounds_w.sum(2, keepdims=True), save_search(old)
+        exchange = start_exchange(parameters, width_w, warm_start, task.first_interval, exchange.zones)
+    else:
+        # Only a punctual site soon replaces its answer to the abandoned prices.
+        is_revised |= ~old.tracker.find_sites(SiteState.ACTIVE)
+    bids = old.bids.replace_terms(new.bids, is_revised)
+    if not is_continued or exchange.zones.feeders != old.exchange.zones.feeders:
+        bids = replace(bids, rounds={})
+    search = create_search(new.task, exchange, bids, parameters, new.is_cold and not is_continued, old.round)
+    revised = replace(
+        new,
+        number=old.number,
+        search=replace(search, first_prices=new.search.first_prices),
+        bids=bids,
+        tracker=old.tracker.revise_terms(is_revised).start_grace(parameters.grace_ms, block.time_ms),
+        term_start_ms=old.term_start_ms,
+        round=old.round,
+        revision_round=old.round,
+        submission_count=old.submission_count,
+        is_interrupted=old.is_interrupted,
+    )
+    return replace(state, solve=revised)
+
+
+def _add_pending(solve: Solve, revision: Revision) -> Solve:
+    return replace(solve, pending_revisions=tuple(sorted({*solve.pending_revisions, revision})))
+
+
+def _find_revised_sites(state: State, old: Solve, new: Solve) -> Mask:
+    """Return the sites whose local problems differ, or that have withdrawn or are newly excluded."""
+    if new.correction is not None or old.task.ramp_excesses_w != new.task.ramp_excesses_w:
+        return np.ones(old.site_count, np.bool_)
+    old_w, new_w = (
+        np.stack((bids.bounds_w, bids.limits.allowed_w, bids.limits.metered_w))
+        for bids in (old.bids, new.bids)
+    )
+    is_revised: Mask = (old_w != new_w).any((0, 2, 3)) | (new.bids.is_contained & ~old.bids.is_contained)
+    is_revised[list(old.withdrawn_sites)] = True
+    # Only the grid connection's costs depend on the direction of the shift.
+    old_w, new_w = (
+        np.vstack((np.sign(item.task.shift_w[ELECTRICITY]), item.margins.grid_margins_w))
+        for item in (old, new)
+    )
+    is_revised[state.roster.topology.grid_sites] |= (old_w != new_w).any()
+    return is_revised

@@ -1,0 +1,103 @@
+"""Closes a round: its admitted bids go to the search (see `search.py`), whose verdict can end the solve.
+
+1. The search cannot end while the solve is waiting for a site, or has yet to run `min_round_count` rounds.
+2. A verdict also awaits a site that may return, or whose standing answer has expired (see `Solve.may_end`).
+3. Before a solve fails, a site that has stopped answering gets its held vector, if that helps.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.block import Findings
+from gridquorum.market.membership.roster import Roster
+from gridquorum.market.solve.attendance import (
+    admit_round,
+    await_lagging_sites,
+    defer_failure,
+    find_held_sites,
+)
+from gridquorum.market.solve.overdue_prices import limit_overdue_prices
+from gridquorum.market.solve.repeats import save_search
+from gridquorum.market.solve.search import change_search, evaluate_round, open_round
+from gridquorum.market.solve.search_state import Phase, RoundInput, Search, Verdict
+from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.submissions import Submissions
+from gridquorum.protocol.entry_table import SignatureChecker
+from gridquorum.protocol.outcome import FailureCause
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import Int64Array
+
+
+def close_round(
+    solve: Solve, submissions: Submissions, roster: Roster, check: SignatureChecker, findings: Findings
+) -> Solve:
+    """Return `solve` with its next round open, or ended."""
+    admitted = admit_round(solve, submissions, roster, check, findings)
+    return admitted if admitted.round > solve.round else _advance_search(admitted, roster.parameters)
+
+
+def _advance_search(solve: Solve, parameters: MarketParameters) -> Solve:
+    was_searching = solve.search.phase == Phase.SEARCHING
+    search = evaluate_round(solve.search, solve.bids.answers, _describe_round(solve, parameters))
+    solve = replace(solve, search=search)
+    if was_searching and search.phase == Phase.BALANCING:
+        solve = replace(solve, unfinished_search=save_search(solve))
+    if paced := await_lagging_sites(solve, parameters):
+        solve = replace(paced, search=change_search(search))
+    elif search.verdict is not None and solve.may_end:
+        solve = _apply_verdict(solve, parameters.balance_tolerance_w)
+    if solve.has_ended:
+        return replace(solve, round=solve.round + 1)
+    solve = solve.replace_search(open_round(solve.search))
+    return replace(solve, tracker=solve.tracker.skip_others(solve.bids.sites), round=solve.round + 1)
+
+
+def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
+    bids, is_at_offer, is_forced = solve.bids, solve.is_at_offer, _is_forced(solve, parameters)
+    is_balancing, tracker = solve.search.phase == Phase.BALANCING, solve.tracker
+    return RoundInput(
+        round=solve.round,
+        answered_rounds=np.where(is_at_offer, solve.round, bids.answered_rounds),
+        is_accepted=(bids.accepted_rounds == solve.round) | is_at_offer,
+        # One lost bid does not count, since its site will answer the next request.
+        is_late=(tracker.punctual_rounds < max(solve.round - 1, 1)) & ~is_at_offer,
+        is_held=find_held_sites(solve) & ~is_at_offer,
+        is_contained=bids.is_contained,
+        is_at_offer=is_at_offer,
+        is_awaited=(tracker.was_present | (bids.accepted_rounds > 0)) & ~bids.is_contained,
+        may_close=not (is_forced or solve.is_waiting),
+        is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
+    )
+
+
+def _is_forced(solve: Solve, parameters: MarketParameters) -> bool:
+    """`min_round_count` counts full rounds, so a late bid that skipped one is made up for."""
+    if not (min_round_count := parameters.min_round_count) or solve.search.phase != Phase.SEARCHING:
+        return False
+    site_count = 0 if solve.search.uses_active_sets else int(solve.tracker.find_responsive_sites().sum())
+    return solve.round < min_round_count or solve.submission_count < min_round_count * site_count
+
+
+def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
+    search = solve.search
+    if search.verdict in (Verdict.CERTIFIED, Verdict.PROVISIONAL):
+        solve = replace(solve.include_all_rows(), is_published=True)
+        is_overdue = search.phase == Phase.BALANCING and not solve.is_certified
+        return limit_overdue_prices(solve, tolerance_w) if is_overdue else solve
+    is_proven = search.verdict == Verdict.INFEASIBLE
+    if deferred := defer_failure(solve, is_proven):
+        return deferred
+    if sites := _list_obstructing_sites(search, solve.bids.held_w):
+        bids = solve.bids.discard_vectors(sites)
+        return replace(solve, bids=bids, search=change_search(search, answers=bids.answers))
+    return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
+
+
+def _list_obstructing_sites(search: Search, held_w: Int64Array) -> list[int]:
+    """Return the held sites whose last bids add more to a failure's imbalance than `held_w` would."""
+    if search.failing_signs is None:
+        return []
+    signs = search.exchange.zones.spread_signs(search.failing_signs)
+    is_adding = ((search.answers.power_w - held_w) * signs).sum((1, 2)) > 0
+    sites: list[int] = np.flatnonzero(search.get_evaluation().input.is_held & is_adding).tolist()
+    return sites

@@ -1,0 +1,279 @@
+"""The state of each site in a solve, and the sites that a round awaits.
+
+    EXPECTED <----> ACTIVE <----> LAGGING            any ---> EXCLUDED
+        |             ^  |           |
+        v             |  v           |
+        +-----------> HELD <---------+
+
+| State    | Meaning                                      | Rounds                  | The solve      |
+| -------- | -------------------------------------------- | ----------------------- | -------------- |
+| EXPECTED | Silent, but perhaps censored or reconnecting | Await it                | Cannot end     |
+| ACTIVE   | Has a recent bid                             | Await it while punctual | Counts its bid |
+| LAGGING  | Answers many rounds late                     | Await it while paced    | Counts its bid |
+| HELD     | Silent beyond its grace period               | Do not await it         | Ends without it|
+| EXCLUDED | Has broken the rules                         | Reject its bids         | Ends without it|
+
+1. A site is *silent* if it has no bid for its current terms, or has missed over MAX_STALE_ROUND_COUNT rounds.
+   It is then EXPECTED during a *grace period*, and HELD after it. Any bid makes it ACTIVE.
+2. A grace period begins with the solve, with each revision of its terms, and with each new leader. It is
+   long enough to change a relay and to remove a censor, so a leader cannot choose who is held. Only a new
+   leader makes a HELD site EXPECTED again, if that site has bid in this solve or the last.
+3. A site is LAGGING once a bid of it is over MAX_STALE_ROUND_COUNT rounds late. That ends when it answers a
+   round in half of its latency, or when it has not been heard for LATE_BID_TIMEOUT_MS.
+4. An agent that stalls answers the newest round at once, so rule 3 misses it. A site *has stalled* once it
+   returns from silence. It is then LAGGING whenever it has missed MAX_UNPACED_ROUND_COUNT rounds.
+5. A *paced* round awaits only the LAGGING sites, so it lasts until they answer, or for the longest window.
+   `attendance.py` decides in which stages of the budget rounds are paced. After the search, they are paced
+   only when a LAGGING site would otherwise fall silent. Its first bid is awaited in any stage.
+"""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from enum import IntEnum
+from statistics import median_low
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.solve.budget import Stage
+from gridquorum.protocol.units import Int64Array
+
+# A bid counts until this many full rounds after the one that it answers, and longer if they are quick.
+MAX_LATE_ROUND_COUNT: Final = 12
+LATE_BID_TIMEOUT_MS: Final = 5_000
+# Active rounds are quicker, and must not shorten that time. So a full round counts as this many of them.
+FULL_ROUND_LENGTH: Final = 3
+# A vector that is older than this many rounds is stale, and its site takes no share of the imbalance.
+MAX_STALE_ROUND_COUNT: Final = 6
+# A standing answer is renewed after this many rounds.
+MAX_ACTIVE_ROUND_COUNT: Final = 24
+# A site stays awaited for this many rounds after its last punctual bid.
+PUNCTUAL_ROUND_COUNT: Final = 4
+# Every so many rounds, late sites are awaited too, so that they can catch up.
+PROBATION_PERIOD: Final = 8
+# The longest time for which a leader collects bids. A round of PACED_ROUND_MS has used all of it.
+MAX_WINDOW_MS: Final = 2_000
+PACED_ROUND_MS: Final = 1_900
+# After this many quick rounds, the longest answer still arrives before its site is silent.
+MAX_UNPACED_ROUND_COUNT: Final = MAX_STALE_ROUND_COUNT - (LATE_BID_TIMEOUT_MS // PACED_ROUND_MS + 1)
+# Enough for an agent to restart.
+RETURN_TIMEOUT_MS: Final = 10_000
+# The latency of a LAGGING site until it has been measured.
+MIN_LATENCY_MS: Final = 400
+# The pace is the median of this many rounds. Those before round 1 count as instant.
+TIMED_ROUND_COUNT: Final = 5
+# Enough to change relay and to remove a censor, both of which count rounds.
+MIN_GRACE_ROUND_COUNT: Final = 16
+# Multiples of grace_ms: the period while sites may still be connecting, and the longest one.
+CONNECTING_GRACE_FACTOR: Final = 2
+MAX_GRACE_FACTOR: Final = 4
+# A large district's rounds take longer, so the longest period grows with it.
+GRACE_MS_PER_THOUSAND_SITES: Final = 300
+
+
+class SiteState(IntEnum):
+    EXPECTED = 0
+    ACTIVE = 1
+    LAGGING = 2
+    HELD = 3
+    EXCLUDED = 4
+
+
+class Grace(Struct, frozen=True):
+    """A leader can advance block time by twice the allowed clock skew at once, which is more than the default
+    grace_ms. So the period also lasts until end_round, unless block time has reached max_end_ms."""
+
+    end_ms: int = 0
+    end_round: int = 0
+    max_end_ms: int = 0
+
+    def is_active(self, time_ms: int, round_number: int) -> bool:
+        return time_ms < (self.max_end_ms if round_number < self.end_round else self.end_ms)
+
+
+class SiteTracker(Struct, frozen=True):
+    """Arrays are by site. A round number of 0 means never."""
+
+    states: Int64Array
+    # Whether the site was heard in the last solve, or has asked for this one.
+    was_present: Mask
+    # The first round with the site's current terms.
+    terms_rounds: Int64Array
+    # The latest round that the site has answered.
+    heard_rounds: Int64Array
+    # Under its current terms: the round whose block held its latest bid, and the latest that it answered
+    # before it closed. A round that does not ask a site counts as both.
+    arrival_rounds: Int64Array
+    punctual_rounds: Int64Array
+    # The latest round, up to the open one, for which no bid of the site is needed.
+    skipped_rounds: Int64Array
+    # Of a LAGGING site: how long its answers take, and until when it is LAGGING without another.
+    latencies_ms: Int64Array
+    timeouts_ms: Int64Array
+    has_stalled: Mask
+    # When each round opened, from round 1 on.
+    start_times_ms: tuple[int, ...]
+    # Of the latest rounds that did not just await a first bid.
+    durations_ms: tuple[int, ...] = (0,) * TIMED_ROUND_COUNT
+    grace: Grace = Grace()
+    # The last stage whose rounds are paced; None until pacing begins.
+    paced_stage: Stage | None = None
+
+    @classmethod
+    def create(cls, was_present: Mask, is_excluded: Mask, time_ms: int) -> "SiteTracker":
+        """Call `start_grace` next."""
+        states = np.where(was_present, SiteState.EXPECTED, SiteState.HELD)
+        states[is_excluded] = SiteState.EXCLUDED
+        zeros = np.zeros(len(states), np.int64)
+        return cls(states, was_present, zeros + 1, *(zeros,) * 6, zeros > 0, (time_ms,))
+
+    @property
+    def round(self) -> int:
+        return len(self.start_times_ms)
+
+    @property
+    def round_ms(self) -> int:
+        """The typical duration of the latest rounds. One halt of the ledger does not change it."""
+        return median_low(self.durations_ms)
+
+    @property
+    def missed_counts(self) -> Int64Array:
+        """How many consecutive rounds before the open one have asked a site, and closed without a bid."""
+        return self.round - 1 - np.maximum(self.arrival_rounds, self.skipped_rounds)
+
+    def find_sites(self, state: SiteState) -> Mask:
+        is_in_state: Mask = self.states == state.value
+        return is_in_state
+
+    def find_responsive_sites(self) -> Mask:
+        return (self.arrival_rounds > 0) & (self.missed_counts < MAX_LATE_ROUND_COUNT)
+
+    def find_first_open_round(self, time_ms: int) -> int:
+        """Bids for the rounds from this one on count, however many rounds have closed since."""
+        return 1 + bisect_left(self.start_times_ms, time_ms - LATE_BID_TIMEOUT_MS)
+
+    def list_slow_sites(self) -> tuple[int, ...]:
+        """Return the LAGGING sites, if they are large and one of them misses whole paced rounds."""
+        is_lagging = self.find_sites(SiteState.LAGGING)
+        is_slow = self.paced_stage == Stage.BALANCE and (self.latencies_ms[is_lagging] > MAX_WINDOW_MS).any()
+        return tuple(np.flatnonzero(is_lagging & is_slow).tolist())
+
+    def lacks_first_bid(self) -> bool:
+        """Whether a LAGGING site has yet to bid under its current terms."""
+        return bool((self.find_sites(SiteState.LAGGING) & (self.arrival_rounds == 0)).any())
+
+    def has_lag(self, round_count: int) -> bool:
+        """Whether a LAGGING site has missed over `round_count` rounds."""
+        return bool((self.find_sites(SiteState.LAGGING) & (self.missed_counts > round_count)).any())
+
+    def may_pace(self, stage: Stage) -> bool:
+        return self.paced_stage is not None and stage <= self.paced_stage
+
+    def is_paced(self, stage: Stage) -> bool:
+        """Apply rule 5."""
+        is_needed = stage == Stage.SEARCH or self.has_lag(MAX_UNPACED_ROUND_COUNT - 1)
+        return self.lacks_first_bid() or (self.may_pace(stage) and is_needed)
+
+    def find_awaited_sites(self, stage: Stage) -> Mask:
+        """Return the sites whose bids the leader collects before it closes the open round."""
+        is_asked = (self.skipped_rounds < self.round) & ~self.find_sites(SiteState.EXCLUDED)
+        if (is_awaited := is_asked & self.find_sites(SiteState.LAGGING)).any() and self.is_paced(stage):
+            return is_awaited
+        is_responsive = is_asked & self.find_responsive_sites()
+        is_awaited = is_asked & (self.punctual_rounds >= max(self.round - PUNCTUAL_ROUND_COUNT, 1))
+        # A punctual minority must not set a pace at which the majority is always late.
+        if self.round % PROBATION_PERIOD == 0 or 2 * is_awaited.sum() <= is_responsive.sum():
+            is_awaited = is_responsive
+        is_awaited |= is_asked & self.find_sites(SiteState.EXPECTED)
+        # With nobody to wait for, empty rounds would fill the ledger as fast as consensus runs.
+        return is_awaited if is_awaited.any() else is_asked
+
+    def start_grace(self, grace_ms: int, time_ms: int, is_connecting: bool = False) -> "SiteTracker":
+        end_ms = time_ms + grace_ms * (CONNECTING_GRACE_FACTOR if is_connecting else 1)
+        max_ms = MAX_GRACE_FACTOR * grace_ms + len(self.states) // 1000 * GRACE_MS_PER_THOUSAND_SITES
+        grace = Grace(max(end_ms, self.grace.end_ms), self.round + MIN_GRACE_ROUND_COUNT, time_ms + max_ms)
+        return replace(self, grace=grace)
+
+    def expect_held_sites(self) -> "SiteTracker":
+        """Apply rule 2 for a new leader."""
+        is_expected = self.find_sites(SiteState.HELD) & (self.was_present | (self.heard_rounds > 0))
+        return replace(self, states=np.where(is_expected, SiteState.EXPECTED, self.states))
+
+    def await_sites(self, sites: Sequence[int], stage: Stage) -> "SiteTracker":
+        """Make `sites` LAGGING for RETURN_TIMEOUT_MS, and pace the rounds until the end of `stage`."""
+        is_awaited = np.isin(np.arange(len(self.states)), sites) & ~self.find_sites(SiteState.EXCLUDED)
+        return replace(
+            self,
+            states=np.where(is_awaited, SiteState.LAGGING, self.states),
+            was_present=self.was_present | is_awaited,
+            latencies_ms=np.where(is_awaited, MIN_LATENCY_MS, self.latencies_ms),
+            timeouts_ms=np.where(is_awaited, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
+            has_stalled=self.has_stalled | is_awaited,
+            paced_stage=stage,
+        )
+
+    def skip_others(self, asked_sites: Int64Array) -> "SiteTracker":
+        """The open round asks only `asked_sites`."""
+        skipped_rounds = np.full_like(self.skipped_rounds, self.round)
+        skipped_rounds[asked_sites] = self.skipped_rounds[asked_sites]
+        return replace(self, skipped_rounds=skipped_rounds)
+
+    def ask_all_sites(self) -> "SiteTracker":
+        return replace(self, skipped_rounds=self.skipped_rounds.clip(max=self.round - 1))
+
+    def revise_terms(self, is_revised: Mask) -> "SiteTracker":
+        """The open round has new terms for these sites, so their answers to earlier ones no longer count."""
+        is_expected, is_lagging = (
+            is_revised & self.find_sites(state) for state in (SiteState.ACTIVE, SiteState.LAGGING)
+        )
+        return replace(
+            self,
+            states=np.where(is_expected, SiteState.EXPECTED, self.states),
+            terms_rounds=np.where(is_revised, self.round, self.terms_rounds),
+            arrival_rounds=self.arrival_rounds * ~is_revised,
+            skipped_rounds=np.where(is_revised, self.round - 1, self.skipped_rounds),
+            timeouts_ms=np.where(is_lagging, self.start_times_ms[-1] + RETURN_TIMEOUT_MS, self.timeouts_ms),
+        )
+
+    def close_round(self, heard_rounds: Int64Array, is_excluded: Mask, time_ms: int) -> "SiteTracker":
+        """Apply rules 1, 3 and 4, and open the next round. `heard_rounds` includes the closing block."""
+        number, missed_counts = self.round, self.missed_counts
+        has_answered, is_punctual = heard_rounds > self.heard_rounds, heard_rounds == number
+        is_skipped = (self.skipped_rounds == number) & (self.arrival_rounds > 0)
+        arrival_rounds = np.where(has_answered | is_skipped, number, self.arrival_rounds)
+        timeouts_ms = np.where(has_answered, time_ms + LATE_BID_TIMEOUT_MS, self.timeouts_ms)
+
+        was_lagging = self.find_sites(SiteState.LAGGING)
+        elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[heard_rounds - 1]
+        is_late = has_answered & (number - heard_rounds > MAX_STALE_ROUND_COUNT)
+        is_late &= elapsed_ms <= LATE_BID_TIMEOUT_MS
+        is_stalling = self.has_stalled & ~has_answered & (missed_counts + 1 >= MAX_UNPACED_ROUND_COUNT)
+        # With a fixed latency, a site quicker than all others could stay LAGGING, and make them late.
+        missed_ms = max(time_ms - self.start_times_ms[-MAX_UNPACED_ROUND_COUNT:][0], MIN_LATENCY_MS)
+        latencies_ms = np.where(is_stalling & ~was_lagging, missed_ms, self.latencies_ms)
+        latencies_ms = np.where(has_answered & ~is_punctual, elapsed_ms, latencies_ms)
+        has_recovered = (is_punctual & (2 * elapsed_ms < latencies_ms)) | (time_ms > timeouts_ms)
+
+        is_silent = (arrival_rounds == 0) | (number - arrival_rounds > MAX_STALE_ROUND_COUNT)
+        is_in_grace = ~self.find_sites(SiteState.HELD) & self.grace.is_active(time_ms, number)
+        states = np.where(
+            is_silent, np.where(is_in_grace, SiteState.EXPECTED, SiteState.HELD), SiteState.ACTIVE
+        )
+        states[is_late | ((was_lagging | is_stalling) & ~has_recovered)] = SiteState.LAGGING
+        states[is_excluded] = SiteState.EXCLUDED
+        durations_ms = (*self.durations_ms[1:], time_ms - self.start_times_ms[-1])
+        return replace(
+            self,
+            states=states,
+            heard_rounds=heard_rounds,
+            arrival_rounds=arrival_rounds,
+            punctual_rounds=np.where(is_punctual | is_skipped, number, self.punctual_rounds),
+            latencies_ms=latencies_ms,
+            timeouts_ms=timeouts_ms,
+            has_stalled=self.has_stalled | (has_answered & (missed_counts > MAX_STALE_ROUND_COUNT)),
+            start_times_ms=(*self.start_times_ms, time_ms),
+            durations_ms=self.durations_ms if self.lacks_first_bid() else durations_ms,
+        )
