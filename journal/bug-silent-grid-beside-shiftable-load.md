@@ -22,10 +22,13 @@ the grid takes the shifts while its agent is down.
 cost, and the connection was still held. Its offer now has the last plan's prices, within those bounds. An offer that a
 solve has made outdated is renewed once the agent has its row.
 
-**Still open:** Such an offer cannot know where the marginal cost changes, without showing more of the site: new demand got
+**Left open by that fix:** Such an offer cannot know where the marginal cost changes, without showing more of the site: new demand got
 0.10 instead of 0.30. An agent that stops between withdrawing its offer and renewing it is held. The tester of the running
 district, a model, saw this once under a positive shift: no roll failed, but the price was 0.00 to 0.01 for 8 intervals against
 tariffs of 0.15 to 0.25, and three intervals were billed at 0.011. No test shows those prices.
 
+**Closed:** The tariff has one step for each grid, as runs of equal values so that it fits an entry. The step between import and export lies at the flow of the site's own devices, which the tariff already declared
+wherever it is reversed. An offer stands until the next replaces it: an agent that stops in a solve leaves its devices near its first bid, on which that offer is based.
+
 **Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll` and the two
-tests after it, and `tests/market/test_grid_offer.py`. The case `held` and the test of new demand are expected to fail.
+tests after it, and `tests/market/test_grid_offer.py`. Its `test_offer_stands_if_the_agent_stops_in_a_solve_that_has_started_its_generator` replaces the case `held`, which switched the offer off to stand for a withdrawn one.

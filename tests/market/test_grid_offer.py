@@ -3,12 +3,14 @@
 import numpy as np
 import pytest
 
+from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
-from gridquorum.site.specification import CurtailableLoad, Generator, Pv
+from gridquorum.site.specification import CurtailableLoad, Generator, Grid, Pv
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -46,7 +48,25 @@ def get_grid_row_w(district):
     return district.state.schedule.plan.power_w[GRID, ELECTRICITY]
 
 
+def create_stepped_grid_site(*devices):
+    """The works of `replan_engine_outage` reaches each import and export step."""
+    terms = (150, 100, 0.1, 0.08), (300, 100, 0.25, 0.05), (2000, 2000, 0.4, 0.02)
+    grids = (
+        Grid(
+            max_import_kw=import_kw,
+            max_export_kw=export_kw,
+            import_price=import_price,
+            export_price=export_price,
+        )
+        for import_kw, export_kw, import_price, export_price in terms
+    )
+    return create_site("grid", *grids, *devices, electricity=(2000, 2000))
+
+
 GRIDS = {
+    "three grids": create_stepped_grid_site(),
+    "three grids and a load": create_stepped_grid_site(create_load(80)),
+    "three grids and solar": create_stepped_grid_site(Pv(profile=1.0, peak_kw=80)),
     "unlimited": create_grid_site(2000, 2000),
     "limited": create_grid_site(550, 100),
     "own load": create_grid_site(650, 100, create_load(100)),
@@ -61,9 +81,26 @@ def test_offer_gives_the_plan_of_the_agent(name):
     expected, district = replan_engine_outage(GRIDS[name]), replan_engine_outage(GRIDS[name], SILENCE)
     assert district.state.schedule.plan.rounds[GRID] == 0
     assert get_grid_row_w(district) == pytest.approx(get_grid_row_w(expected), abs=5000)
-    assert get_prices(district)[ELECTRICITY].mean() == pytest.approx(
-        get_prices(expected)[ELECTRICITY].mean(), rel=0.02
+    prices, expected_prices = (get_prices(item)[ELECTRICITY] for item in (district, expected))
+    assert prices.mean() == pytest.approx(expected_prices.mean(), rel=0.02)
+    # A peak charge can be spread over the intervals at the peak in many ways.
+    assert "peak" in name or prices == pytest.approx(expected_prices, rel=0.05, abs=0.001)
+
+
+def test_tariff_fits_an_entry_whatever_its_grids():
+    prices = np.random.default_rng(0).uniform(0.1, 0.4, (8, HORIZON))
+    grids = [
+        Grid(max_import_kw=100, max_export_kw=0, import_price=f"price {index}", export_price=0.0)
+        for index in range(len(prices))
+    ]
+    sites = (
+        create_site("grid", *grids, electricity=(0, 800)),
+        create_site("works", create_load(50), electricity=(100, 0)),
     )
+    district = start_district(sites, columns={f"price {index}": row for index, row in enumerate(prices)})
+    district.run_until(1)
+    tariff = district.state.settlement.tariffs[GRID]
+    assert tariff.is_offer and len(encode(tariff)) <= MAX_ENTRY_SIZE - PAYLOAD_OFFSET
 
 
 def test_silent_grid_connection_that_is_out_of_service_gets_no_supply():
@@ -97,14 +134,14 @@ def test_silence_beside_a_full_feeder_repeats_no_correction_and_makes_no_roll_ov
     assert not any(item.overdue_count for item in warm_starts if item)
 
 
-def start_own_generator_district(*events):
+def start_own_generator_district(*events, other_sites=()):
     """Without its engine, the works needs the contract's 500 kW, and 200 kW of the grid site's generator."""
     grid = create_grid_site(500, 500).devices[0]
     sites = (
         create_site("grid", grid, Generator("electricity", 400, 0.5), electricity=(0, 1000)),
         create_site("works", create_load(700), Generator("electricity", 300, 0.01), electricity=(1200, 0)),
     )
-    return start_district(sites, events)
+    return start_district((*sites, *other_sites), events)
 
 
 def test_silent_grid_connection_keeps_the_supply_that_its_generator_has_just_sold():
@@ -132,6 +169,28 @@ def test_grid_connection_renews_its_offer_after_a_solve_has_started_its_generato
     district = start_own_generator_district(outage, SiteSilent(("grid",), at_minute=2.5))
     district.run_until(16)
     assert get_grid_row_w(district)[HORIZON // 2] == pytest.approx(-400_000, abs=10_000)
+
+
+def test_offer_stands_if_the_agent_stops_in_a_solve_that_has_started_its_generator():
+    """The engine is back before the roll, and the office has closed."""
+    district = start_own_generator_district(
+        DeviceOutage(("works",), "generator", at_minute=2, duration_minutes=12.9),
+        DeviceOutage(("office",), "fixed_load", at_minute=14.9),
+        other_sites=[create_site("office", create_load(50), electricity=(100, 0))],
+    )
+    district.run_until(2)
+    agent, update_tariff = district.agents[GRID], district.agents[GRID].update_tariff
+
+    def stop_when_generator_starts():
+        if agent._unsigned_plan[2].get_controls()[1].max() > 150:
+            district.add_event(SiteSilent(("grid",), at_minute=2))
+        return update_tariff()
+
+    agent.update_tariff = stop_when_generator_starts
+    district.run_until(16)
+    assert district.state.schedule.plan.rounds[GRID] == 0
+    assert get_grid_row_w(district)[HORIZON // 2] == pytest.approx(-400_000, abs=10_000)
+    assert get_prices(district)[ELECTRICITY, HORIZON // 2] == pytest.approx(0.2, rel=0.05)
 
 
 def test_grid_connection_whose_generator_stays_idle_keeps_its_offer():

@@ -10,7 +10,6 @@ from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator, Pv
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import GRID, create_limited_scenario
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
@@ -106,18 +105,12 @@ def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(a
 
 
 @pytest.mark.parametrize("at_minute", [16, 76])
-@pytest.mark.parametrize(
-    "vary_grid_offer",
-    ["offer", pytest.param("held", marks=mark_known_bug("a grid connection without an offer is held"))],
-    indirect=True,
-)
-@pytest.mark.usefixtures("vary_grid_offer")
 def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute):
     assert list_failures_beside_shiftable_load(at_minute) == []
 
 
-def create_price_range_scenario(kind, *events):
-    """The grid site's tariff only bounds its marginal cost. The plant needs less on the next day."""
+def create_stepped_scenario(kind, *events):
+    """The grid site has more than an import and an export price. The plant needs less on the next day."""
     scenario = create_limited_scenario("feeder", events=events)
     scenario.forecast.columns["load"] = np.repeat([600.0, 540.0, 540.0], 96)
     plant, depot, site = scenario.sites
@@ -131,8 +124,8 @@ def create_price_range_scenario(kind, *events):
 
 @pytest.mark.parametrize("kind", ["two grids", "reversed flow"])
 def test_silent_grid_connection_with_further_devices_keeps_the_rolls_and_their_prices(kind):
-    expected = InProcessDistrict(create_price_range_scenario(kind))
-    district = InProcessDistrict(create_price_range_scenario(kind, SiteSilent(sites=("grid",), at_minute=16)))
+    expected = InProcessDistrict(create_stepped_scenario(kind))
+    district = InProcessDistrict(create_stepped_scenario(kind, SiteSilent(sites=("grid",), at_minute=16)))
     for item in (expected, district):
         item.run_until(76)
     assert list_final_failures(district) == []
@@ -140,7 +133,6 @@ def test_silent_grid_connection_with_further_devices_keeps_the_rolls_and_their_p
     assert get_prices(district)[ELECTRICITY] == pytest.approx(get_prices(expected)[ELECTRICITY], rel=0.05)
 
 
-@mark_known_bug("the offer keeps the last price, although the cheaper grid is full")
 def test_silent_grid_connection_with_two_grids_sells_new_demand_at_the_dearer_one_s_price():
     cheap, dear = (create_grid_site(500, 0, import_price=price).devices[0] for price in (0.1, 0.3))
     works = create_site("works", create_load(700), Generator("electricity", 300, 0.01), electricity=(1000, 0))

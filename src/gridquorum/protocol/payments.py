@@ -4,7 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, PowerVector, PublicKey, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Index, PowerLimit, PowerVector, PublicKey, Record, Vector32
 from gridquorum.protocol.units import HORIZON
 
 # So that a batch fits one entry.
@@ -12,6 +12,11 @@ MAX_PAYMENT_COUNT: Final = 200
 MAX_PAYMENT_MICROS: Final = 1 << 53
 # Of the maximum price: the most that a peak charge makes an import cost. The search needs room above that.
 MAX_PEAK_PRICE_SIXTEENTHS: Final = 15
+MAX_OFFER_STEP_COUNT: Final = 16
+MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
+
+_Price = Annotated[int, Meta(ge=-MAX_PRICE_MICROS_PER_KWH, le=MAX_PRICE_MICROS_PER_KWH)]
+_RunLength = Annotated[int, Meta(ge=1, le=HORIZON)]
 
 
 class Payment(Record, frozen=True):
@@ -53,6 +58,16 @@ class PeakCharge(Record, frozen=True):
     masked_base_peak_w: Counter = 0
 
 
+class OfferStep(Record, frozen=True):
+    """What one of several grids imports or exports. A series has runs of equal values, and repeats."""
+
+    is_export: bool
+    prices_micros_per_kwh: Annotated[
+        tuple[tuple[_RunLength, _Price], ...], Meta(min_length=1, max_length=HORIZON)
+    ]
+    limits_w: Annotated[tuple[tuple[_RunLength, PowerLimit], ...], Meta(min_length=1, max_length=HORIZON)]
+
+
 class Tariff(Record, frozen=True, tag=31):
     """What a grid connection pays the utility, for a day from `first_interval`. It repeats daily."""
 
@@ -72,8 +87,10 @@ class Tariff(Record, frozen=True, tag=31):
     is_offer: bool = False
     # Two rows: the parts of `limits_w` that the site's other devices supply and draw. They pay no rent.
     own_flows_w: PowerVector | None = None
-    # Whether the two prices only bound the site's marginal cost, as with several grids.
+    # Before rules version 4: whether the two prices only bounded the site's marginal cost. It is no offer.
     is_price_range: bool = False
+    # With several grids, the two prices above are the widest. An offer uses these steps before them.
+    offer_steps: Annotated[tuple[OfferStep, ...], Meta(max_length=MAX_OFFER_STEP_COUNT)] = ()
 
 
 class UtilityInvoice(Record, frozen=True, tag=32):

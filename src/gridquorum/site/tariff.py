@@ -6,14 +6,29 @@ of the site's meter: the contract, less what the site's other devices are planne
 
 import datetime
 from collections.abc import Sequence
+from itertools import groupby
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.encoding import MAX_COUNTER, encode_power_vector, encode_vector32, hash_record
+from gridquorum.protocol.encoding import (
+    MAX_COUNTER,
+    encode,
+    encode_power_vector,
+    encode_vector32,
+    hash_record,
+)
+from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payments import PeakCharge, Tariff
+from gridquorum.protocol.payments import (
+    MAX_OFFER_STEP_COUNT,
+    MAX_PRICE_MICROS_PER_KWH,
+    OfferStep,
+    PeakCharge,
+    Tariff,
+)
 from gridquorum.protocol.units import (
     ELECTRICITY,
     HORIZON,
@@ -26,8 +41,9 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
-_MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 MAX_CONTROL_CHANGE_KW: Final = 1.0
+# Leaves room for the sequence number and the solve.
+MAX_TARIFF_SIZE: Final = MAX_ENTRY_SIZE - PAYLOAD_OFFSET - 16
 
 
 def create_tariff(
@@ -60,11 +76,9 @@ def create_tariff(
     own_use_kw[:, :1] += _compute_mean_offset_kw(planner, plan, first_interval)
     own_use_kw[:, 0] += np.array([1, -1]) * (late_offset_kw or 0.0)
     limits_kw -= own_use_kw
-    micros = (
-        np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
-        * MICROS_PER_CURRENCY
-        / planner.account_unit_value
-    )
+    prices = prices * MICROS_PER_CURRENCY / planner.account_unit_value
+    micros = np.rint(prices).clip(-MAX_PRICE_MICROS_PER_KWH, MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
+    own_flows_w = _compute_own_flows(planner, planned_kw, own_use_kw)
     current_limits_w = None
     if current_interval == first_interval - 1:
         current_kw = _stack_terms(forecast, grids, current_interval, 1)[:, 2:].sum(0)
@@ -73,20 +87,25 @@ def create_tariff(
         current_kw -= _compute_mean_offset_kw(planner, correction, current_interval)
         import_w, export_w = _convert_limits(current_kw)[:, 0].tolist()
         current_limits_w = import_w, export_w
-    return Tariff(
+    tariff = Tariff(
         site,
         0,
         first_interval,
-        encode_vector32(
-            np.rint(micros).clip(-_MAX_PRICE_MICROS_PER_KWH, _MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
-        ),
+        encode_vector32(np.stack((micros[:, 0].max(0), micros[:, 1].min(0)))),
         encode_power_vector(_convert_limits(limits_kw)),
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
         is_offer=_is_offer(planner, current_interval, limits_kw),
-        own_flows_w=_encode_own_flows(planner, planned_kw, own_use_kw),
-        is_price_range=len(grids) > 1 or _is_flow_reversed(planner, planned_kw, own_use_kw[0]),
+        own_flows_w=encode_power_vector(own_flows_w) if own_flows_w.any() else None,
     )
+    if len(grids) == 1:
+        return tariff
+    # A flow of the site's other devices that is not declared uses up the best grid's limit.
+    hidden_w = _convert_limits(own_use_kw) - own_flows_w[::-1]
+    stepped = replace(tariff, offer_steps=_list_offer_steps(micros, _convert_limits(values[:, 2:]), hidden_w))
+    # Without steps, the offer has only the widest prices, at which the site loses nothing.
+    is_too_large = len(encode(stepped)) > MAX_TARIFF_SIZE or len(stepped.offer_steps) > MAX_OFFER_STEP_COUNT
+    return tariff if is_too_large else stepped
 
 
 def has_own_devices(planner: SitePlanner) -> bool:
@@ -118,13 +137,31 @@ def has_changed_controls(plan: LocalPlan, old_controls_kw: dict[int, FloatArray]
     )
 
 
-def _encode_own_flows(
+def _compute_own_flows(
     planner: SitePlanner, planned_kw: Sequence[FloatArray], own_use_kw: FloatArray
-) -> bytes | None:
+) -> Int64Array:
     """Only a flow in the direction of the site's row affects the rent, so no other is revealed."""
     supply_kw = _sum_imports_kw(planner, planned_kw) - own_use_kw[0]
-    flows_w = _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
-    return encode_power_vector(flows_w) if flows_w.any() else None
+    return _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
+
+
+def _list_offer_steps(micros: Int64Array, limits_w: Int64Array, used_w: Int64Array) -> tuple[OfferStep, ...]:
+    """`micros` and `limits_w` are by grid, and all three then have a row for the import and the export."""
+    steps = []
+    for row, sign in enumerate((1, -1)):
+        order = np.argsort(sign * micros[:, row], 0, kind="stable")
+        free_w = (np.take_along_axis(limits_w[:, row], order, 0).cumsum(0) - used_w[row]).clip(0)
+        widths_w = np.take_along_axis(np.diff(free_w, axis=0, prepend=0), np.argsort(order, 0), 0)
+        steps += [
+            OfferStep(bool(row), _encode_runs(prices), _encode_runs(width_w))
+            for prices, width_w in zip(micros[:, row], widths_w, strict=True)
+            if width_w.any() and (prices != sign * (sign * micros[:, row]).max(0)).any()
+        ]
+    return tuple(steps)
+
+
+def _encode_runs(values: Int64Array) -> tuple[tuple[int, int], ...]:
+    return tuple((len(list(run)), value) for value, run in groupby(values.tolist()))
 
 
 def _sum_imports_kw(planner: SitePlanner, planned_kw: Sequence[FloatArray]) -> FloatArray:
@@ -139,14 +176,6 @@ def _sum_imports_kw(planner: SitePlanner, planned_kw: Sequence[FloatArray]) -> F
 def _is_offer(planner: SitePlanner, current_interval: int, limits_kw: FloatArray) -> bool:
     """A tariff cannot express an outage, or a limit below 0."""
     return planner.has_available_grids(current_interval) and not (np.rint(limits_kw) < 0).any()
-
-
-def _is_flow_reversed(
-    planner: SitePlanner, planned_kw: Sequence[FloatArray], own_draw_kw: FloatArray
-) -> bool:
-    """Whether the site's own devices make it supply while its grid exports, or draw while that imports."""
-    import_kw = _sum_imports_kw(planner, planned_kw)
-    return bool((np.rint(import_kw) * np.rint(import_kw - own_draw_kw) < 0).any())
 
 
 def _create_peak_charge(

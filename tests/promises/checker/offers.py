@@ -16,7 +16,7 @@ def compute_offered_range_w(district, ledger, signed, solve, site):
         return None
     summary = decode(ledger.get_schedule_leaves(solve.last_height)[0])
     intervals = range(solve.first_interval, solve.first_interval + wire.HORIZON)
-    terms = [signed.list_grid_terms(site, interval, solve.first_height)[-1][2] for interval in intervals]
+    terms = [signed.list_grid_terms(site, interval, solve.terms_height)[-1][2] for interval in intervals]
     tariff_prices = np.transpose([item[:2] for item in terms])
     if solve.is_correction:
         limits_w[:, 0] = signed.find_contract_w(site, solve)
@@ -25,7 +25,7 @@ def compute_offered_range_w(district, ledger, signed, solve, site):
     if solve.is_correction:  # No block shows a correction's own margin.
         margins_w[:, 0] = limits_w[:, 0] // MAX_MARGIN_DIVISOR
     shifts_w = (wire.decode_vector(solve.shift)[0] * np.array([[-1], [1]])).clip(0)
-    lower_w, upper_w = signed.get_bounds_w(site, solve.first_height)
+    lower_w, upper_w = signed.get_bounds_w(site, solve.terms_height)
     full_import_w, full_export_w = (limits_w - margins_w - shifts_w).clip(0, [-lower_w[0], upper_w[0]])
     if terms[0][4]:  # A peak charge can keep the import at any power from the base peak on.
         full_import_w = np.minimum(full_import_w, [item[4].base_w for item in terms])
@@ -36,8 +36,10 @@ def compute_offered_range_w(district, ledger, signed, solve, site):
     lowest_costs = highest_costs = import_prices, export_prices
     if signed.has_price_range(site, solve):
         lowest_costs, highest_costs = (export_prices,) * 2, (import_prices,) * 2
+    # Between its two prices, the row is what the site's other devices draw.
+    idle_w = np.array([item[6] - item[5] for item in terms]).clip(-full_import_w, full_export_w)
     lowest_w, highest_w = (
-        np.select([edge > cost for cost in costs], [-import_w, 0], export_w)
+        np.select([edge > cost for cost in costs], [-import_w, idle_w], export_w)
         for edge, costs, import_w, export_w in (
             (prices + errors, lowest_costs, limits_w[0], full_export_w),
             (prices - errors, highest_costs, full_import_w, limits_w[1]),

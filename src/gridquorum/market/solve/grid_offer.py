@@ -19,7 +19,10 @@ class GridOffer(Struct, frozen=True):
 
     site: int
     import_prices: Int64Array
-    export_prices: Int64Array
+    # By step, in the order of the prices, from the lowest export price on: the site's marginal cost while its
+    # import is below that limit. An export is a negative import. Beyond the last, it is the import price.
+    step_prices: Int64Array
+    step_limits_w: Int64Array
     max_import_w: Int64Array
     max_export_w: Int64Array
     # The cost of raising a month's peak, as the price of one interval's energy.
@@ -29,6 +32,12 @@ class GridOffer(Struct, frozen=True):
     # The import that raises no peak.
     paid_peak_w: Int64Array
     month_start_intervals: Int64Array
+
+    def get_marginal_costs(self, import_w: Int64Array) -> Int64Array:
+        """Without the peak charge."""
+        return np.asarray(
+            np.where(import_w <= self.step_limits_w, self.step_prices, self.import_prices).min(0)
+        )
 
     def compute_answer(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> Int64Array:
         """Return the electricity of the local step, as defined in `exchange/update.py`."""
@@ -43,7 +52,9 @@ class GridOffer(Struct, frozen=True):
         if self.peak_price:
             surcharged_w = compute_import(self.import_prices + self.max_surcharges)
             import_w = self._compute_peaks(import_w, exact_step_w).clip(surcharged_w, import_w)
-        import_w = np.maximum(import_w, np.minimum(compute_import(self.export_prices), 0))
+        import_w = np.maximum(
+            import_w, np.minimum(compute_import(self.step_prices), self.step_limits_w).max(0)
+        )
         return -np.array(import_w.clip(-self.max_export_w, self.max_import_w), np.int64)
 
     def _compute_peaks(self, import_w: NDArray[Any], step_w: NDArray[Any]) -> Int64Array:

@@ -10,7 +10,7 @@ from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.state import State
 from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS
+from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS, Tariff
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, PRICE_SCALE, QWH_PER_WH, Int64Array
 
 
@@ -19,18 +19,13 @@ def create_grid_offer(
 ) -> GridOffer | None:
     """Return None unless the grid connection's latest tariff is an offer."""
     site = max(state.roster.topology.grid_sites, default=-1)
-    if (tariff := state.settlement.tariffs.get(site)) is None or not tariff.is_offer:
+    if (tariff := state.settlement.tariffs.get(site)) is None or not tariff.is_offer or tariff.is_price_range:
         return None
     terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
     prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
     import_prices, export_prices = prices_micros * PRICE_SCALE // MICROS_PER_CURRENCY
-    if tariff.is_price_range and (warm_start := state.warm_start) is not None:
-        # The last plan's prices show the site's marginal cost, in the direction of its row.
-        columns = (np.arange(HORIZON) + first_interval - warm_start.first_interval).clip(0) % HORIZON
-        last_prices = warm_start.prices[ELECTRICITY, columns].clip(export_prices, import_prices)
-        row_w = warm_start.reference_w[site, ELECTRICITY, columns]
-        import_prices = np.where(row_w < 0, last_prices, import_prices)
-        export_prices = np.where(row_w > 0, last_prices, export_prices)
+    export_prices = np.minimum(export_prices, import_prices)
+    step_prices, step_limits_w = _sort_steps(tariff, terms, first_interval, import_prices, export_prices)
     limits_w = margins.limits_w[GRID_LIMIT, ELECTRICITY] - margins.grid_margins_w
     limits_w = limits_w.clip(0, bids.limits.allowed_w[site, ELECTRICITY, ::-1, None])
     limits_w[:, 1:] *= not bids.is_single_interval
@@ -38,7 +33,8 @@ def create_grid_offer(
     return GridOffer(
         site,
         import_prices,
-        np.minimum(export_prices, import_prices),
+        step_prices,
+        step_limits_w,
         max_import_w=limits_w[DRAW],
         max_export_w=limits_w[SUPPLY],
         peak_price=terms[0].peak_price_micros_per_kw * QWH_PER_WH * PRICE_SCALE // MICROS_PER_CURRENCY,
@@ -46,6 +42,33 @@ def create_grid_offer(
         paid_peak_w=_compute_paid_peaks(state, site, first_interval, terms),
         month_start_intervals=np.array([item.month_start_interval for item in terms], np.int64),
     )
+
+
+def _sort_steps(
+    tariff: Tariff,
+    terms: list[GridTerms],
+    first_interval: int,
+    import_prices: Int64Array,
+    export_prices: Int64Array,
+) -> tuple[Int64Array, Int64Array]:
+    """Return `GridOffer.step_prices` and `GridOffer.step_limits_w`."""
+    columns = (np.arange(HORIZON) + first_interval - tariff.first_interval) % HORIZON
+
+    def expand_runs(runs: tuple[tuple[int, int], ...]) -> Int64Array:
+        lengths, values = np.array(runs, np.int64).T
+        return np.resize(values.repeat(lengths), HORIZON)[columns]
+
+    # While the grids carry nothing, the site's meter shows the flow of its other devices.
+    lowest_w = np.array([item.own_supply_w - item.own_draw_w for item in terms], np.int64)
+    prices, widths_w = [export_prices], [np.zeros(HORIZON, np.int64)]
+    for step in tariff.offer_steps:
+        step_prices = expand_runs(step.prices_micros_per_kwh) * PRICE_SCALE // MICROS_PER_CURRENCY
+        prices.append(step_prices.clip(export_prices, import_prices))
+        widths_w.append(expand_runs(step.limits_w))
+        lowest_w -= widths_w[-1] * step.is_export
+    order = np.argsort(prices, 0, kind="stable")
+    sorted_prices, sorted_w = (np.take_along_axis(np.array(rows), order, 0) for rows in (prices, widths_w))
+    return sorted_prices, lowest_w + sorted_w.cumsum(0)
 
 
 def _compute_paid_peaks(state: State, site: int, first_interval: int, terms: list[GridTerms]) -> Int64Array:

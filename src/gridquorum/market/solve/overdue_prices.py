@@ -38,8 +38,8 @@ def _compute_price_limits(solve: Solve, offer: GridOffer, tolerance_w: int) -> t
     import_w = -answers.power_w[offer.site, ELECTRICITY]
     candidates = solve.first_prices[ELECTRICITY], -answers.gradient[offer.site, ELECTRICITY]
     lower_w, upper_w = import_w - tolerance_w, import_w + tolerance_w
-    min_prices = np.min((*candidates, np.where(lower_w > 0, offer.import_prices, offer.export_prices)), 0)
-    max_prices = np.max((*candidates, np.where(upper_w > 0, offer.import_prices, offer.export_prices)), 0)
+    min_prices = np.min((*candidates, offer.get_marginal_costs(lower_w)), 0)
+    max_prices = np.max((*candidates, offer.get_marginal_costs(upper_w)), 0)
     has_room = (upper_w < offer.max_import_w) & ((upper_w < offer.paid_peak_w) | (offer.peak_price == 0))
     return (
         np.where(lower_w > -offer.max_export_w, min_prices, -max_price),
