@@ -288,4 +288,5 @@ def test_ledger_resumes_from_a_backup_that_predates_replacements(tmp_path):
         holder.stop()
         fingerprint = format_fingerprint(read_genesis_file(root / "genesis.json").fingerprint)
         trust = ("--genesis", root / "genesis.json", "--fingerprint", fingerprint)
-        assert "OK: whole and right" in run_command("audit", data_directory, *trust, "--jobs", 1)
+        output = run_command("audit", data_directory, *trust, "--jobs", 1)
+        assert "is a recovery" in output and "OK: whole and right" in output

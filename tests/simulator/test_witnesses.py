@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from random import Random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from tests.simulator.district import get_key
 from tests.simulator.handover import Replacement
 from tests.simulator.losses import accept_loss, list_causes, lose_disks
 from tests.simulator.scripting import FOREVER_MS, drop_messages, heal_network, run_to_height
+from tests.simulator.sites import Site
 from tests.simulator.witnesses import RESUME_TIMEOUT_MS, run_witness_seed
 
 
@@ -212,6 +214,18 @@ def test_answer_to_an_earlier_boot_is_refused(create_cluster):
 @pytest.mark.parametrize(("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104)), (7, 0)])
 def test_seed_passes(validator_count, seed):
     assert run_witness_seed(seed, validator_count).coverage["bare_quorum_starts"] == 1
+
+
+def test_seeds_catch_witnesses_that_show_no_proof():
+    def answer_request(_, request):
+        return WitnessAnswer(request.nonce, request.epoch, None)
+
+    with (
+        mock.patch.object(Site, "answer_witness_request", answer_request),
+        pytest.raises(CheckError, match=r"votes it has lost|two blocks|fork"),
+    ):
+        for seed in range(20):
+            run_witness_seed(seed, 4)
 
 
 def test_rollback_to_just_before_the_first_vote_of_an_epoch_is_shown(create_cluster):

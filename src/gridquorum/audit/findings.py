@@ -6,6 +6,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from gridquorum.audit.attribution import GainFits
+from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.outcome import DocumentKind, Flag, Outcome, SolveEnd
 
@@ -43,12 +44,15 @@ class Findings:
     # Each with its height.
     solve_ends: list[tuple[int, SolveEnd]] = field(default_factory=list)
     flags: list[tuple[int, Flag]] = field(default_factory=list)
+    recovery_heights: list[int] = field(default_factory=list)
     gain_fits: GainFits = field(default_factory=GainFits)
     # What was checked: "signatures", "certificates", "schedules" and "billed intervals".
     counts: Counter[str] = field(default_factory=Counter)
 
     def record_outcome(self, height: int, outcome: Outcome) -> None:
         self.flags += [(height, flag) for flag in outcome.flags]
+        if isinstance(outcome.handover, Recovery):
+            self.recovery_heights.append(height)
         if outcome.solve_end is not None:
             self.solve_ends.append((height, outcome.solve_end))
         self.counts["schedules"] += outcome.document_kinds.count(DocumentKind.SCHEDULE)
@@ -59,6 +63,7 @@ class Findings:
         self.unsigned_bids += other.unsigned_bids
         self.solve_ends += other.solve_ends
         self.flags += other.flags
+        self.recovery_heights += other.recovery_heights
         self.gain_fits.merge(other.gain_fits)
         self.counts.update(other.counts)
 

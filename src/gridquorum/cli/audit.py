@@ -114,6 +114,8 @@ def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
     context, findings = result.tip.context, result.findings
     counts = {**findings.counts, "flags": len(findings.flags)}
     typer.echo("Checked " + ", ".join(f"{count:,} {name}" for name, count in counts.items()))
+    for height in sorted(findings.recovery_heights):
+        typer.echo(f"Height {height} is a recovery, which has discarded any block finalized from there on")
     for version, heights in result.unexecuted_heights.items():
         typer.echo(
             f"Heights {heights[0]} to {heights[-1]}: signatures, proofs and stored amounts hold. Executing "
