@@ -10,6 +10,6 @@
 request.
 
 **Cost:** One more `Tariff` entry per forecast that changes the terms. Without allowance, a limit of the next interval is
-kept by a correction in that interval, not by a plan ahead of it.
+kept by a correction in that interval, not by a plan ahead of it. [Deferred requests](solve-requests.md) later ended that.
 
 **Test:** `tests/deployment/test_live_changes.py`, `test_grid_declares_a_new_limit_without_a_solve`.

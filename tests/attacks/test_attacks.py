@@ -110,10 +110,10 @@ def test_adaptive_attacker_passes_the_check_and_changes_its_row(scenario):
     assert np.abs(np.subtract(*rows_w)).max() > 100_000
 
 
-def test_request_flood_gets_six_solves(scenario):
-    honest, district = (play(scenario, mode, interval_count=3) for mode in (None, "request_flood"))
-    assert len(district.solves) == len(honest.solves) + 6
-    assert district.rejection_counts[CENTRE, Reason.RATE_LIMITED] == 3
+def test_request_flood_gets_six_solves_at_once_and_then_one_in_45_s(scenario):
+    honest, district = (play(scenario, mode, interval_count=1) for mode in (None, "request_flood"))
+    assert 6 < len(district.solves) - len(honest.solves) <= 6 + 900 // 45
+    assert not district.rejection_counts
 
 
 def test_honest_site_that_misses_promises_obeys_its_cap(scenario):

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from gridquorum import market
 from gridquorum.health.ledger import diagnose_ledger
 from gridquorum.market.topology.feeder_limits import compute_limits
-from gridquorum.market.topology.restrictions import MAX_BURST_COUNT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.entries import sign_entry
@@ -199,8 +198,16 @@ def test_only_the_owner_restricts_a_feeder_and_only_within_the_approved_limits()
     limits_w = compute_limits(state.roster.topology, state.restrictions, START_INTERVAL + 2 * HORIZON - 1)
     assert limits_w[NORTH][1, ELECTRICITY, :4].tolist() == [1_000_000, 600_000, 600_000, 1_000_000]
 
-    entries = [sign_restriction(district, 5 + index, 1000) for index in range(MAX_BURST_COUNT)]
-    assert commit_entries(district, *entries) == [Reason.RATE_LIMITED] * 2
+
+def test_every_restriction_applies_and_is_planned_within_seconds():
+    district = run_district(create_scenario(1000), 0)
+    for index in range(20):
+        limit_kw = 790 - 10 * index
+        assert commit_entries(district, sign_restriction(district, 1 + index, limit_kw)) == []
+        district.run_until(district.minute + 0.05)
+        plan = district.state.schedule.plan
+        flow_w = plan.power_w[[HOSPITAL, STORE], ELECTRICITY, START_INTERVAL + 2 - plan.first_interval].sum()
+        assert flow_w == pytest.approx(1000 * limit_kw, abs=5000)
 
 
 def test_impossible_restriction_fails_the_solve_and_names_its_feeder():

@@ -2,13 +2,14 @@
 
 import pytest
 
-from gridquorum.market.membership import declarations as standing
-from gridquorum.protocol.outcome import Reason, Trigger
+from gridquorum.protocol.outcome import Trigger
 from gridquorum.simulation.simulated_core import SimulatedCore
+from gridquorum.site import agent_core
 from tests.promises.recorded_district import RecordedDistrict
 from tests.scenario import builders
 
-ATTACKER, MAX_REQUEST_COUNT = 2, 6
+# The agent's spacing doubles from 5 s to an interval in 8 requests, and the attack lasts 7 intervals.
+ATTACKER, MAX_REQUEST_COUNT = 2, 8 + 7
 
 
 def run_attack(directory, monkeypatch, mode):
@@ -31,12 +32,11 @@ def count_requested_solves(district):
 def test_requests_of_a_held_attacker_are_limited_and_fail_no_solve(tmp_path, monkeypatch, mode):
     district = run_attack(tmp_path, monkeypatch, mode)
     assert count_requested_solves(district) <= MAX_REQUEST_COUNT
-    assert district.rejection_counts[ATTACKER, Reason.RATE_LIMITED] > 0
     assert [end for end in district.solve_ends if end.failure] == []
     assert {flag.site for flag in district.flags} == {ATTACKER}
     assert district.judge_accounts().violations == {}
 
 
-def test_held_attacker_exceeds_that_count_without_the_limit(tmp_path, monkeypatch):
-    monkeypatch.setattr(standing, "MAX_REQUEST_BURST_COUNT", 1000)
+def test_held_attacker_exceeds_that_count_without_the_spacing(tmp_path, monkeypatch):
+    monkeypatch.setattr(agent_core, "MIN_HELD_REQUEST_SPACING_MS", 0)
     assert count_requested_solves(run_attack(tmp_path, monkeypatch, "out_of_bounds")) > MAX_REQUEST_COUNT

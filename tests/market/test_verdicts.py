@@ -7,7 +7,6 @@ import pytest
 from gridquorum.client.outbox import MAX_FLIGHT_SIZE
 from gridquorum.market.balancing.limits import list_current_limits
 from gridquorum.market.credit.cases import open_case
-from gridquorum.market.membership.declarations import MAX_REQUEST_BURST_COUNT, REQUEST_PERIOD_MS
 from gridquorum.market.membership.verdicts import MAX_OUTSIDER_HISTORY_COUNT, OWNER_VERDICT_COUNT
 from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
@@ -24,7 +23,7 @@ from gridquorum.protocol.payloads import (
     SolveRequest,
 )
 from gridquorum.protocol.payments import Payment, PaymentBatch, Tariff
-from gridquorum.protocol.units import DAY_MS, HOUR_MS
+from gridquorum.protocol.units import DAY_MS
 from tests.client.fake_ledger import fill_vector
 from tests.market.district import LIMIT_W, create_key
 from tests.market.records import replace_nested
@@ -71,7 +70,10 @@ def sign_random_entry(district, generator, sequence):
     change = choose([SiteJoin(create_site_card(3)), SiteExit(3)])
     payload, signer = choose(
         [
-            (PaymentBatch(sequence, choose([1, 2, 3]), (Payment(1, 5),)), owner),
+            (
+                PaymentBatch(sequence, choose([1, 2, 3]), (Payment(1, 5 if sequence % 2 else -(10**9)),)),
+                owner,
+            ),
             (Ruling(sequence, choose([1, 2]), Verdict.DISMISSED), owner),
             (Dispute(choose([1, 2]), "no", sequence), ("owner", 1)),
             (MeterService(sequence, 2, choose([0, 1]), create_meter_card(2), 0), owner),
@@ -231,16 +233,6 @@ def test_outcome_names_only_the_payment_records_that_took_effect(district):
     assert district.commit(entries[:1]).applied_payment_records == ()
     records = district.commit(entries[1:]).applied_payment_records
     assert set(records) == {(entries[0].public_key, 1, 7), (entries[2].public_key, 1, 9)}
-
-
-def test_site_that_asks_hourly_gets_a_solve_per_period(district):
-    burst = [district.sign(SolveRequest(1, index), 1) for index in range(MAX_REQUEST_BURST_COUNT)]
-    assert district.list_reasons(burst) == []
-    outcomes = [
-        district.commit([district.sign(SolveRequest(1, 10 + hour), 1)], elapsed_ms=HOUR_MS)
-        for hour in range(6)
-    ]
-    assert sum(not outcome.rejections for outcome in outcomes) == 6 * HOUR_MS // REQUEST_PERIOD_MS
 
 
 def test_bill_of_a_site_without_a_reading_has_a_salt_that_others_cannot_compute():

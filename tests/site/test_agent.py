@@ -14,7 +14,7 @@ from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.encoding import decode, decode_vector32, encode
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import Reason, Request, ScheduleRow
+from gridquorum.protocol.outcome import Reason, Request, ScheduleRow, SiteCorrection
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
@@ -318,17 +318,31 @@ def test_site_without_a_row_asks_for_a_solve_once_the_schedule_binds(ledger):
     assert [entry is not None for entry in requests] == [False, True]
 
 
-def test_held_site_asks_for_one_solve_per_schedule_and_for_three_per_interval(ledger, monkeypatch):
-    core, requests = create_core(ledger), []
-    for index in range(10):
-        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _, index=index: 10_000 * index)
-        if index % 2 == 0:
-            ledger.open_round()
+def test_held_site_asks_once_per_schedule_with_a_spacing_that_doubles_until_it_is_heard(ledger, monkeypatch):
+    core, times_s = create_core(ledger), []
+    for time_s in range(0, 200, 5):
+        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _, time_s=time_s: 1000 * time_s)
+        if time_s % 10 == 0:
+            request = open_round(ledger)
+            ledger.pending += core.answer_request(*request) if time_s == 170 else []
             header, row = publish_row(ledger)
             core.adopt_row(header, row)
         context = structs.replace(header.context, time_ms=FIRST_INTERVAL * INTERVAL_MS)
-        requests.append(core.request_solve(SimpleNamespace(outcome=header.outcome, context=context)))
-    assert [index for index, entry in enumerate(requests) if entry] == [0, 2, 4]
+        if core.request_solve(SimpleNamespace(outcome=header.outcome, context=context)):
+            times_s.append(time_s)
+    assert times_s == [0, 10, 20, 40, 80, 160, 180, 190]
+
+
+def test_change_is_still_announced_after_a_correction_has_used_it(ledger):
+    """The site was cut off at the change, and a correction may plan only one interval."""
+    core = create_core(ledger)
+    ledger.pending += core.answer_request(*open_round(ledger))
+    core.adopt_row(*publish_row(ledger))
+    core.controller.set_forecast(core.planner.forecast, is_material=True)
+    header, request = open_round(ledger)
+    correction = SiteCorrection(FIRST_INTERVAL * INTERVAL_MS + 60_000, (0, 0), is_single_interval=True)
+    assert core.answer_request(header, structs.replace(request, correction=correction))
+    assert isinstance(core.request_solve(header).payload, SolveRequest)
 
 
 @run_in_loop

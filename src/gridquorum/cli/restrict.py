@@ -15,7 +15,6 @@ _CAUSE_BY_REASON: Final = {
     "WRONG_KEY": "--key is not the owner key of this feeder",
     "REPLAY": "the feeder has a later restriction; check whether another process signs with this key",
     "OUT_OF_BOUNDS": "the limits are below the feeder's firm limits, or --until is too far ahead",
-    "RATE_LIMITED": "the feeder has had too many restrictions; repeat the command in a minute",
 }
 
 

@@ -24,6 +24,7 @@ from gridquorum.market.reconciliation.gap_checks import GapChecks, create_gap_ch
 from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.settlement import Settlement, create_settlement, update_collateral
+from gridquorum.market.solve.deferred_requests import DeferredRequests
 from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.market.solve.solve import Solve
@@ -91,6 +92,7 @@ class State(Record, frozen=True):
     # By first interval: the total of the last plan, and of the current interval's. Corrections add none.
     range_extensions_w: dict[int, Annotated[Int64Array, BY_SITE]] = msgspec.field(default_factory=dict)
     round_views: RoundViews = RoundViews()
+    deferred_requests: DeferredRequests = DeferredRequests()
 
     @property
     def balancing_input(self) -> BalancingInput:

@@ -45,9 +45,9 @@ FALLBACK_REVIEW_INTERVAL_COUNT: Final = 4
 FALLBACK_CHANGE_PER_WIDTH: Final = 0.02
 # A grid connection's has to balance all other sites, so it follows each row that changes any value by this.
 GRID_FALLBACK_CHANGE_W: Final = 500
-# A site that the schedule holds asks for a solve, but rarely, since it may be excluded for a cause.
-MAX_HELD_REQUEST_COUNT_PER_INTERVAL: Final = 3
-HELD_REQUEST_SPACING_MS: Final = 5000
+# A site that the schedule holds asks for a solve. The spacing doubles while it stays held, up to an interval,
+# since it may be excluded for a cause.
+MIN_HELD_REQUEST_SPACING_MS: Final = 5000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -101,7 +101,8 @@ class AgentCore:
         self._correction_plan: LocalPlan | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = self._is_outage_announced = False
-        self._held_request_times_ms: list[int] = []
+        # The time of the latest request since the site was last heard, and its spacing from the next.
+        self._held_request_ms = self._held_request_spacing_ms = 0
         # The missed solve, or else the schedule in force, at the latest of those requests.
         self._held_request_solve: int | None = None
 
@@ -170,13 +171,15 @@ class AgentCore:
             first_round = solve.round if history is None else history.first_round
             self._history = history = SolveHistory(solve.solve, problem, first_round, request.terms_round)
             self._tariff_solve = 0  # The new inputs may have another tariff.
-            self.controller.freeze_inputs()
+            if problem.remainder is None:
+                # A correction may fail, or plan only one interval, so it meets no need for a solve.
+                self.controller.freeze_inputs()
+                self._is_change_announced = self._is_outage_announced = False
             if problem.remainder is not None and not problem.has_grid:
                 uncontrolled_w = tuple(round(W_PER_KW * item) for item in problem.uncontrolled_kw.tolist())
                 self.controller.record_correction_bid(
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
-            self._is_change_announced = self._is_outage_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != solve.request_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
@@ -390,6 +393,7 @@ class AgentCore:
         # With a new state directory, the row came from other inputs, or from a thief of the old key.
         has_own_row = self.row is not None and not self.row.is_held and self.store.read_solve() is not None
         if has_own_row and missed_solve is None:
+            self._held_request_spacing_ms = 0
             return False
         outcome, genesis = header.outcome, self.genesis
         solve = -1 if outcome.schedule is None else outcome.schedule.solve
@@ -398,18 +402,16 @@ class AgentCore:
         is_row_coming = not is_binding or (self.row is not None and solve != self._schedule_solve)
         first_solve_ms = (genesis.first_interval - 1) * INTERVAL_MS + genesis.parameters.roll_delay_ms
         is_solve_coming = outcome.open_solve is not None or header.context.time_ms < first_solve_ms
-        # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
+        # The ledger keeps a request until a solve starts, so it needs no repetition.
         solve = solve if missed_solve is None else missed_solve
         if is_solve_coming or is_row_coming or solve == self._held_request_solve:
             return False
         time_ms = self.clock.get_time_ms()
-        times_ms = [
-            item for item in self._held_request_times_ms if item // INTERVAL_MS == time_ms // INTERVAL_MS
-        ]
-        is_too_soon = any(abs(time_ms - item) < HELD_REQUEST_SPACING_MS for item in times_ms)
-        if is_too_soon or len(times_ms) >= MAX_HELD_REQUEST_COUNT_PER_INTERVAL:
+        if abs(time_ms - self._held_request_ms) < self._held_request_spacing_ms:
             return False
-        self._held_request_times_ms, self._held_request_solve = [*times_ms, time_ms], solve
+        spacing_ms = max(2 * self._held_request_spacing_ms, MIN_HELD_REQUEST_SPACING_MS)
+        self._held_request_spacing_ms = min(spacing_ms, INTERVAL_MS)
+        self._held_request_ms, self._held_request_solve = time_ms, solve
         return True
 
     def _create_problem(self, solve: OpenSolve, request: Request, header: Header) -> LocalProblem:

@@ -4,6 +4,7 @@ from typing import Final
 
 from msgspec import structs
 
+from gridquorum.market.core.allowance import Allowance
 from gridquorum.protocol.encoding import Record, decode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Bounds, SiteCard
@@ -12,11 +13,12 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
 
 Declaration = Fallback | BoundsChange | SolveRequest
-# A site may ask for this many solves at once, and then for one per period.
-MAX_REQUEST_BURST_COUNT: Final = 6
-REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
-# Only urgent requests have these in addition, so that routine ones never keep an outage from being planned.
-RESERVED_REQUEST_COUNT: Final = 2
+# Requests within these allowances open a solve at once. Any other is deferred.
+CHANGE_ALLOWANCE: Final = Allowance(6, 2 * 60 * 60 * 1000)
+# The same bucket with a reserve, so that routine requests never delay the plan for an outage.
+URGENT_ALLOWANCE: Final = CHANGE_ALLOWANCE._replace(burst_count=8)
+# For a site that has missed the last solve. A site can miss each solve on purpose, so this has a limit too.
+RETURN_ALLOWANCE: Final = Allowance(12, 5 * 60 * 1000)
 
 
 class SiteDeclarations(Record, frozen=True):
@@ -26,6 +28,13 @@ class SiteDeclarations(Record, frozen=True):
     request_debt_end_ms: int = 0
     # For its requests; from the last entry, whose signature only validators and the site can read.
     salt: bytes = b""
+    # Like `request_debt_end_ms`, for its requests after a missed solve.
+    return_debt_end_ms: int = 0
+    # The time of its latest request for a solve.
+    request_time_ms: int | None = None
+
+    def has_recent_request(self, time_ms: int, max_age_ms: int) -> bool:
+        return self.request_time_ms is not None and time_ms < self.request_time_ms + max_age_ms
 
 
 def apply_declaration(
@@ -41,13 +50,16 @@ def apply_declaration(
     return standing, None
 
 
-def limit_request_rate(
-    standing: SiteDeclarations, time_ms: int, is_urgent: bool
-) -> tuple[SiteDeclarations, Reason | None]:
-    end_ms = max(standing.request_debt_end_ms, time_ms) + REQUEST_PERIOD_MS
-    if end_ms > time_ms + (MAX_REQUEST_BURST_COUNT + is_urgent * RESERVED_REQUEST_COUNT) * REQUEST_PERIOD_MS:
-        return standing, Reason.RATE_LIMITED
-    return structs.replace(standing, request_debt_end_ms=end_ms), None
+def charge_request(
+    standing: SiteDeclarations, time_ms: int, is_urgent: bool, has_missed_solve: bool
+) -> tuple[SiteDeclarations, bool]:
+    """Also return whether the request is within its allowance."""
+    if has_missed_solve and not is_urgent:
+        end_ms, is_permitted = RETURN_ALLOWANCE.try_spend(standing.return_debt_end_ms, time_ms)
+        return structs.replace(standing, return_debt_end_ms=end_ms), is_permitted
+    allowance = URGENT_ALLOWANCE if is_urgent else CHANGE_ALLOWANCE
+    end_ms, is_permitted = allowance.try_spend(standing.request_debt_end_ms, time_ms)
+    return structs.replace(standing, request_debt_end_ms=end_ms), is_permitted
 
 
 def _is_within_bounds(card: SiteCard, declaration: Declaration) -> bool:

@@ -125,6 +125,6 @@ def find_unannounced_departures(
     is_current = bids.answered_rounds == solve.round - 1
     for site in np.flatnonzero((has_withdrawn | (has_risen & is_short.any(-1))).any(1) & is_current).tolist():
         bid = bids.entries.get_entry(site).payload
-        has_requested = standings[site].request_debt_end_ms + DAY_MS > solve.time_ms
+        has_requested = standings[site].has_recent_request(solve.time_ms, DAY_MS)
         is_departing[site] = isinstance(bid, Bid) and not (bid.has_notice or has_requested)
     return is_departing

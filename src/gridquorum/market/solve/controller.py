@@ -64,7 +64,13 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
     if is_repeat:
         task = _resume_task(state, block, task)
-    state = replace(state, rolled_interval=task.first_interval, is_solve_requested=False, is_repeat_due=False)
+    state = replace(
+        state,
+        rolled_interval=task.first_interval,
+        is_solve_requested=False,
+        is_repeat_due=False,
+        deferred_requests=state.deferred_requests.record_solve_start(),
+    )
     # The grace period would end before the slow sites' first bids.
     return _open_solve(state, block, task, state.slow_sites)
 
@@ -131,6 +137,9 @@ def _end_solve(
     is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
     if state.solve is None and (is_complete or (failure and state.missed_solve is None)):
         state = replace(state, missed_solve=describe_missed_solve(solve, is_failed=failure is not None))
+    if state.solve is None and solve.correction is None:
+        requests = state.deferred_requests.record_solve_end(solve.task.budget.start_ms, block.time_ms)
+        state = replace(state, deferred_requests=requests)
     findings.solve_end = SolveEnd(
         solve.number,
         solve.task.trigger,

@@ -8,7 +8,7 @@ import numpy as np
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import SUPPLY, clip_to_range
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
-from gridquorum.market.membership.declarations import SiteDeclarations
+from gridquorum.market.membership.declarations import CHANGE_ALLOWANCE, SiteDeclarations
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, RETURN_TIMEOUT_MS
 from gridquorum.market.solve.solve import Solve
@@ -76,7 +76,9 @@ def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()
     was_present = tracker.was_present | (tracker.heard_rounds > 0)
     # A slow supplier stops being expected like a dead one, but it requests a solve whenever it is held.
     if standings and solve.failure_cause == FailureCause.INFEASIBLE:
-        was_present |= np.array([item.request_debt_end_ms > solve.time_ms for item in standings])
+        was_present |= np.array(
+            [item.has_recent_request(solve.time_ms, CHANGE_ALLOWANCE.period_ms) for item in standings]
+        )
     return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
 
 

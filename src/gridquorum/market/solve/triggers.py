@@ -33,8 +33,8 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     boundary_ms = state.rolled_interval * INTERVAL_MS
     due_ms, trigger = state.balancing.drift.trigger.due_ms, Trigger.DRIFT
     due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
-    request_ms = time_ms if state.is_solve_requested else max(state.repeat.start_ms, time_ms)
-    if (state.is_solve_requested or state.is_repeat_due) and (due_ms is None or due_ms > request_ms):
+    request_ms = _get_request_time_ms(state, time_ms, boundary_ms)
+    if request_ms is not None and (due_ms is None or due_ms > request_ms):
         due_ms, trigger = request_ms, Trigger.REQUEST
     delay_ms = state.roster.parameters.roll_delay_ms
     if due_ms is not None and state.solve_count:
@@ -43,6 +43,16 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
         # After the boundary the roll serves the same purpose, so it may be only seconds away.
         delay_ms = min(delay_ms, max(start_ms - boundary_ms, FIRST_POWER_TIMEOUT_MS))
     return _get_roll_time_ms(state, boundary_ms, delay_ms), Trigger.ROLL
+
+
+def _get_request_time_ms(state: State, time_ms: int, boundary_ms: int) -> int | None:
+    """Return when the first request or repeat is due, but not before `time_ms`."""
+    times_ms = (
+        time_ms if state.is_solve_requested else None,
+        state.repeat.start_ms if state.is_repeat_due else None,
+        state.deferred_requests.get_due_ms(boundary_ms),
+    )
+    return min((max(item, time_ms) for item in times_ms if item is not None), default=None)
 
 
 def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:

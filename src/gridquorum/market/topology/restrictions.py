@@ -7,16 +7,15 @@ from typing import Final
 
 from msgspec import field
 
+from gridquorum.market.core.allowance import Allowance
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_RESTRICTION_LEAD_COUNT, FeederRestriction
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
 
-# Each entry can open a solve. An owner may send this many for a market at once, and then one per period.
-MAX_BURST_COUNT: Final = 8
-RATE_PERIOD_MS: Final = 60_000
+# By feeder and market. Every restriction applies, but the solve for one beyond this is deferred.
+RESTRICTION_ALLOWANCE: Final = Allowance(8, 60_000)
 
 
 class Restriction(Record, frozen=True):
@@ -36,19 +35,18 @@ def is_signed_by_owner(members: Members, signer: PublicKey, payload: FeederRestr
 
 def apply_restriction(
     members: Members, restrictions: Restrictions, payload: FeederRestriction, time_ms: int
-) -> tuple[Restrictions, Reason | None]:
+) -> tuple[Restrictions, bool] | None:
+    """Also return whether it is within the allowance. Return None if `payload` is not permitted."""
     last, interval = restrictions[payload.market].get(payload.feeder, Restriction()), time_ms // INTERVAL_MS
-    debt_end_ms = max(last.rate_debt_end_ms, time_ms) + RATE_PERIOD_MS
     if not _is_permitted(members, payload, interval):
-        return restrictions, Reason.OUT_OF_BOUNDS
-    if debt_end_ms > time_ms + MAX_BURST_COUNT * RATE_PERIOD_MS:
-        return restrictions, Reason.RATE_LIMITED
+        return None
+    debt_end_ms, is_within_allowance = RESTRICTION_ALLOWANCE.try_spend(last.rate_debt_end_ms, time_ms)
     merged = last.bounds_by_interval | dict(enumerate(payload.list_bounds(), payload.first_interval))
     restriction = Restriction(debt_end_ms, {key: bounds for key, bounds in merged.items() if key >= interval})
     return tuple(
         restrictions[market] | ({payload.feeder: restriction} if market == payload.market else {})
         for market in range(MARKET_COUNT)
-    ), None
+    ), is_within_allowance
 
 
 def _is_permitted(members: Members, payload: FeederRestriction, interval: int) -> bool:

@@ -5,8 +5,14 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from gridquorum.market.core.block import Findings, IndexedEntry
-from gridquorum.market.membership.declarations import Declaration, apply_declaration, limit_request_rate
+from gridquorum.market.membership.declarations import (
+    Declaration,
+    SiteDeclarations,
+    apply_declaration,
+    charge_request,
+)
 from gridquorum.market.membership.membership import apply_notice, find_notice_error
+from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.revisions import record_limit_change, record_withdrawal
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_limits import compute_feeder_limits
@@ -33,12 +39,7 @@ def apply_declarations(
             if reason == Reason.OUT_OF_BOUNDS:
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
-                standings[site], reason = limit_request_rate(standings[site], time_ms, payload.is_urgent)
-                state = _expect_site(state, site)
-                if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:
-                    state = record_withdrawal(state, site, time_ms)
-                elif reason is None:
-                    state = structs.replace(state, is_solve_requested=True)
+                state, standings[site] = _request_solve(state, standings[site], payload, time_ms)
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
@@ -58,6 +59,37 @@ def is_declaration_pending(state: State, entry: Entry) -> bool:
         not isinstance(payload, Rejoin | VoteEvidence)
         or find_notice_error(state.roster, state.membership, payload) is None
     )
+
+
+def _request_solve(
+    state: State, standing: SiteDeclarations, request: SolveRequest, time_ms: int
+) -> tuple[State, SiteDeclarations]:
+    """A request costs nothing if a solve is due anyway."""
+    site, standing = request.site, structs.replace(standing, request_time_ms=time_ms)
+    state = _expect_site(state, site)
+    is_withdrawal = state.solve is not None and state.solve.number == request.withdrawn_solve
+    if state.is_solve_requested and not is_withdrawal:
+        return state, standing
+    standing, is_permitted = charge_request(
+        standing, time_ms, request.is_urgent, _has_missed_solve(state, site)
+    )
+    if not is_permitted:
+        is_grid = site in state.roster.topology.grid_sites
+        return _defer_request(state, Priority.LIMIT if is_grid else Priority.ROUTINE), standing
+    if is_withdrawal:
+        return record_withdrawal(state, site, time_ms), standing
+    return structs.replace(state, is_solve_requested=True), standing
+
+
+def _has_missed_solve(state: State, site: int) -> bool:
+    """A site that has joined since the last schedule has no row in it."""
+    rounds = () if state.schedule is None else state.schedule.plan.rounds
+    is_held = site >= len(rounds) or not rounds[site]
+    return is_held or (state.missed_solve is not None and site in state.missed_solve.sites)
+
+
+def _defer_request(state: State, priority: Priority) -> State:
+    return structs.replace(state, deferred_requests=state.deferred_requests.add_request(priority))
 
 
 def _expect_site(state: State, site: int) -> State:
@@ -87,10 +119,16 @@ def _find_key_error(state: State, entry: Entry) -> Reason | None:
 def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> tuple[State, Reason | None]:
     """Ask for a solve if a limit of the latest plan changes."""
     members = state.roster.members
-    restrictions, reason = apply_restriction(members, state.restrictions, payload, time_ms)
+    if (result := apply_restriction(members, state.restrictions, payload, time_ms)) is None:
+        return state, Reason.OUT_OF_BOUNDS
+    restrictions, is_permitted = result
     old_w, new_w = (
         compute_feeder_limits(members, item, payload.feeder, state.rolled_interval)
         for item in (state.restrictions, restrictions)
     )
     state = structs.replace(state, restrictions=restrictions)
-    return record_limit_change(state, time_ms) if (old_w != new_w).any() else state, reason
+    if (old_w == new_w).all():
+        return state, None
+    return record_limit_change(state, time_ms) if is_permitted else _defer_request(
+        state, Priority.LIMIT
+    ), None

@@ -4,6 +4,7 @@ from gridquorum.market.core.schedule import Correction, Plan, Schedule
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import Fields, copy_record
+from gridquorum.market.solve.deferred_requests import DeferredRequests
 from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.round_views import RoundViews
 from gridquorum.protocol.outcome import ScheduleReference
@@ -22,5 +23,6 @@ def migrate_state_fields(old: layout_3.State) -> Fields:
         "schedule": old.schedule and _migrate_schedule(old.schedule),
         "repeat": copy_record(old.repeat, Repeat, start_ms=0),
         "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
+        "deferred_requests": DeferredRequests(),
         "round_views": RoundViews(),
     }
