@@ -43,6 +43,7 @@ from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.offloader import Offloader
+from gridquorum.validator.signatures.prechecker import Prechecker
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
@@ -132,6 +133,7 @@ class Node:
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
+        self._prechecker = Prechecker(signatures, self.stage_times, clock, outbox)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
         self.catch_up = CatchUp(nonce, simplex, chain, store, peers, pacemaker, limits, outbox, self._commit)
         self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
@@ -254,6 +256,8 @@ class Node:
             if self.chain.height > height or not (self._outbox.has_effects or self.voter.is_undecided):
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
+        if not (self.executor.is_busy or self.vote_log.is_syncing or self.voter.has_proposal):
+            self._prechecker.start_job(self.dissemination.collection)
         if not queue or self.executor.is_busy or self.vote_log.is_syncing:
             return timer.wake_ms
         # No job leads to the own vote, which may depend on the others'.

@@ -21,6 +21,7 @@ class Stage(StrEnum):
 
 class Work(Enum):
     FETCH = auto()
+    PRECHECK = auto()
     EXECUTION = auto()
     SYNC = auto()
 
@@ -36,8 +37,8 @@ class StageTimes:
 
     @property
     def work_ms(self) -> float:
-        """One fetch, one execution and two syncs; a sum would count every failed view as well."""
-        return self._work_ms[Work.FETCH] + self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
+        """The prechecks, one fetch, one execution and two syncs; not those of every failed view."""
+        return sum(self._work_ms.values()) + self._work_ms[Work.SYNC]
 
     def mark(self, stage: Stage) -> None:
         """Ignore a late batch, and a collection that has been marked."""
@@ -47,6 +48,9 @@ class StageTimes:
 
     def record_work(self, kind: Work, start_ms: float, share: float = 1.0) -> None:
         self._work_ms[kind] = max(self._work_ms[kind], share * (self._clock.get_monotonic_ms() - start_ms))
+
+    def add_work(self, kind: Work, start_ms: float) -> None:
+        self._work_ms[kind] += self._clock.get_monotonic_ms() - start_ms
 
     def finish_block(self, closes_round: bool) -> float:
         """Add a round to the totals, and return an upper estimate of this validator's work on the block."""

@@ -5,7 +5,7 @@ just before it ends. They could still use all of it in every round. So the waits
 add up over a solve, and a long solve that exceeds their budget continues with that shorter window.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterable, Set
 from typing import Final, NamedTuple
 
@@ -77,6 +77,8 @@ class Collection:
         # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
         self._rules = (_WindowRule(0.25, 1.5, max_window_ms / 4), *_WINDOW_RULES)
         self._arrivals: list[_Arrival] = []
+        # The batches that have brought a site's first bid, with the number of those sites.
+        self.unchecked_batches: deque[tuple[PooledBatch, int]] = deque()
         # The last arguments and result of `find_missing`.
         self._selected_digests: set[Digest] = set()
         self._unselected_sites: set[int] | None = None
@@ -122,6 +124,7 @@ class Collection:
         now_ms = max(now_ms, self.opened_ms)
         self.missing_sites -= sites
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
+        self.unchecked_batches.append((pooled, len(sites)))
         for rule in self._rules:
             self._full_end_ms = self._apply_rule(rule, self._full_end_ms, now_ms)
         self._relay_end_ms = self._apply_rule(_RELAY_WINDOW_RULE, self._relay_end_ms, now_ms)

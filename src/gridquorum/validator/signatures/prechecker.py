@@ -1,0 +1,57 @@
+"""Checks the signatures of a round's bids while the round waits for the other batches.
+
+Executing the block then finds them in the cache. On a slow link that hides most of their time, and the leader
+knows that no follower can doubt these batches.
+"""
+
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from gridquorum.network.clock import Clock
+from gridquorum.validator.batches.collection import Collection
+from gridquorum.validator.batches.pool import PooledBatch
+from gridquorum.validator.effects import JobKind, Outbox
+from gridquorum.validator.signatures.cache import SignatureCache
+from gridquorum.validator.stages import StageTimes, Work
+
+# A site's bid, and a late one. Execution checks one bid per site, so a relay can waste at most as much again.
+MAX_CHECKS_PER_NEW_SITE: Final = 2
+# Input is read between two jobs. A job has at least one batch.
+JOB_ENTRY_SHARE: Final = 1 / 8
+
+
+class Prechecker:
+    def __init__(self, cache: SignatureCache, stage_times: StageTimes, clock: Clock, outbox: Outbox) -> None:
+        self._cache, self._stage_times, self._clock, self._outbox = cache, stage_times, clock, outbox
+        self.is_busy = False
+
+    def start_job(self, collection: Collection | None) -> None:
+        if self.is_busy or collection is None:
+            return
+        batches, check_count = [], 0
+        while collection.unchecked_batches and check_count <= JOB_ENTRY_SHARE * len(collection.awaited_sites):
+            pooled, new_site_count = collection.unchecked_batches.popleft()
+            table = pooled.batch.table
+            unchecked_count = self._cache.count_unchecked(table, np.arange(len(table)))
+            if unchecked_count <= MAX_CHECKS_PER_NEW_SITE * new_site_count:
+                batches.append(pooled)
+                check_count += unchecked_count
+        if batches:
+            self.is_busy = True
+            finish = partial(self._finish_job, batches, self._clock.get_monotonic_ms())
+            self._outbox.start_job(JobKind.SIGNATURES, partial(self._check_batches, batches), finish)
+
+    def _check_batches(self, batches: list[PooledBatch]) -> list[bool]:
+        results = []
+        for batch in (pooled.batch for pooled in batches):
+            is_valid = self._cache.check_signatures(batch.table, np.arange(len(batch.table)))
+            results.append(tuple(np.flatnonzero(~is_valid).tolist()) == batch.forged_indexes)
+        return results
+
+    def _finish_job(self, batches: list[PooledBatch], start_ms: float, results: list[bool]) -> None:
+        self.is_busy = False
+        self._stage_times.add_work(Work.PRECHECK, start_ms)
+        for pooled, has_valid_signatures in zip(batches, results, strict=True):
+            pooled.has_valid_signatures = has_valid_signatures
