@@ -83,4 +83,5 @@ class StepDeferral:
             len(self._simplex.notarizations),
             len(pool.acknowledgements.attested),
             -1 if is_collecting else len(pool.batches),
+            -1 if is_collecting or not collection else collection.precheck_count,
         )

@@ -424,7 +424,9 @@ class Node:
         if self.voter.execute_next(timer):
             self.pacemaker.expect_block(timer.now_ms)
             return not self.executor.is_busy
-        self._speculator.execute_prediction(timer.time_ms)
+        # A prediction would do the same checks, but keep the leader from proposing meanwhile.
+        if not self._prechecker.has_work(collection):
+            self._speculator.execute_prediction(timer.time_ms)
         return False
 
     def _log_output(self, timer: Timer) -> None:

@@ -4,8 +4,9 @@ A bid passes with this validator's MAC, or else with its signature; every other 
 A dishonest site and relay can therefore make a bid pass at some validators only. That splits nothing:
 
 - Authentication gates only acknowledgements and notarize votes. Execution uses no MAC.
-- A leader names a batch that a quorum has acknowledged, so f + 1 honest validators vouch for it: by their
-  vote, or else by an acknowledgement to everyone. The others follow, since an honest one is among any f + 1.
+- A leader names a batch whose signatures it has checked, which passes everywhere, or one that a quorum has
+  acknowledged. Then f + 1 honest validators vouch for it: by their vote, or else by an acknowledgement to
+  everyone. The others follow, since an honest one is among any f + 1.
 - A batch is reported as omitted only after all its signatures have been checked.
 - The market checks the signature of every bid that it accepts or counts as a violation.
 """

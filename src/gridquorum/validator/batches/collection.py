@@ -79,6 +79,7 @@ class Collection:
         self._arrivals: list[_Arrival] = []
         # The batches that have brought a site's first bid, with the number of those sites.
         self.unchecked_batches: deque[tuple[PooledBatch, int]] = deque()
+        self.precheck_count = 0
         # The last arguments and result of `find_missing`.
         self._selected_digests: set[Digest] = set()
         self._unselected_sites: set[int] | None = None

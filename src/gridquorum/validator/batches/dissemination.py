@@ -1,11 +1,14 @@
 """Spreads batches, and decides which of them the leader may and must include.
 
 A leader may name a batch that a quorum has acknowledged, so a relay that withholds it from some validators
-delays no block. When a batch stays out of the ledger, each holder reports that to everyone, and confirms it
-once a quorum has. With f + 1 confirmations, f + 1 honest validators hold the batch and have checked it, so
-the leader fetches and names it, and serves fewer copies than its relay has sent. With a quorum of
-confirmations the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or
-relay can frame a leader this way, because it takes honest confirmations that the leader also receives.
+delays no block. While no validator has lately had to fetch a batch, the leader saves that message delay, and
+also names those whose signatures it has checked. Withholding then costs one slow round in several solves.
+
+When a batch stays out of the ledger, each holder reports that to everyone, and confirms it once a quorum has.
+With f + 1 confirmations, f + 1 honest validators hold the batch and have checked it, so the leader fetches
+and names it, and serves fewer copies than its relay has sent. With a quorum of confirmations the leader must
+have seen f + 1, so it is censoring if it still omits the batch. No site or relay can frame a leader this way,
+because it takes honest confirmations that the leader also receives.
 
 The relays' windows and quotas bound the pool, whatever backlog the clients have.
 """
@@ -50,6 +53,8 @@ EXPIRY_BLOCK_COUNT: Final = 8
 MAX_FETCH_COUNT: Final = 3
 # A faulty leader can name any number of signatures, and checking them must not delay its timeout.
 MAX_FETCHED_ENTRIES_PER_STEP: Final = 512
+# After a fetch, acknowledgements are awaited for the rest of that solve and for this many more.
+DISTRUST_SOLVE_COUNT: Final = 4
 # Without an open round, acknowledgements wait this long to share a message.
 ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
 
@@ -90,6 +95,7 @@ class Dissemination:
         self._fetched_messages: dict[Digest, tuple[BatchMessage, bool]] = {}
         self._acknowledgement_deadline_ms = 0.0
         self._vouched_view = 0
+        self._last_distrusted_solve = -1
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
         # By peer, the digests that were requested from it. An answer may come late, or after another peer's.
         self._awaited_digests: defaultdict[int, BoundedMap[Digest, int]] = defaultdict(
@@ -100,6 +106,11 @@ class Dissemination:
         )
         # Batches that a quorum has confirmed, with the blocks that have omitted them since.
         self._obligations: dict[Digest, int] = {}
+
+    @property
+    def trusts_relays(self) -> bool:
+        """Whether a batch that the leader holds is taken to reach all followers."""
+        return self.collection is not None and self.collection.round_id[0] > self._last_distrusted_solve
 
     @property
     def has_obligations(self) -> bool:
@@ -168,6 +179,7 @@ class Dissemination:
         return False
 
     def request(self, digests: Iterable[Digest], peer: int, retry_ms: float, timer: Timer) -> None:
+        self._distrust_relays()
         if due_digests := self._start_requests(digests, retry_ms, timer):
             self._send_request(peer, tuple(due_digests))
 
@@ -176,6 +188,7 @@ class Dissemination:
 
     def serve(self, peer: int, request: BatchRequest) -> int:
         """Send the requested batches, and return their size."""
+        self._distrust_relays()
         pooled_batches, proposed_batches = self.pool.batches, self._proposed_batches
         found = (
             pooled_batches.get(key) or proposed_batches.get(key) for key in dict.fromkeys(request.digests)
@@ -310,6 +323,10 @@ class Dissemination:
         """What the leader can name now; confirmed batches have priority."""
         pool = self.pool
         digests = pool.confirmations.attested | pool.acknowledgements.attested
+        if self.trusts_relays:
+            digests |= {
+                digest: None for digest, pooled in pool.batches.items() if pooled.has_valid_signatures
+            }
         candidates = (pool.batches[digest] for digest in digests if digest in pool.batches)
         return fill_block(candidates, self.collection, self._limits)
 
@@ -322,6 +339,10 @@ class Dissemination:
         for pooled in self.pool.batches.values():
             collection.add(pooled, now_ms)
         return collection
+
+    def _distrust_relays(self) -> None:
+        if self.collection is not None:
+            self._last_distrusted_solve = self.collection.round_id[0] + DISTRUST_SOLVE_COUNT
 
     def _has_quorum(self, attestations: Attestations, digest: Digest) -> bool:
         """Whether this validator holds the batch, and is among a quorum that has named it."""

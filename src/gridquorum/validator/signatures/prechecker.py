@@ -25,10 +25,13 @@ JOB_ENTRY_SHARE: Final = 1 / 8
 class Prechecker:
     def __init__(self, cache: SignatureCache, stage_times: StageTimes, clock: Clock, outbox: Outbox) -> None:
         self._cache, self._stage_times, self._clock, self._outbox = cache, stage_times, clock, outbox
-        self.is_busy = False
+        self._is_busy = False
+
+    def has_work(self, collection: Collection | None) -> bool:
+        return self._is_busy or bool(collection and collection.unchecked_batches)
 
     def start_job(self, collection: Collection | None) -> None:
-        if self.is_busy or collection is None:
+        if self._is_busy or collection is None or not collection.unchecked_batches:
             return
         batches, check_count = [], 0
         while collection.unchecked_batches and check_count <= JOB_ENTRY_SHARE * len(collection.awaited_sites):
@@ -38,10 +41,9 @@ class Prechecker:
             if unchecked_count <= MAX_CHECKS_PER_NEW_SITE * new_site_count:
                 batches.append(pooled)
                 check_count += unchecked_count
-        if batches:
-            self.is_busy = True
-            finish = partial(self._finish_job, batches, self._clock.get_monotonic_ms())
-            self._outbox.start_job(JobKind.SIGNATURES, partial(self._check_batches, batches), finish)
+        self._is_busy = True
+        finish = partial(self._finish_job, collection, batches, self._clock.get_monotonic_ms())
+        self._outbox.start_job(JobKind.SIGNATURES, partial(self._check_batches, batches), finish)
 
     def _check_batches(self, batches: list[PooledBatch]) -> list[bool]:
         results = []
@@ -50,8 +52,11 @@ class Prechecker:
             results.append(tuple(np.flatnonzero(~is_valid).tolist()) == batch.forged_indexes)
         return results
 
-    def _finish_job(self, batches: list[PooledBatch], start_ms: float, results: list[bool]) -> None:
-        self.is_busy = False
+    def _finish_job(
+        self, collection: Collection, batches: list[PooledBatch], start_ms: float, results: list[bool]
+    ) -> None:
+        self._is_busy = False
+        collection.precheck_count += 1
         self._stage_times.add_work(Work.PRECHECK, start_ms)
         for pooled, has_valid_signatures in zip(batches, results, strict=True):
             pooled.has_valid_signatures = has_valid_signatures

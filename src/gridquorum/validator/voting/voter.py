@@ -244,6 +244,10 @@ class Voter:
             elapsed_ms = min(candidate.arrival_ms - collection.opened_ms, self._pacemaker.timeout_ms)
             delay_ms = max(delay_ms, min(elapsed_ms / 2, collection.window_end_ms - candidate.arrival_ms))
         if timer.has_passed(candidate.arrival_ms + delay_ms):
+            if self._dissemination.trusts_relays:
+                # An honest leader may have to send this batch to everyone. The request ends that trust.
+                self._pacemaker.expect_block(timer.now_ms)
+                self._pacemaker.postpone_block(timer.now_ms + self._pacemaker.timeout_ms)
             retry_ms = self._pacemaker.timeout_ms / 2
             self._dissemination.request(missing_digests, self._simplex.leader, retry_ms, timer)
         return None
