@@ -33,6 +33,8 @@ class Settings:
     latency_ms: float = 5.0
     # The share of messages that TCP has to retransmit.
     loss_share: float = 0.0
+    # The delay of half of those. This is Linux's default floor, which a validator lowers from 6.15 on.
+    retransmission_timeout_ms: float = 200.0
     # In the timing model, the district's size as a multiple of 400 sites that share the machines.
     site_factor: float = 1.0
     # In the timing model, what checking the signatures of 400 bids takes on the shared machine.
@@ -71,7 +73,7 @@ class Cluster:
         # As the finalized headers have shown them.
         self.epochs = Epochs.from_genesis(self.genesis)
         self.scheduler = Scheduler(START_TIME_MS)
-        self.network = Network(self.scheduler, random, settings.latency_ms, settings.loss_share)
+        self.network = Network(self.scheduler, random, settings.latency_ms, settings.loss_share, settings.retransmission_timeout_ms)
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
         self.bids = BidChecker(self)

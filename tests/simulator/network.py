@@ -8,7 +8,6 @@ from dataclasses import dataclass, field
 from itertools import combinations
 
 MAX_RECONNECT_DELAY_MS = 200.0
-MIN_RETRANSMISSION_TIMEOUT_MS = 200.0
 
 
 @dataclass(eq=False, slots=True)
@@ -21,7 +20,7 @@ class Link:
 
 
 class Network:
-    def __init__(self, scheduler, random, latency_ms, loss_share):
+    def __init__(self, scheduler, random, latency_ms, loss_share, retransmission_timeout_ms):
         self.hosts = []
         # They keep running, and a host that has missed the handover connects to them.
         self.replaced_hosts = []
@@ -34,12 +33,13 @@ class Network:
         self._random = random
         self._latency_ms = latency_ms
         self._loss_share = loss_share
+        self._retransmission_timeout_ms = retransmission_timeout_ms
 
     def draw_latency_ms(self):
         latency_ms = self._latency_ms * (0.5 + self._random.random())
         if self._loss_share and self._random.random() < self._loss_share:
             # A later segment or a probe reveals the loss; otherwise the retransmission timeout does.
-            latency_ms += self._random.choice((4 * self._latency_ms, MIN_RETRANSMISSION_TIMEOUT_MS))
+            latency_ms += self._random.choice((4 * self._latency_ms, self._retransmission_timeout_ms))
         return latency_ms
 
     def is_reachable(self, first, second):

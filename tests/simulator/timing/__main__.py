@@ -26,6 +26,7 @@ def describe_run(task):
             arguments.latency_ms,
             arguments.max_cost_factor,
             loss_share=arguments.loss_percent / 100,
+            retransmission_timeout_ms=arguments.retransmission_ms,
             uplink_mbit_per_s=arguments.uplink_mbit,
             bid_signatures_ms=arguments.bid_signatures_ms,
             site_factor=arguments.sites / FITTED_SITE_COUNT,
@@ -50,6 +51,7 @@ def main():
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
     parser.add_argument("--loss-percent", type=float, default=0.0, help="of all messages")
+    parser.add_argument("--retransmission-ms", type=float, default=Settings.retransmission_timeout_ms, help="of half of the losses")
     parser.add_argument("--uplink-mbit", type=float, default=0.0, help="per second and validator")
     parser.add_argument(
         "--bid-signatures-ms", type=float, default=Settings.bid_signatures_ms, help="per 400 bids"
