@@ -94,11 +94,11 @@ async def test_site_sends_only_its_net_power_and_no_cost_device_or_load():
     assert all(entry.data[96:] == encode(entry.payload) for entry in entries)
     records = {*map(type, messages), *(type(entry.payload) for entry in entries)}
     assert {record: record.__struct_fields__ for record in records} == {
-        Subscribe: ("site", "is_relay", "preferred_validators"),
+        Subscribe: ("site", "is_relay", "preferred_validators", "accepts_early_requests", "signed_voters"),
         Submit: ("entry", "authenticator", "needs_receipt"),
         SolveRequest: ("site", "sequence", "withdrawn_solve", "is_urgent"),
         Fallback: ("site", "sequence", "first_interval", "power_w"),
-        Bid: ("site", "solve", "round", "power_w", "has_notice"),
+        Bid: ("site", "solve", "round", "power_w", "has_notice", "view"),
     }
     numbers = [
         v for device in DEVICES for v in structs.astuple(device) if isinstance(v, float) and v not in (0, 1)

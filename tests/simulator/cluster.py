@@ -73,7 +73,13 @@ class Cluster:
         # As the finalized headers have shown them.
         self.epochs = Epochs.from_genesis(self.genesis)
         self.scheduler = Scheduler(START_TIME_MS)
-        self.network = Network(self.scheduler, random, settings.latency_ms, settings.loss_share, settings.retransmission_timeout_ms)
+        self.network = Network(
+            self.scheduler,
+            random,
+            settings.latency_ms,
+            settings.loss_share,
+            settings.retransmission_timeout_ms,
+        )
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
         self.bids = BidChecker(self)

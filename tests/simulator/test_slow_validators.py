@@ -47,6 +47,10 @@ def test_leader_that_is_prompt_for_one_follower_is_replaced(create_cluster):
 @pytest.mark.parametrize(("reporter_count", "is_replaced"), [(4, False), (5, True)])
 def test_only_a_quorum_of_reports_ends_a_term(create_cluster, reporter_count, is_replaced):
     cluster = create_cluster(validator_count=7, latency_ms=1.0, min_round_count=ROUND_COUNT)
+    # Otherwise the proposal can arrive together with the last batch.
+    cluster.network.conditions.append(
+        lambda _sender, _receiver, message: 2.0 * (type(message) is BlockProposal)
+    )
     for host in cluster.hosts[-reporter_count:]:
         host.node.pacemaker.promptness.get_tolerance_ms = lambda *_: 0.01
     assert (run_solves(cluster, 1) > 0) == is_replaced

@@ -24,15 +24,18 @@ which cannot: a validator that was merely cut off for a moment would otherwise b
 the rest of a long term.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from gridquorum.consensus.tally import Tally
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
+
+MAX_EARLIER_FINALIZATION_COUNT: Final = 4
 
 
 class BlockId(NamedTuple):
@@ -62,6 +65,8 @@ class Simplex:
         self.view = max(finalized.view + 1, committee.first_view)
         self.finalized = finalized
         self.finalization: Certificate | None = None
+        # Those before `finalization`, latest first. A caller that is behind commits its blocks one by one.
+        self.earlier_finalizations: deque[Certificate] = deque(maxlen=MAX_EARLIER_FINALIZATION_COUNT)
         self.notarizations: dict[int, Certificate] = {}
         # By term; the one with the lowest view, which covers the most.
         self.nullifications: dict[int, Certificate] = {}
@@ -99,6 +104,7 @@ class Simplex:
         self.committee, self.finalized, self.finalization = committee, finalized, None
         self.view = max(finalized.view + 1, committee.first_view)
         self.notarizations, self.nullifications = {}, {}
+        self.earlier_finalizations.clear()
         previous, self.tally = self.tally, Tally(committee)
         # A peer whose disk was rolled back learns that from these.
         for signer in range(committee.size):
@@ -251,6 +257,8 @@ class Simplex:
             self.nullifications[self.committee.get_term(statement.view)] = certificate
             self.view = max(self.view, self.committee.get_next_term_start(statement.view))
         else:
+            if self.finalization is not None:
+                self.earlier_finalizations.appendleft(self.finalization)
             self.finalization = certificate
             self.finalized = BlockId(statement.view, statement.block_digest)
             self.view = max(self.view, statement.view + 1)

@@ -337,6 +337,13 @@ class Node:
         simplex = self.simplex
         if simplex.finalization and simplex.finalized.view > self.chain.tip.context.view:
             self._commit(simplex.finalization)
+        # A validator that was busy for two rounds can execute the second proposal only on the first block.
+        for finalization in simplex.earlier_finalizations:
+            if (statement := finalization.statement).view <= self.chain.tip.context.view:
+                break
+            if self.chain.resolve(statement.block_digest):
+                self._commit(finalization)
+                break
         for view in sorted(simplex.notarizations):
             block = simplex.get_notarized(view)
             if block and view >= simplex.view and (executed := self.chain.resolve(block.digest)):

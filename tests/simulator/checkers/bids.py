@@ -24,12 +24,12 @@ class BidChecker:
         name, view = f"site {bid.site}, in round {bid.round}", header.outcome.open_solve.view
         if not votes.could_be_certified(VoteKind.NOTARIZE, context.view, header.digest):
             raise CheckError(f"{name}, answered a block that no quorum has voted for")
-        if not self._is_finalized(context.height - 1, context.parent_digest):
+        is_finalized = self._is_finalized(context.height, header.digest)
+        if not (is_finalized or self._is_finalized(context.height - 1, context.parent_digest)):
             raise CheckError(f"{name}, answered a block whose parent is not finalized")
         answered = self._answered_headers[bid.site, bid.solve, bid.round]
         if view in answered:
             raise CheckError(f"{name}, answered one request twice")
-        is_finalized = self._is_finalized(context.height, header.digest)
         if not is_finalized and (answered or bid.round == 1):
             raise CheckError(f"{name}, was probed with a further block that is not finalized")
         answered[view] = self._headers[entry.digest] = header
@@ -54,4 +54,4 @@ class BidChecker:
 
     def _is_finalized(self, height, digest):
         known = self._cluster.ledger.headers.get(height)
-        return height == 0 or (known is not None and known.digest == digest)
+        return known is not None and known.digest == digest

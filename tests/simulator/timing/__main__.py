@@ -51,7 +51,12 @@ def main():
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
     parser.add_argument("--loss-percent", type=float, default=0.0, help="of all messages")
-    parser.add_argument("--retransmission-ms", type=float, default=Settings.retransmission_timeout_ms, help="of half of the losses")
+    parser.add_argument(
+        "--retransmission-ms",
+        type=float,
+        default=Settings.retransmission_timeout_ms,
+        help="of half of the losses",
+    )
     parser.add_argument("--uplink-mbit", type=float, default=0.0, help="per second and validator")
     parser.add_argument(
         "--bid-signatures-ms", type=float, default=Settings.bid_signatures_ms, help="per 400 bids"

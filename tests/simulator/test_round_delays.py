@@ -1,0 +1,75 @@
+"""A healthy round takes five message delays, and the shortcuts that allow it cost little under faults."""
+
+import pytest
+
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.batches.dissemination import DISTRUST_SOLVE_COUNT
+from gridquorum.validator.messages import BatchMessage, BatchRequest, SyncRequest
+from tests.simulator.adversaries.base import Adversary
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
+from tests.simulator.scripting import record_messages, run_to_height, wait_for_votes
+
+DELAY_MS = 50.0
+
+
+class WithholdingRelay(Adversary):
+    def rewrite_message(self, peer, message):
+        is_withheld = type(message) is BatchMessage and peer != self.node.simplex.leader
+        return [] if is_withheld else [message]
+
+
+def test_healthy_round_takes_five_message_delays(create_cluster):
+    """Request, bid, batch, proposal and notarize vote. The first two sites accept early requests."""
+    cluster = create_cluster(site_count=2, min_round_count=20, step_delay_ms=0.01)
+    cluster.network.draw_latency_ms = lambda: DELAY_MS
+    run_to_height(cluster, 6)
+    start_ms, height = cluster.scheduler.now_ms, cluster.ledger.height
+    run_to_height(cluster, height + 10)
+    assert (cluster.scheduler.now_ms - start_ms) / 10 == pytest.approx(5 * DELAY_MS, abs=DELAY_MS / 4)
+
+
+def test_withheld_batches_cost_one_fetch_in_several_solves_and_no_leader(create_cluster):
+    cluster = create_cluster(validator_count=7, min_round_count=6, adversaries={1: [WithholdingRelay]})
+    # The sites keep their relay, and the leader needs longer than its timeout to serve everyone.
+    for site in cluster.sites:
+        site._change_relay = lambda: None
+    timeout_ms = cluster.hosts[2].node.pacemaker.timeout_ms
+    cluster.network.conditions.append(
+        lambda sender, _, message: (
+            timeout_ms * (type(message) is BatchMessage and message.batch.relay != sender.index)
+        )
+    )
+    cluster.network.is_reordering = True
+    transmissions, dissemination, trusted_solves = (
+        record_messages(cluster),
+        cluster.hosts[0].node.dissemination,
+        set(),
+    )
+
+    def has_trust_returned():
+        if dissemination.trusts_relays:
+            trusted_solves.add(dissemination.collection.round_id[0])
+        if cluster.is_idle:
+            cluster.scheduler.run_for(100)
+        if cluster.is_idle:
+            cluster.start_next_interval()
+        return max(trusted_solves, default=0) > 1
+
+    wait_until(cluster, "a later solve without acknowledgements", SOLVE_TIMEOUT_MS, has_trust_returned)
+    assert max(trusted_solves) == DISTRUST_SOLVE_COUNT + 2
+    assert len({message.digests for *_, message in transmissions if type(message) is BatchRequest}) == 1
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
+
+
+def test_validator_that_was_busy_for_two_rounds_executes_their_proposals_without_a_sync(create_cluster):
+    cluster = create_cluster(min_round_count=20)
+    run_to_height(cluster, 4)
+    host = cluster.hosts[3]
+    wait_for_votes(cluster, [host], VoteKind.NOTARIZE, host.node.simplex.view + 1)
+    transmissions, height = record_messages(cluster), host.node.chain.height
+    host.step_node = lambda: host.clock.get_monotonic_ms() + 1
+    run_to_height(cluster, height + 2)
+    del host.step_node
+    assert host.node.simplex.finalized.view >= host.node.chain.tip.context.view + 2
+    wait_until(cluster, "it has caught up", 1000, lambda: host.node.chain.height >= height + 4)
+    assert not [message for *_, message in transmissions if type(message) is SyncRequest]
