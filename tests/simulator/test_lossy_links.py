@@ -1,7 +1,5 @@
 """Long solves with faulty validators, on distant links that lose packets or have little bandwidth."""
 
-import pytest
-
 from tests.known_bugs import mark_known_bug
 from tests.simulator.timing.run import time_solves
 
@@ -9,24 +7,29 @@ from tests.simulator.timing.run import time_solves
 MEASURED_DURATION_MS = 57_600
 # For 400 bids, on a core that the validator does not share.
 BID_SIGNATURES_MS = 22.0
+WAN = {"latency_ms": 10, "uplink_mbit_per_s": 20, "bid_signatures_ms": BID_SIGNATURES_MS}
+# With it, the model of 0.3.0 is a little slower than 31 separate machines were without filler segments.
+FITTED_RETRANSMISSION_TIMEOUT_MS = 80.0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A bare quorum waits for its slowest link in each phase, and one nearly always has a loss.",
-)
-def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s():
-    """The model's losses take longer to repair than those of a recent kernel with fillers."""
+def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
+    _, steady = time_solves(
+        "pause", 0, 13, loss_share=0.02, retransmission_timeout_ms=FITTED_RETRANSMISSION_TIMEOUT_MS, **WAN
+    )
+    assert 200 * steady.duration_ms / steady.round_count < 55_000
+
+
+@mark_known_bug("a bare quorum waits for its slowest link in each phase, and one nearly always has a loss")
+def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms():
+    """That is the floor of Linux before 6.15, unless `net.ipv4.tcp_rto_min_us` lowers it."""
     _, steady = time_solves("pause", 0, validator_count=13, latency_ms=10, loss_share=0.02)
     assert 200 * steady.duration_ms / steady.round_count < 60_000
 
 
-@mark_known_bug("checking the bids' signatures takes longer than the 2.4 s that this solve had left")
 def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s():
-    """The model is faster than those machines, so it supplies only the time that the checks add."""
+    """The model is faster than real machines, so it supplies only the time that the checks add."""
     unchecked, checked = (
-        time_solves("mix", 0, 4, 200, 1, latency_ms=10, uplink_mbit_per_s=20, bid_signatures_ms=cost_ms)[0]
+        time_solves("mix", 0, 4, 200, 1, **WAN | {"bid_signatures_ms": cost_ms})[0]
         for cost_ms in (0, BID_SIGNATURES_MS)
     )
     assert MEASURED_DURATION_MS + checked.duration_ms - unchecked.duration_ms < 60_000

@@ -2,6 +2,7 @@
 
 import pytest
 
+from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.batches.dissemination import DISTRUST_SOLVE_COUNT
 from gridquorum.validator.messages import BatchMessage, BatchRequest, SyncRequest
@@ -15,7 +16,8 @@ DELAY_MS = 50.0
 class WithholdingRelay(Adversary):
     def rewrite_message(self, peer, message):
         is_withheld = type(message) is BatchMessage and peer != self.node.simplex.leader
-        return [] if is_withheld else [message]
+        # The first rounds have long windows, during which a fetch costs nothing.
+        return [] if is_withheld and self.node.chain.height >= 4 else [message]
 
 
 def test_healthy_round_takes_five_message_delays(create_cluster):
@@ -33,10 +35,10 @@ def test_withheld_batches_cost_one_fetch_in_several_solves_and_no_leader(create_
     # The sites keep their relay, and the leader needs longer than its timeout to serve everyone.
     for site in cluster.sites:
         site._change_relay = lambda: None
-    timeout_ms = cluster.hosts[2].node.pacemaker.timeout_ms
+    delay_ms = 1.4 * MIN_TIMEOUT_MS
     cluster.network.conditions.append(
         lambda sender, _, message: (
-            timeout_ms * (type(message) is BatchMessage and message.batch.relay != sender.index)
+            delay_ms * (type(message) is BatchMessage and message.batch.relay != sender.index)
         )
     )
     cluster.network.is_reordering = True
