@@ -36,7 +36,7 @@ MAX_RECOVERED_SCALE: Final = 4
 # Consecutive punctual blocks that show that the timeouts are long enough.
 HEALTHY_BLOCK_COUNT: Final = 8
 # Blocks differ by a message delay, so one that just meets the wait limit does not show that the next can.
-_RESTORING_WAIT_SHARE: Final = 0.8
+_SLOW_BLOCK_WAIT_SHARE: Final = 0.8
 _WORK_DECAY: Final = 0.75
 _ROUND_WORK_DECAY: Final = 0.9
 # A pause of this process during a block counts as work, so a sample is limited by the estimate before it.
@@ -65,6 +65,9 @@ class Pacemaker:
         self._failed_leaders: set[int] = set()
         # Since a block was last finalized well within `max_wait_ms`.
         self._timed_out_term_count = 0
+        self._was_last_block_slow = False
+        # Of the open solve.
+        self._last_block_ms = inf
         self._punctual_block_count = 0
         self._quick_block_count = 0
         self._has_timed_out = False
@@ -154,8 +157,12 @@ class Pacemaker:
         self.lateness_ms = min(max(self.lateness_ms + charge_ms, 0.0), _MAX_LATENESS_SHARE * budget_ms)
         self._record_work(work_ms, closes_round)
         self._due_ms = None
-        if delay_ms <= _RESTORING_WAIT_SHARE * self.max_wait_ms:
+        # A solve's block is due after a varying part of its delays, so only the whole time is a measure.
+        duration_ms = max(delay_ms, now_ms - self._last_block_ms)
+        self._was_last_block_slow = duration_ms > _SLOW_BLOCK_WAIT_SHARE * self.max_wait_ms
+        if not self._was_last_block_slow:
             self._timed_out_term_count = 0
+        self._last_block_ms = now_ms
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._scale * delay_ms <= self.allowance_ms:
@@ -168,14 +175,17 @@ class Pacemaker:
 
     def end_solve(self) -> None:
         """Call between solves. A delay matters less then, and the work per block varies more."""
-        self._is_on_probation = False
+        self._is_on_probation, self._last_block_ms = False, inf
         self.promptness.end_solve()
 
     def end_term(self, leader: int, now_ms: float) -> None:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
-        if self.has_timed_out(now_ms):
+        has_timed_out = self.has_timed_out(now_ms)
+        # Near the wait limit, a different f + 1 validators may time out in each term.
+        self._timed_out_term_count += has_timed_out or self._was_last_block_slow
+        self._was_last_block_slow = False
+        if has_timed_out:
             self._failed_leaders.add(leader)
-            self._timed_out_term_count += 1
             self._punctual_block_count = 0
         self._has_timed_out = False
         self._due_ms = None
