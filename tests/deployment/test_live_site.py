@@ -23,6 +23,8 @@ from gridquorum.protocol.changes import AppliedChange, MeterExchange
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.control.controller import Controller
@@ -506,3 +508,19 @@ def test_meter_that_the_ledger_has_installed_is_accepted_after_a_restart(root, s
         run_with_site(setup, send_reading)
     run_with_site(setup, lambda site: site._record_members(Members(setup.genesis, [change])))
     assert run_with_site(setup, send_reading) == 1
+
+
+def test_rejected_entry_is_a_problem_until_a_later_one_is_saved(setup):
+    async def check(site):
+        send_forecast(site)
+        await asyncio.sleep(0)
+        agent, results = site._agent, []
+        agent.client.submit = lambda _: results.append(asyncio.Future()) or results[-1]
+        for rejection, expected in ((Reason.WRONG_KEY, "solve request as wrong_key"), (None, "")):
+            agent.submit_entry(agent.core.sign_payload(SolveRequest(setup.index, agent.core.take_sequence())))
+            results[-1].set_result(SubmitResult(7, 0, rejection))
+            await asyncio.sleep(0)
+            message = site.get_status().problems.get("entry_rejected", "")
+            assert expected in message and bool(message) == bool(expected)
+
+    run_with_site(setup, check)

@@ -155,6 +155,17 @@ def test_run_that_ends_becomes_a_recording(tmp_path):
         assert [row[-1] for row in read_table(page, "#validators tbody")] == ["No fault"] * 4
 
 
+def test_terminated_run_is_not_taken_for_a_network_fault(tmp_path):
+    with (
+        open_page() as page,
+        serve_simulation(District(tmp_path, SIZE), 1400, "minute 15.") as (api, launcher),
+    ):
+        load_dashboard(page, api)
+        launcher.terminate()
+        expect(page.locator("#connection")).to_have_text("Simulation stopped", timeout=TIMEOUT_S * 1000)
+        assert "--resume" in page.inner_text("#notices") and "firewall" not in page.inner_text("#notices")
+
+
 def test_resumed_run_is_followed_and_its_halt_is_recorded(tmp_path):
     district = District(tmp_path, SIZE)
     district.add_events(ValidatorFault(at_minute=35, mode="crash", validators=(0, 1)))

@@ -55,6 +55,7 @@ def test_failure_before_the_first_schedule_claims_none(tmp_path):
         assert "There is no schedule yet" in page.inner_text("#notices")
         assert "in force" not in page.inner_text("#notices") + page.inner_text("#failures")
         assert page.inner_text("#schedule-figure strong") == "None"
+        assert "No schedule has been published yet" in page.inner_text("#site")
 
 
 def test_solve_that_a_site_asked_for_is_not_called_drift(incident_api):

@@ -6,6 +6,7 @@ import pytest
 
 from gridquorum.client import ReadError
 from gridquorum.gateway.flag_history import MAX_EARLIER_BLOCK_COUNT, MAX_EVIDENCE_COUNT, read_earlier_cases
+from gridquorum.gateway.solve_views import describe_failures
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.protocol.outcome import Flag, Outcome, Reason, Rejection, SolveEnd, SolveFailure, Trigger
 from tests.network.support import run_in_loop
@@ -35,6 +36,18 @@ def test_correction_replaces_the_kept_schedule_and_ends_only_a_streak_of_correct
         (item.count, item.correction_count, item.kept_solve, item.recovery and item.recovery.solve)
         for item in timeline.failure_streaks
     ] == expected
+
+
+def test_streak_keeps_the_cause_of_its_rolls_behind_any_number_of_corrections_and_counts_retries():
+    ends = [(Trigger.ROLL, None, True), (Trigger.ROLL, None, False)] * 2
+    ends += [(Trigger.CORRECTION, feeder, False) for feeder in range(6)]
+    timeline = Timeline()
+    for solve, (trigger, feeder, is_retried) in enumerate(ends, 1):
+        failure = SolveFailure(0, 0, 1, feeder=feeder)
+        timeline.add_header(create_header(solve, SolveEnd(solve, trigger, 1, 1, 0, failure, is_retried)))
+    (streak,) = describe_failures(SimpleNamespace(sites=[]), timeline).streaks
+    assert (streak.solve_count, streak.retry_count) == (8, 2)
+    assert [item.solve for item in (streak.latest, *streak.other_causes)] == [10, 9, 8, 4]
 
 
 @run_in_loop

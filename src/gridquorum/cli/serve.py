@@ -74,7 +74,8 @@ def create_follower(
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.gateway.follower import Follower
     from gridquorum.gateway.replay import Recording
-    from gridquorum.simulation.launcher.output import REPORT_FILE_NAME
+    from gridquorum.health.problems import Problem, ProblemCode
+    from gridquorum.simulation.launcher.output import REPORT_FILE_NAME, has_launcher_ended
     from gridquorum.simulation.run_audit import load_run
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
@@ -95,7 +96,15 @@ def create_follower(
         except (OSError, InputError):  # No report of this district is complete, or the ledger is elsewhere.
             return None
 
-    return Follower(credentials, reader, find_recording)
+    def diagnose_launcher() -> list[Problem]:
+        # A copy of the directory has no launcher either, but its validators may answer.
+        is_silent = follower.is_live and not any(item.report for item in follower.health.validators)
+        is_stopped = is_silent and has_launcher_ended(district_path) and find_recording() is None
+        return [Problem.from_code(ProblemCode.SIMULATION_STOPPED)] if is_stopped else []
+
+    follower = Follower(credentials, reader, find_recording)
+    follower.problem_sources.append(diagnose_launcher)
+    return follower
 
 
 def get_dashboard_url(binding: "Binding", token: str) -> str:

@@ -118,6 +118,8 @@ FIELDS_BY_MODEL: Final = {
         "recovery_solve": "The published solve that ended the streak; null while it lasts.",
         "recovery_time": "When that was published.",
         "correction_count": "The corrections that were published without ending the streak.",
+        "retry_count": "The further solves that failed, and were retried at once.",
+        "other_causes": "The last failed solve of up to three other causes, newest first.",
     },
     "ValidatorsAnswer": {
         "quorum": "The number of votes that a block needs.",

@@ -210,6 +210,8 @@ class FailureStreak(Struct):
     recovery_solve: int | None
     recovery_time: datetime | None
     correction_count: int
+    retry_count: int
+    other_causes: list[Solve]
 
 
 class FailuresAnswer(Answer):

@@ -32,6 +32,8 @@ def describe_failures(members: Members, timeline: Timeline) -> models.FailuresAn
             streak.recovery.solve if streak.recovery else None,
             convert_optional_time(streak.recovery.end_ms if streak.recovery else None),
             streak.correction_count,
+            streak.retry_count,
+            [_describe_solve(members, record) for record in reversed(streak.by_cause.values())][1:],
         )
         for streak in reversed(timeline.failure_streaks)
     ]

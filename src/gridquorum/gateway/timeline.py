@@ -6,10 +6,11 @@ from typing import Final
 
 from gridquorum.gateway.flag_history import FlagHistory
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.outcome import OpenSolve, SolveEnd, Trigger
+from gridquorum.protocol.outcome import FailureCause, OpenSolve, SolveEnd, SolveFailure, Trigger
 
 MAX_SOLVE_COUNT: Final = 128
 MAX_FAILURE_STREAK_COUNT: Final = 16
+MAX_STREAK_CAUSE_COUNT: Final = 4
 
 
 @dataclass
@@ -50,6 +51,21 @@ class FailureStreak:
     has_only_corrections: bool = True
     # The published solve that ended the streak.
     recovery: SolveRecord | None = None
+    # The solves that were retried at once, and whose retries ended in one of the failures.
+    retry_count: int = 0
+    # The latest failure of each cause, with the newest last. Those of corrections are evicted first.
+    by_cause: dict[tuple[bool, FailureCause, int, int | None], SolveRecord] = field(default_factory=dict)
+
+    def add_failure(self, record: SolveRecord, failure: SolveFailure, retry_count: int) -> None:
+        is_correction = record.trigger == Trigger.CORRECTION
+        self.latest = record
+        self.count += 1
+        self.retry_count += retry_count
+        self.has_only_corrections &= is_correction
+        self.by_cause.pop(key := (is_correction, failure.cause, failure.market, failure.feeder), None)
+        if len(self.by_cause) == MAX_STREAK_CAUSE_COUNT:
+            del self.by_cause[max(self.by_cause, key=lambda item: item[0])]
+        self.by_cause[key] = record
 
 
 class Timeline:
@@ -60,6 +76,8 @@ class Timeline:
         self.failure_streaks: deque[FailureStreak] = deque(maxlen=MAX_FAILURE_STREAK_COUNT)
         self.flags = FlagHistory()
         self._published_ms: int | None = None
+        # Of the consecutive retried solves before the open one.
+        self._retry_count = 0
 
     @property
     def height(self) -> int:
@@ -105,11 +123,10 @@ class Timeline:
             elif is_failing:
                 streaks[-1].kept_solve, streaks[-1].kept_time_ms = end.solve, record.end_ms
                 streaks[-1].correction_count += 1
-        elif record.outcome == "failed":
+        elif end.failure and not end.is_retried:
             if not is_failing:
                 kept_solve = kept.solve if (kept := header.outcome.schedule) else None
                 streaks.append(FailureStreak(record, record, kept_solve, self._published_ms))
-            streaks[-1].latest = record
-            streaks[-1].count += 1
-            streaks[-1].has_only_corrections &= end.trigger == Trigger.CORRECTION
+            streaks[-1].add_failure(record, end.failure, self._retry_count)
+        self._retry_count = self._retry_count + 1 if end.is_retried else 0
         return record

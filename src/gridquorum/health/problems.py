@@ -21,6 +21,8 @@ class ProblemCode(StrEnum):
     CLOCK_STEP = "clock_step"
     CLOCK_SKEW = "clock_skew"
     CERTIFICATE = "certificate"
+    # Of a gateway.
+    SIMULATION_STOPPED = "simulation_stopped"
     # Of a meter, or of an agent that forwards its readings.
     READINGS_UNSAVED = "readings_unsaved"
     NO_READINGS = "no_readings"
@@ -92,6 +94,10 @@ _DESCRIPTIONS: Final = {
     ProblemCode.CERTIFICATE: (
         "the HTTP server's certificate is invalid, expires soon, or cannot be reloaded",
         "renew the certificate and its key in their files, which are reloaded without a restart",
+    ),
+    ProblemCode.SIMULATION_STOPPED: (
+        "the simulation was stopped before its end",
+        "repeat its command with `--resume`, or start a new one in another output directory",
     ),
     ProblemCode.READINGS_UNSAVED: (
         "the meter's readings are not being saved",

@@ -20,15 +20,18 @@ import {
   formatPriceNumber,
   formatPriceUnit,
   formatTransfer,
+  isShownNegative,
 } from "./format.js";
 import { listSiteMarkets } from "./site.js";
-import { ACCOUNT_TERMS, LINE_KINDS, findTerm } from "./terms.js";
+import { ACCOUNT_TERMS, LINE_KINDS, NEGATIVE_PRICE, findTerm } from "./terms.js";
 
 const HOURS_PER_INTERVAL = 0.25;
+// The glossary explains these, and any other line is also explained below its table.
+const ROUTINE_KINDS = ["trade", "deviation", "deviation_adder", "feeder_loss", "balancing", "deposit"];
 
 const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
 
-function createAccountTable({ account, held, deposit }, currency) {
+function createAccountTable({ account, deposit }, currency) {
   const invoices = account.invoices.map(({ start, end, due, amount }) => [
     `Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDayTime(due)}`,
     amount,
@@ -41,7 +44,6 @@ function createAccountTable({ account, held, deposit }, currency) {
       `${ACCOUNT_TERMS.called.name}, due ${formatDayTime(account.call_due)}`,
       account.called,
     ],
-    Number(held) !== 0 && [LINE_KINDS.held.name, held, "halfExpand"],
     [ACCOUNT_TERMS.collateral.name, account.required_collateral],
     [ACCOUNT_TERMS.deposit.name, deposit, "floor"],
     [ACCOUNT_TERMS.due.name, account.due],
@@ -53,6 +55,22 @@ function createAccountTable({ account, held, deposit }, currency) {
       formatTransfer(amount, currency, account.transfer_digit_count, rounding),
     ]);
   return createTable(["Account", "Amount"], cells, "account");
+}
+
+// It is a part of the bills, so a row of the account would read as a further amount.
+function createHeldNote({ account, held }, currency) {
+  const amount = formatTransfer(held, currency, account.transfer_digit_count, "halfExpand");
+  return createNote(`Your bills already include ${amount} that is held until a case closes. It is not a further amount.`);
+}
+
+function explainBill({ bill, price_per_kwh: prices }, markets) {
+  const kinds = new Set(bill.lines.map(({ kind }) => kind).filter((kind) => !ROUTINE_KINDS.includes(kind)));
+  const terms = [...kinds].map((kind) => findTerm(LINE_KINDS, kind));
+  const shownPrices = [...markets.map((market) => prices[market]), ...bill.lines.map((line) => line.price_per_kwh)];
+  return [
+    ...terms.map(({ name, text }) => createNote(`${name}: ${text}`)),
+    shownPrices.some(isShownNegative) && createNote(`${NEGATIVE_PRICE}.`),
+  ];
 }
 
 function describeEnergy(interval, market, currency) {
@@ -80,7 +98,7 @@ function createIntervalBill(interval, markets, currency) {
     markets.map((market) => html("span", "note", describeEnergy(interval, market, currency))),
   );
   const table = createTable(["Line", "kWh", formatPriceUnit(currency), currency || "Amount"], rows);
-  return html("details", { class: "interval", "data-key": start }, summary, table);
+  return html("details", { class: "interval", "data-key": start }, summary, table, explainBill(interval, markets));
 }
 
 export function renderBill(site, currency) {
@@ -93,6 +111,7 @@ export function renderBill(site, currency) {
   return [
     createHeading(title, createNote("You pay positive amounts, and receive negative ones")),
     latest.account && createAccountTable(latest, currency),
+    latest.account && Number(latest.held) !== 0 && createHeldNote(latest, currency),
     createScrollRegion(
       "Bills by interval",
       intervals.map((item) => createIntervalBill(item, markets, currency)),

@@ -9,7 +9,7 @@ import {
   html,
 } from "./dom.js";
 import { formatCount, formatDayTime, formatInterval, formatList, formatPower } from "./format.js";
-import { FAILURE_CAUSES, findTerm } from "./terms.js";
+import { FAILURE_CAUSES, TRIGGERS, findTerm } from "./terms.js";
 
 function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder }) {
   const kind = imbalanceKw > 0 ? "shortage" : "surplus";
@@ -45,16 +45,26 @@ function describeKeptSchedule({ kept_solve: solve, kept_time: time, recovery_sol
 const describeCorrections = ({ correction_count: count }) =>
   count > 0 && `Meanwhile only ${formatCount(count, "correction")} succeeded. A correction plans no further ahead.`;
 
+const describeRetries = ({ retry_count: count }) =>
+  count > 0 &&
+  `This count leaves out ${formatCount(count, "failed solve")} that the ledger retried at once, which a simulation's terminal lists too.`;
+
+function describeCause({ solve, trigger, failure }, isNamed) {
+  const name = isNamed ? `Solve ${solve} (${findTerm(TRIGGERS, trigger).name.toLowerCase()}): ` : "";
+  return `${name}${findTerm(FAILURE_CAUSES, failure.cause).text} ${describeImbalance(failure)} ${describeSites(failure)}`;
+}
+
 export function describeStreak(streak) {
-  const { failure, solve } = streak.latest;
-  const [cause, firstTime] = [findTerm(FAILURE_CAUSES, failure.cause), formatDayTime(streak.first_time)];
+  const solves = [streak.latest, ...streak.other_causes];
+  const [{ solve }, firstTime] = [streak.latest, formatDayTime(streak.first_time)];
   return {
     title:
       streak.solve_count === 1
         ? `Solve ${solve} failed on ${firstTime}`
         : `${formatCount(streak.solve_count, "solve")}${streak.correction_count ? "" : " in a row"} failed, from ${firstTime}`,
     paragraphs: [
-      `${cause.text} ${describeImbalance(failure)} ${describeSites(failure)}`,
+      describeRetries(streak),
+      ...solves.map((item) => describeCause(item, solves.length > 1)),
       describeCorrections(streak),
       describeKeptSchedule(streak),
     ].filter(Boolean),

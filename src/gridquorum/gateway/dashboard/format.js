@@ -13,8 +13,15 @@ export const formatTime = createDateFormatter({ hour: "2-digit", minute: "2-digi
 export const formatDay = createDateFormatter({ weekday: "short", day: "numeric", month: "short" });
 export const formatClock = createDateFormatter({ dateStyle: "medium", timeStyle: "long" });
 export const formatDayTime = (time) => `${formatDay(time)} ${formatTime(time)}`;
-export const formatInterval = (start) =>
-  `${formatDayTime(start)}–${formatTime(+new Date(start) + INTERVAL_MS)}`;
+const formatZonedTime = createDateFormatter({ hour: "2-digit", minute: "2-digit", timeZoneName: "short" });
+
+// Within an hour of a change of the clocks, a time without its zone is ambiguous, or an interval's length is.
+export function formatInterval(start) {
+  const [startMs, endMs] = [+new Date(start), +new Date(start) + INTERVAL_MS];
+  const [before, after] = [startMs - HOUR_MS, startMs + HOUR_MS].map((time) => new Date(time).getTimezoneOffset());
+  const format = before === after ? formatTime : formatZonedTime;
+  return `${formatDay(start)} ${format(startMs)}–${format(endMs)}`;
+}
 
 export function formatNumber(value, digitCount = 0) {
   const options = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
@@ -37,6 +44,8 @@ export function formatTransfer(amount, currency, digitCount, roundingMode) {
 }
 export const formatPriceUnit = (currency) => (currency ? `${currency}/kWh` : "per kWh");
 export const formatPriceNumber = (price) => formatNumber(price, Math.abs(price) < 100 ? 3 : 1);
+// A price that rounds to 0 is shown without a sign.
+export const isShownNegative = (price) => price <= -0.0005;
 export const formatPrice = (price, currency) => `${formatPriceNumber(price)} ${formatPriceUnit(currency)}`;
 export const formatEnergy = (energyKwh) => formatPower(energyKwh, "h");
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;

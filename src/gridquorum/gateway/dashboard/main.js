@@ -65,7 +65,7 @@ function renderCards({ district, solves, failures, plan, validators, cases, site
   updateCard("failures", renderFailures, failures);
   findElement("#site").hidden = findElement("#bill").hidden = !site;
   if (!site) return;
-  updateCard("site", renderSite, site, view);
+  updateCard("site", renderSite, site, plan?.schedule, view);
   updateCard("bill", renderBill, site, district.currency);
 }
 

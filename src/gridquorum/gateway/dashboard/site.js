@@ -9,8 +9,10 @@ import {
   formatPriceNumber,
   formatPriceUnit,
   formatTime,
+  isShownNegative,
 } from "./format.js";
 import { NO_SCHEDULE, Period, createPanel, listUpcomingIntervals } from "./period.js";
+import { NEGATIVE_PRICE } from "./terms.js";
 
 // The interval in progress and the hour after it.
 const UPCOMING_INTERVAL_COUNT = 5;
@@ -20,11 +22,12 @@ export function listSiteMarkets({ intervals }) {
   return MARKETS.some(isUsed) ? MARKETS.filter(isUsed) : MARKETS.slice(0, 1);
 }
 
-// Returns why a price is not the district's shadow price.
+// Returns why a price is not the district's shadow price, and what a negative one means.
 export const explainPrice = (price, shadowPrice, districtPrice) =>
   [
     price !== districtPrice && `Your feeder is full; the district's price is ${formatPriceNumber(districtPrice)}`,
     price !== shadowPrice && `Capped from ${formatPriceNumber(shadowPrice)}`,
+    isShownNegative(price) && NEGATIVE_PRICE,
   ].filter(Boolean);
 
 export const hasFeederPrice = (intervals, market) =>
@@ -41,9 +44,16 @@ function listSeries(period, market) {
   ].filter(({ kind, points }) => kind !== "rings" || points.length);
 }
 
-function createUpcomingTable(site, markets, view) {
+function describeMissingSchedule(schedule, view) {
+  if (!schedule) return NO_SCHEDULE;
+  return Date.parse(schedule.end) <= view.timeMs
+    ? "The schedule has run out."
+    : "The schedule in force has no plan for this site.";
+}
+
+function createUpcomingTable(site, schedule, markets, view) {
   const intervals = listUpcomingIntervals(site.intervals, view).slice(0, UPCOMING_INTERVAL_COUNT);
-  if (!intervals.length) return createPlaceholder("The schedule has run out.");
+  if (!intervals.length) return createPlaceholder(describeMissingSchedule(schedule, view));
   const columnNames = markets.flatMap((market) => [formatName(market), formatPriceUnit(view.currency)]);
   const rows = intervals.map(({ start, scheduled_kw: scheduledKw, price_per_kwh: prices }) => [
     formatTime(start),
@@ -52,9 +62,9 @@ function createUpcomingTable(site, markets, view) {
   return createTable([formatDay(intervals[0].start), ...columnNames], rows, "upcoming");
 }
 
-export function renderSite(site, view) {
+export function renderSite(site, schedule, view) {
   const title = `Your site: ${site.site_id}`;
-  if (!site.intervals.length) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
+  if (!site.intervals.length) return [createHeading(title), createPlaceholder(describeMissingSchedule(schedule, view))];
   const [period, markets] = [new Period(site.intervals, view), listSiteMarkets(site)];
   const series = markets.flatMap((market) => listSeries(period, market));
   return [
@@ -68,8 +78,12 @@ export function renderSite(site, view) {
     period.createChart("The site's schedule", [
       createPanel(series, { height: 130, hasZero: true, stepCount: 5 }),
     ]),
-    createUpcomingTable(site, markets, view),
+    createUpcomingTable(site, schedule, markets, view),
     markets.some((market) => hasFeederPrice(listUpcomingIntervals(site.intervals, view), market)) &&
       createNote("While your feeder is full, you pay its own price instead of the district's."),
+    listUpcomingIntervals(site.intervals, view)
+      .slice(0, UPCOMING_INTERVAL_COUNT)
+      .some((item) => markets.some((market) => isShownNegative(item.price_per_kwh[market]))) &&
+      createNote(`${NEGATIVE_PRICE}.`),
   ];
 }

@@ -9,7 +9,7 @@ import { formatCount, formatDayTime, formatSentence, formatTime } from "./format
 import { summarizeValidators } from "./validators.js";
 
 // The state or the streak of failures explains these.
-const EXPLAINED_CODES = ["halted", "key_refused", "no_quorum", "solve_failed"];
+const EXPLAINED_CODES = ["halted", "key_refused", "no_quorum", "simulation_stopped", "solve_failed"];
 const HISTORY_NOTICE = {
   title: "The gateway is still reading earlier blocks, so cases and solves may be missing",
 };
@@ -44,6 +44,11 @@ function getRecordedState({ recording, height }) {
 export function getState({ district, validators: health, plan }) {
   if (!district.is_live) return getRecordedState(district);
   const findProblem = (code) => district.problems.find((problem) => problem.code === code);
+  const stop = findProblem("simulation_stopped");
+  if (stop) {
+    const [title, nextStep] = ["The simulation was stopped before its end", formatSentence(stop.remedy)];
+    return createFrozenState("Simulation stopped", title, [describeFrozenData(district)], nextStep, "warning");
+  }
   const refusal = findProblem("key_refused");
   if (refusal) {
     const title = "The validators refuse the gateway's key";

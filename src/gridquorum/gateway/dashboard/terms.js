@@ -4,6 +4,8 @@ import { formatName } from "./format.js";
 
 export const findTerm = (terms, key) => ({ name: formatName(key), text: "", ...terms[key] });
 
+export const NEGATIVE_PRICE = "A negative price means a surplus: you are paid to draw, and pay to supply";
+
 export const TRIGGERS = {
   correction: {
     name: "Correction",
@@ -83,7 +85,7 @@ export const LINE_KINDS = {
   },
   missed_row: {
     name: "Missed row",
-    text: "Your site left part of its row undelivered at an unusual price, so that energy is settled at the usual price.",
+    text: "Your site did not draw or supply part of its row, which is its planned energy, while the price was unusual. This line settles that part at the usual price instead.",
   },
   withdrawn_supply: {
     name: "Withdrawn supply",

@@ -1,6 +1,9 @@
 """The files of a run's output directory."""
 
-from collections.abc import Mapping, Sequence
+import fcntl
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 from zoneinfo import ZoneInfo
@@ -56,6 +59,32 @@ def get_solve_path(output_directory: Path, kind: str, solve: int) -> Path:
 
 def get_site_key_path(output_directory: Path, site: int, site_id: str) -> Path:
     return output_directory / KEYS / f"site-{site:04}-{site_id[:MAX_ID_LENGTH_IN_FILE_NAME]}.key"
+
+
+@contextmanager
+def mark_launcher_running(output_directory: Path) -> Iterator[None]:
+    """The kernel releases the lock however the launcher ends."""
+    with _lock_schedules(output_directory, fcntl.LOCK_SH):
+        yield
+
+
+def has_launcher_ended(output_directory: Path) -> bool:
+    """False also if `output_directory` is not a simulation's."""
+    try:
+        with _lock_schedules(output_directory, fcntl.LOCK_EX | fcntl.LOCK_NB):
+            return True
+    except OSError:
+        return False
+
+
+@contextmanager
+def _lock_schedules(output_directory: Path, operation: int) -> Iterator[None]:
+    descriptor = os.open(output_directory / SCHEDULES, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def create_schedule_tables(

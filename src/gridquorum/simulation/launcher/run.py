@@ -26,7 +26,7 @@ from gridquorum.simulation.launcher.history_recorder import HistoryRecorder
 from gridquorum.simulation.launcher.injector import Injector, check_events
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener, RunOptions
-from gridquorum.simulation.launcher.output import Output
+from gridquorum.simulation.launcher.output import Output, mark_launcher_running
 from gridquorum.simulation.launcher.pacer import Pacer, compute_end_time_ms
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.launcher.replicas import compare_replicas
@@ -50,7 +50,8 @@ def run_simulation(scenario: Scenario, options: RunOptions, listener: RunListene
     checkpoint = read_checkpoint(options.output_directory) if options.resumes else None
     if checkpoint is None:
         output.claim_directory()
-    return uvloop.run(_Run(scenario, options, listener, output, end_time_ms, checkpoint).supervise())
+    with mark_launcher_running(options.output_directory):
+        return uvloop.run(_Run(scenario, options, listener, output, end_time_ms, checkpoint).supervise())
 
 
 class _Run:
