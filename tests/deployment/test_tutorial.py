@@ -19,6 +19,7 @@ from tests.deployment.processes import is_listening
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples" / "business-park"
+PAGE_PATH = ROOT / "docs" / "tutorial.md"
 PAGE_PORTS = ("7401", "7402", "7403", "7404", "7411")
 # Below the ephemeral range, from which an outgoing connection could take a port before its service starts.
 # No other test uses it.
@@ -28,7 +29,7 @@ TIMEOUT_S = 300
 
 def create_script():
     """The page's ports are replaced by free ones, since other districts may run on this machine."""
-    script = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs" / "tutorial.md").read_text(), re.DOTALL))
+    script = "".join(re.findall(r"```sh\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL))
     free_ports = (str(port) for port in random.sample(FREE_PORT_RANGE, 100) if not is_listening(port))
     ports = {port: next(free_ports) for port in PAGE_PORTS}
     meter_port_line = f"echo 'port = {ports['7411']}' >> meters/bakery/meter.toml\n"
@@ -73,7 +74,9 @@ def test_commands_lead_from_a_simulation_to_live_set_points(tmp_path):
 
     report = json.loads((park / "run" / "report.json").read_text())
     assert {solve["outcome"] for solve in report["solves"]} == {"published"}
-    assert report["savings"]["cost"] < report["savings"]["standalone_cost"]
+    pattern = r"cost ([\d.]+) and ([\d.]+); peak \d+ kW and (\d+) kW"
+    printed, documented = (re.search(pattern, text).groups() for text in (output, PAGE_PATH.read_text()))
+    assert list(map(float, printed)) == pytest.approx(list(map(float, documented)), rel=0.005)
 
     trade = next(row for row in read_rows(park / "bakery.csv") if row["line"] == "trade")
     assert float(trade["energy_kwh"]) == 75

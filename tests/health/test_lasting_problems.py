@@ -40,6 +40,17 @@ def test_failed_correction_outlasts_later_solves_and_is_logged_once(caplog, poll
     assert failures.get_failed_correction(INTERVAL_MS + 2000) is None
 
 
+@pytest.mark.parametrize(("interval", "is_reported"), [(2_000_000, True), (1_999_999, False)])
+def test_retried_correction_is_reported_if_its_own_interval_was_infeasible(interval, is_reported):
+    end = create_end(4, Trigger.CORRECTION, FailureCause.INFEASIBLE, is_retried=True)
+    context = SimpleNamespace(height=1, time_ms=interval * INTERVAL_MS)
+    failures = RecentFailures(
+        lambda _: SimpleNamespace(context=context, outcome=SimpleNamespace(solve_end=end))
+    )
+    failures.read_new_headers(1, context.time_ms)
+    assert failures.get_failed_correction(context.time_ms) == (end if is_reported else None)
+
+
 def test_rejection_ends_with_a_saved_entry_and_that_of_a_request_with_a_later_plan():
     def list_causes(schedule_height, is_held=False):
         outcome = SimpleNamespace(schedule=SimpleNamespace(height=schedule_height))

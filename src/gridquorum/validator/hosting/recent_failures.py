@@ -31,15 +31,23 @@ class RecentFailures:
         return self._failed_correction if time_ms < self._expiry_ms else None
 
     def read_new_headers(self, height: int, time_ms: int) -> None:
-        """Log each solve up to `height` that has failed within REPORT_DURATION_MS and was not retried."""
+        """Log each solve that has failed within REPORT_DURATION_MS, unless a retry can replace it."""
         heights = range(height, self._checked_height, -1)[:MAX_FAILURE_SEARCH_BLOCK_COUNT]
         self._checked_height = height
         headers = filter(None, map(self._read_header, heights))
         recent_headers = takewhile(lambda item: time_ms - item.context.time_ms < REPORT_DURATION_MS, headers)
         for header in reversed(list(recent_headers)):
-            if (end := header.outcome.solve_end) is None or end.failure is None or end.is_retried:
+            if (end := header.outcome.solve_end) is None or end.failure is None:
                 continue
-            extra = {"height": header.context.height, "solve": end.solve, "trigger": end.trigger.name.lower()}
-            _logger.warning("%s: %s", extra["trigger"], describe_failed_solve(end), extra=extra)
-            if end.trigger == Trigger.CORRECTION and end.failure.cause in _EXCESS_CAUSES:
+            # A retry after a shortage in the current interval gives only a part of the relief.
+            is_excess = (
+                end.trigger == Trigger.CORRECTION
+                and end.failure.cause in _EXCESS_CAUSES
+                and (not end.is_retried or end.failure.interval <= header.context.time_ms // INTERVAL_MS)
+            )
+            if is_excess:
                 self._failed_correction, self._expiry_ms = end, header.context.time_ms + REPORT_DURATION_MS
+            if is_excess or not end.is_retried:
+                trigger = end.trigger.name.lower()
+                extra = {"height": header.context.height, "solve": end.solve, "trigger": trigger}
+                _logger.warning("%s: %s", trigger, describe_failed_solve(end), extra=extra)
