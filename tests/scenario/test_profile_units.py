@@ -37,7 +37,8 @@ def read_column(directory, device, cells, name="x", unit=None, declared_unit=Non
 
 
 @pytest.mark.parametrize(
-    "name", ["Outdoor temperature (°F)", "temp_degF", "T [deg. F]", "tempFahrenheit", "t ℉", "OAT ºF"]
+    "name",
+    ["Outdoor temperature (°F)", "temp_degF", "T [deg. F]", "tempFahrenheit", "t ℉", "OAT ºF", "T (˚F)"],
 )
 @pytest.mark.parametrize("key", ["ambient_c", "max_c"])
 def test_name_that_states_fahrenheit_is_converted(tmp_path, name, key):
@@ -48,7 +49,9 @@ def test_name_that_states_fahrenheit_is_converted(tmp_path, name, key):
     ("name", "unit", "value"),
     [
         *((name, "fahrenheit", 50) for name in ("temp_f", "tmpf", "Temp (F)", "outdoorTempF", "OAT F")),
-        *((name, "kelvin", 283.15) for name in ("t2m [K]", "temp_K")),
+        *((name, "fahrenheit", 50) for name in ("temp_fahr", "Dry Bulb {F}", "Temp (oF)", "temp_f_avg")),
+        *((name, "kelvin", 283.15) for name in ("t2m [K]", "temp_K", "temp_k_mean")),
+        ("Temp °C (from °F)", "celsius", 10),
     ],
 )
 def test_name_that_suggests_another_temperature_scale_must_declare_it(tmp_path, name, unit, value):
@@ -58,14 +61,27 @@ def test_name_that_suggests_another_temperature_scale_must_declare_it(tmp_path, 
     assert read_column(tmp_path, zone, [value], name, declared_unit=unit) == pytest.approx([10])
 
 
-@pytest.mark.parametrize("name", ["roof", "ROOF", "tank", "Temp (°C)", "degrees_forecast", "ambient_c"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "roof",
+        "ROOF",
+        "tank",
+        "Temp (°C)",
+        "degrees_forecast",
+        "ambient_c",
+        "Hall F (°C)",
+        "hall_f_c",
+        "zone_f2",
+    ],
+)
 def test_other_temperature_names_are_read_as_written(tmp_path, name):
     assert read_column(tmp_path, FREEZER | {"ambient_c": name}, [10], name) == [10]
 
 
-@pytest.mark.parametrize("value", [283.15, -999])
+@pytest.mark.parametrize("value", [283.15, -999, -99.9])
 def test_impossible_ambient_temperature_is_refused(tmp_path, value):
-    with pytest.raises(InputError, match=r"line 3, .* is not between -100 and 250 degrees Celsius"):
+    with pytest.raises(InputError, match=r"line 3, .* is not between -90 and 250 degrees Celsius"):
         read_column(tmp_path, FREEZER | {"ambient_c": "x"}, [10, value])
 
 
@@ -80,7 +96,7 @@ def test_impossible_ambient_temperature_is_refused(tmp_path, value):
         (PV, "%", 80, 0.8),
         (PV, "%", "80%", 0.8),
         (PV, "kW/kWp", 0.8, 0.8),
-        (FREEZER | {"ambient_c": "x"}, "°C", 10, 10),
+        *((FREEZER | {"ambient_c": "x"}, unit, 10, 10) for unit in ("°C", "oC", "Grad C")),
         (FREEZER | {"ambient_c": "x"}, "F", 50, 10),
         (FREEZER | {"ambient_c": "x"}, "K", 283.15, 10),
         ({"type": "generator", "market": "heat", "max_kw": 9, "cost_per_kwh": "x"}, "ct/kWh", 12, 0.12),
@@ -104,6 +120,32 @@ def test_uncertain_unit_must_be_declared(tmp_path, device, unit, expected_messag
     with pytest.raises(InputError, match=expected_message):
         read_column(tmp_path, device, [20], unit=unit)
     assert read_column(tmp_path, device, [20], unit=unit, declared_unit="kw") == [20]
+
+
+@pytest.mark.parametrize("is_title", [True, False])
+def test_fahrenheit_in_a_title_or_a_column_of_units_must_be_declared(tmp_path, is_title):
+    def read_temperature(name, **source):
+        rows = [[*ROWS[0], name, "unit"], *([*row, "50", "" if is_title else "°F"] for row in ROWS[1:])]
+        document = build_document([FREEZER | {"ambient_c": name}])
+        document["profiles"] = [{"path": "profiles.csv", **source}]
+        title = [["All temperatures in degrees Fahrenheit"]] * is_title
+        return build_scenario(tmp_path, document, title + rows).forecast.columns[name][0]
+
+    with pytest.raises(InputError, match=f"line {1 if is_title else 2} mentions Fahrenheit"):
+        read_temperature("outdoor")
+    assert read_temperature("outdoor", units={"outdoor": "fahrenheit"}) == pytest.approx(10)
+    assert read_temperature("outdoor (°C)") == 50
+
+
+def test_name_in_watts_must_declare_its_unit(tmp_path):
+    with pytest.raises(InputError, match="suggests watts"):
+        read_column(tmp_path, build_load(1, profile="load_watts"), [80], "load_watts")
+
+
+def test_grouped_number_with_three_decimals_shows_the_other_decimal_mark(tmp_path):
+    rows = [[*ROWS[0], "x", "total"], *([*row, "1.250", '"1.234,567"'] for row in ROWS[1:])]
+    with pytest.raises(InputError, match=r"since '1\.234,567' in line \d+ has the other decimal mark"):
+        build_scenario(tmp_path, build_document([build_load(1, profile="x")]), rows)
 
 
 def test_unit_that_contradicts_the_name_is_refused(tmp_path):

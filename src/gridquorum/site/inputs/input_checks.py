@@ -18,7 +18,7 @@ from gridquorum.site import specification as spec
 from gridquorum.site.devices.ev_charger import describe_unreachable_session
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_limits import find_limit_violation
-from gridquorum.site.inputs.profile_units import CONVERSIONS, Quantity, find_suggested_unit
+from gridquorum.site.inputs.profile_units import CONVERSIONS, Quantity, find_suggested_unit, names_celsius
 from gridquorum.site.inputs.profiles import Profiles, format_interval
 
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
@@ -26,6 +26,8 @@ MAX_PLAUSIBLE_PV_PROFILE = 1.5
 # Sensors and weather services report faults as values such as -999 or 3276.7.
 MIN_TEMPERATURE_C = -100.0
 MAX_TEMPERATURE_C = 250.0
+# Below the coldest weather on record, and above the codes -99 and -99.9.
+MIN_AMBIENT_C = -90.0
 
 # The keys that are series. A profile times `scale_kw` or `peak_kw` is a power, so it may be either.
 _QUANTITIES_BY_KEY: Mapping[str, tuple[Quantity, ...]] = {
@@ -187,6 +189,13 @@ class SiteChecker:
             if scale_kw != 1:
                 self._warn("energy", f"{problem}; declare its `units`", name)
                 return
+        elif (
+            column.fahrenheit_line_number
+            and "temperature" in quantities
+            and not (column.unit or names_celsius(name))
+        ):
+            problem = f"line {column.fahrenheit_line_number} mentions Fahrenheit, but the column "
+            problem += "would be read as degrees Celsius"
         if problem:
             raise InputError(self._describe(f"{problem}; declare its `units`", name))
 
@@ -238,12 +247,12 @@ class SiteChecker:
     def _check_thermal_zone(self, zone: spec.ThermalZone) -> None:
         if isinstance(ambient_c := zone.ambient_c, str):
             for index in (
-                self._find_excess(MIN_TEMPERATURE_C, ambient_c),
+                self._find_excess(MIN_AMBIENT_C, ambient_c),
                 self._find_excess(ambient_c, MAX_TEMPERATURE_C),
             ):
                 if index is not None:
                     problem = (
-                        f"{self._get_values(ambient_c)[index]:g} is not between {MIN_TEMPERATURE_C:g} and "
+                        f"{self._get_values(ambient_c)[index]:g} is not between {MIN_AMBIENT_C:g} and "
                         f"{MAX_TEMPERATURE_C:g} degrees Celsius"
                     )
                     raise InputError(self._describe(problem, ambient_c, index))

@@ -18,8 +18,12 @@ MISSING_VALUE_CODES = [
 _UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
 _DIGIT_OR_ERROR = re.compile(r"[\d#]|err|fehler|^\W*inf", re.IGNORECASE)
 _MARK_NAMES = {".": "point", ",": "comma"}
-# A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
-_CERTAIN_DECIMAL_MARK = re.compile(r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))")
+# A mark that cannot be a thousands separator: not three digits after it, or no valid group before it, or
+# groups with the other mark before it.
+_CERTAIN_DECIMAL_MARK = re.compile(
+    r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))"
+    r"|(?<=\d\.\d{3}),|(?<=\d,\d{3})\."
+)
 _AMBIGUOUS_MARK = re.compile(r"(?<![\d.,])[1-9]\d{0,2}[.,]\d{3}(?![\d.,eE])")
 # Thousands separators count only where they cannot be a decimal mark.
 _GROUPED_INTEGER_PART = {

@@ -25,7 +25,7 @@ from gridquorum.site.inputs.profile_cells import (
 )
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profile_times import TimeColumn, TimeParser, choose_time_column, is_date
-from gridquorum.site.inputs.profile_units import Unit, find_named_unit, parse_unit
+from gridquorum.site.inputs.profile_units import Unit, find_fahrenheit, find_named_unit, parse_unit
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 MAX_PROFILE_FILE_MIB = 256
@@ -73,6 +73,8 @@ class ProfileTable:
     """Where a number has the other decimal mark."""
     missing_values: tuple[float, ...]
     """The declared ones but 0, which a plan can really have."""
+    fahrenheit_line_number: int | None
+    """Of a title, or a cell of the first row, that mentions that scale without naming a column."""
 
     def get_cell(self, row_index: int, column_index: int) -> str:
         return self.rows[row_index].split(_CELL_SEPARATOR, len(self.column_names) - 1)[column_index]
@@ -230,6 +232,14 @@ def read_profile_table(
         decimal_mark,
         mark_conflict,
         missing_values,
+        _find_fahrenheit_line(first_lines, [*range(1, header_line_number), line_numbers[0]]),
+    )
+
+
+def _find_fahrenheit_line(lines: list[str], line_numbers: list[int]) -> int | None:
+    numbered_lines = enumerate(lines, start=1)
+    return next(
+        (number for number, line in numbered_lines if number in line_numbers and find_fahrenheit(line)), None
     )
 
 

@@ -60,7 +60,8 @@ def _compile_patterns(pattern_by_unit: Mapping[Unit, str]) -> Mapping[Unit, re.P
     return {unit: re.compile(pattern, re.IGNORECASE) for unit, pattern in pattern_by_unit.items()}
 
 
-_DEGREES: Final = r"(?:[°º]|deg(?:rees?)?\.?)[ _]?"
+_DEGREES: Final = r"(?:[°º˚]|deg(?:rees?)?\.?|(?<![a-z])grad)[ _]*"
+_CELSIUS_NAME: Final = re.compile(rf"celsius|℃|{_DEGREES}c(?![a-z])|[(\[{{]o?c[)\]}}]|_c$", re.IGNORECASE)
 # These are certain wherever they stand in a column's name.
 _NAME_PATTERNS: Final = _compile_patterns(
     {
@@ -83,8 +84,8 @@ _CELL_PATTERNS: Final = _compile_patterns(
         "wh": r"wh(?:[ _]?(?:el|th))?",
         "kwh": r"kwh(?:[ _]?(?:el|th))?",
         "mwh": r"(?!(?-i:mWh))mwh(?:[ _]?(?:el|th))?",
-        "celsius": rf"(?:{_DEGREES})?c(?:elsius)?",
-        "fahrenheit": r"f",
+        "celsius": rf"(?:{_DEGREES}|o)?c(?:elsius)?",
+        "fahrenheit": r"o?f",
         "kelvin": r"k",
         "fraction": r"p\.?u\.?|per[ _-]unit|fraction|kw ?/ ?kwp?",
         "percent": r"%|percent",
@@ -94,7 +95,7 @@ _CELL_PATTERNS: Final = _compile_patterns(
 _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
     "power": re.compile(
         r"(?<![a-z/])wh(?![a-z])|(?<!/)[km]wh"
-        r"|(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))",
+        r"|(?<![a-z])watts?(?![a-z])|(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))",
         re.IGNORECASE,
     ),
     "price": re.compile(
@@ -105,7 +106,7 @@ _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
         re.IGNORECASE,
     ),
     "temperature": re.compile(
-        r"(?<=[(\[])[fk](?=[)\]])|(?:(?<=[\s_.-])|(?<=temp)|(?<=tmp)|(?-i:(?<=[a-z])(?=[FK])))[fk]$",
+        r"(?:(?<=[\W_])|(?<=temp)|(?<=tmp)|(?-i:(?<=[a-z])(?=[FK])))(?:fahr|[fk])(?![^\W_])",
         re.IGNORECASE,
     ),
 }
@@ -114,11 +115,25 @@ _NO_UNIT: Final = ("", "-", "\N{EN DASH}", "1")
 
 def find_named_unit(column_name: str) -> Unit | None:
     """Return the unit in a name such as `Price [EUR/MWh]` or `temp_degF`."""
-    return next((unit for unit, pattern in _NAME_PATTERNS.items() if pattern.search(column_name)), None)
+    unit = next((unit for unit, pattern in _NAME_PATTERNS.items() if pattern.search(column_name)), None)
+    # A name with two temperature scales only suggests the other one.
+    is_temperature = unit is not None and CONVERSIONS[unit].quantity == "temperature"
+    return None if is_temperature and names_celsius(column_name) else unit
+
+
+def find_fahrenheit(text: str) -> str | None:
+    """Return the first mention of that scale in `text`."""
+    return match.group() if (match := _NAME_PATTERNS["fahrenheit"].search(text)) else None
+
+
+def names_celsius(column_name: str) -> bool:
+    return _CELSIUS_NAME.search(column_name) is not None
 
 
 def find_suggested_unit(column_name: str, quantity: Quantity) -> str | None:
     """Return the part of a name that suggests another unit of `quantity` than the product's own."""
+    if quantity == "temperature" and names_celsius(column_name):
+        return find_fahrenheit(column_name)
     pattern = _SUGGESTIVE_NAME_PATTERNS.get(quantity)
     return match.group() if pattern and (match := pattern.search(column_name)) else None
 

@@ -54,6 +54,8 @@ class Column:
     row_spacing: int = 1
     # Whether the file itself states `unit`. A declared one is the user's decision, and is not checked.
     is_unit_stated: bool = False
+    # Where the file mentions that scale outside its header and its row of units.
+    fahrenheit_line_number: int | None = None
 
     @property
     def end_interval(self) -> int:
@@ -251,7 +253,16 @@ class RowMap:
         line_numbers = table.line_numbers[row_indexes] * self._is_covered
         first_interval, spacing = self._first_interval - HORIZON, int(self._durations[self._positions].min())
         is_stated = table.stated_units[index] is not None
-        return Column(table.path, unit, first_interval, values[:length], line_numbers, spacing, is_stated)
+        return Column(
+            table.path,
+            unit,
+            first_interval,
+            values[:length],
+            line_numbers,
+            spacing,
+            is_stated,
+            table.fahrenheit_line_number,
+        )
 
     def _measure_spacings(
         self, stamps: NDArray[np.int64], timezone: ZoneInfo, usual_spacing: int | None
