@@ -206,6 +206,22 @@ def test_site_that_joins_after_a_day_changes_none_of_its_bills():
     assert ledger.encode_results() == expected.encode_results()
 
 
+def test_closing_registers_at_the_end_of_a_final_day_are_billed():
+    """Site 0 lacks the readings around midnight, so its first day ends with an interpolated value."""
+    district = District(0, day_count=2)
+    ledger = start_ledger(district)
+    ledger.add_readings(district.sign_all_readings(outages=[(0, range(1400, 1480)), (7, range(1400, 1480))]))
+    record_intervals(ledger, district, HORIZON + 8)
+    ledger.finish_runs()
+    expected_wh = district.true_wh[0, :, :HORIZON].sum(1).tolist()
+    assert ledger.sum_billed_wh()[0].tolist() != expected_wh
+    closing_wh = (district.read_registers(0, [DAY_MS])[0]).tolist()
+    ledger.days = open_days.remove_meter(ledger.days, 0, START_MS + DAY_MS, closing_wh)
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    assert ledger.sum_billed_wh()[0].tolist() == expected_wh
+
+
 def test_raised_rating_makes_a_higher_load_valid():
     district = District(0)
     district.true_wh[0, :, 40:] *= 8

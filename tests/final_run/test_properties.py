@@ -6,9 +6,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from gridquorum.market.metering.anchors import record_adjustments
 from gridquorum.market.metering.installations import create_installations
-from gridquorum.market.metering.measurement import Window, measure_installations, record_adjustments
+from gridquorum.market.metering.measurement import measure_installations
 from gridquorum.market.metering.pages import TIME_MS, add_readings
+from gridquorum.market.metering.window import Window
 from gridquorum.market.settlement import open_days
 from gridquorum.market.settlement.charges import compute_own_lines
 from gridquorum.market.settlement.deviations import Terms

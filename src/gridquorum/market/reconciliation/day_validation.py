@@ -17,11 +17,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.metering.anchors import record_adjustments
 from gridquorum.market.metering.installations import Anchors, Installations, select_rows, update_rows
-from gridquorum.market.metering.measurement import Window, record_adjustments
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.pages import ReadingPage
 from gridquorum.market.metering.series import SeriesChunk, gather_series, pack_series, unpack_series
+from gridquorum.market.metering.window import Window
 from gridquorum.market.reconciliation import glitches as glitch_rules
 from gridquorum.market.reconciliation.blackouts import (
     count_interruptions,

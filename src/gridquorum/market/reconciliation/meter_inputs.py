@@ -9,7 +9,6 @@ from gridquorum.market.core.packed_tables import PackedTable, read_rows
 from gridquorum.market.metering.installations import Anchors, Installations, select_rows
 from gridquorum.market.metering.measurement import (
     Measurement,
-    Window,
     combine_series,
     compute_rounding_wh,
     measure_installations,
@@ -17,6 +16,7 @@ from gridquorum.market.metering.measurement import (
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.pages import ReadingPages
 from gridquorum.market.metering.series import Series
+from gridquorum.market.metering.window import Window
 from gridquorum.market.reconciliation.residuals import (
     DownstreamSums,
     add_downstream_meters,

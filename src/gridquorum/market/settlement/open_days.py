@@ -20,10 +20,10 @@ from gridquorum.market.metering.installations import (
     create_installations,
     end_installation,
 )
-from gridquorum.market.metering.measurement import Window
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.pages import ReadingPage
 from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
+from gridquorum.market.metering.window import Window
 from gridquorum.market.reconciliation.day_validation import MeterHistory, start_validation
 from gridquorum.market.settlement.final_run import (
     MAX_STEP_METER_COUNT,
@@ -105,6 +105,8 @@ def remove_meter(
     old: OpenDays, installation: int, end_ms: int, closing_registers_wh: Sequence[int] | None
 ) -> OpenDays:
     _check_open_time(old, end_ms)
+    # Some open time has to take what the closing registers have beyond the final days.
+    end_ms = max(end_ms, old.first_open_interval * INTERVAL_MS + 1)
     return replace(
         old, installations=end_installation(old.installations, installation, end_ms, closing_registers_wh)
     )

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors
-from gridquorum.market.metering.measurement import Window
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
+from gridquorum.market.metering.window import Window
 from gridquorum.market.reconciliation.blackouts import count_interruptions, find_blackouts
 from gridquorum.market.reconciliation.gap_monitors import Observation
 from gridquorum.market.reconciliation.meter_inputs import MeterInputs, measure_meters
