@@ -377,3 +377,10 @@ def test_step_of_a_load_at_a_boundary_without_a_reading_opens_no_case(lost_minut
     district.true_wh[0, 0] = np.where((np.arange(district.interval_count) - 40) // 6 == 0, 290_000, 10_000)
     district.update_flows()
     assert settle_district(district, district.sign_all_readings(1, [(0, lost_minutes)])).findings == []
+
+
+def test_small_opposite_spike_excuses_no_larger_theft_behind_lost_readings():
+    district = District(0, load_range_wh=EQUAL_LOADS_WH)
+    district.gains[0, 0, 40:46], district.gains[0, 0, 46] = 0.5, 1.5
+    ledger = settle_district(district, district.sign_all_readings(outages=[(0, range(601, 690))]))
+    assert ledger.list_cases() == [("feeder_gap", 0)]

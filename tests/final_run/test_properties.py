@@ -203,7 +203,8 @@ def test_billed_energy_is_the_closing_less_the_opening_register_whatever_the_clo
     assert np.array_equal(ledger.sum_billed_wh(), advances_wh[:, ::2] - advances_wh[:, 1::2])
 
 
-@pytest.mark.parametrize("seed", range(40))
+# In the last four, one step of the glitch lies in a gap in the readings.
+@pytest.mark.parametrize("seed", [*range(36), 1419, 1458, 1545, 1588])
 def test_one_glitch_opens_no_case_and_changes_no_total(seed):
     case = draw_case(seed)
     ledger = settle_district(case.district, case.sign_readings())

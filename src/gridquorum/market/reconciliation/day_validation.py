@@ -232,6 +232,7 @@ def _check_intervals(
         day.installations.get_meters(network.site_count),
         day.installations.starts_ms // INTERVAL_MS,
     )
+    glitches = (*history.glitches, *day.glitches)
     for position, index in enumerate(indexes):
         plan = inputs.plans[index]
         observation = Observation(
@@ -239,7 +240,7 @@ def _check_intervals(
             rows_wh[..., position],
             day.rounding_wh,
             day.evidence_wh * (index == 0),
-            glitch_rules.compute_doubts_wh((*history.glitches, *day.glitches), network.node_count, index),
+            glitch_rules.compute_doubts_wh(glitches, _get_residuals(day).has_open_meter, index),
             plan.parameters,
             plan.height,
             plan.ruled_nodes,
@@ -255,7 +256,7 @@ def _check_intervals(
     if indexes.stop < window.billed_count:
         return Step(day, history, findings)
     is_in_doubt, doubted_nodes = _spread_doubts(is_in_doubt, history.doubted_nodes, inputs.plans)
-    carried = glitch_rules.carry_glitches((*history.glitches, *day.glitches), window.billed_count)
+    carried = glitch_rules.carry_glitches(glitches, window.billed_count)
     repairable = glitch_rules.select_repairable(day.glitches, np.asarray(is_in_doubt.any(1)))
     tally = np.zeros((len(repairable), *glitch_rules.TALLY_SHAPE), np.int64)
     day = _end_phase(replace(day, is_in_doubt=is_in_doubt, glitches=repairable, tally=tally))

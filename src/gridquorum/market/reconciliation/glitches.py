@@ -80,7 +80,7 @@ def find_glitches(
         spikes_wh = certain_wh[key] * is_spike[key]
         for span in (span for glitch in exact for span in glitch.spans):
             spikes_wh[slice(*span)] *= span[1] - span[0] > 1
-        pairs = _pair_spikes(residuals.excess_wh[key], slack_wh[:, row, market] + threshold_wh, spikes_wh)
+        pairs = _pair_spikes(residuals.excess_wh[key], slack_wh[:, row, market], threshold_wh, spikes_wh)
         glitches += [*exact, *(Glitch(first_node + row, market, *pair, is_exact=False) for pair in pairs)]
     return [glitch for glitch in glitches if min(glitch.spans)[0] < billed_count]
 
@@ -95,12 +95,18 @@ def carry_glitches(glitches: Sequence[Glitch], billed_count: int) -> tuple[Glitc
     )
 
 
-def compute_doubts_wh(glitches: Sequence[Glitch], node_count: int, index: int) -> Int64Array:
-    """Return by sign, node and market the residual that `glitches` excuse in the interval with `index`."""
-    doubts_wh = np.zeros((2, node_count, MARKET_COUNT), np.int64)
+def compute_doubts_wh(glitches: Sequence[Glitch], has_open_meter: Mask, index: int) -> Int64Array:
+    """Return by sign, node and market the residual that `glitches` excuse in the interval with `index`.
+
+    A step that may lie anywhere in its span is excused once: where the gap tests next weigh a gap's total.
+    """
+    doubts_wh = np.zeros((2, *has_open_meter.shape[:2]), np.int64)
     for glitch in glitches:
         for (start, stop), amount_wh in zip(glitch.spans, (glitch.amount_wh, -glitch.amount_wh), strict=True):
-            if start <= index < stop:
+            if not start <= index < stop:
+                continue
+            is_open = has_open_meter[glitch.node, glitch.market, max(start, 0) : index + 1]
+            if glitch.is_exact or (is_open[:-1].all() and (index == stop - 1 or not is_open[-1])):
                 doubt_wh = abs(amount_wh) + abs(amount_wh) // MATCH_DIVISOR
                 doubts_wh[int(amount_wh < 0), glitch.node, glitch.market] += doubt_wh
     return doubts_wh
@@ -214,9 +220,9 @@ def _pair_segments(
 
 
 def _pair_spikes(
-    excess_wh: Int64Array, slack_wh: Int64Array, spikes_wh: Int64Array
+    excess_wh: Int64Array, slack_wh: Int64Array, threshold_wh: Int64Array, spikes_wh: Int64Array
 ) -> Iterator[tuple[tuple[Span, Span], int]]:
-    """Pair each spike with the interval that shows or can hide its opposite. A theft's spikes recur."""
+    """Pair each spike with the intervals that show or can hide its opposite. A theft's spikes recur."""
     for index in np.flatnonzero(spikes_wh).tolist():
         sign, start = int(np.sign(excess_wh[index])), max(index - MAX_GLITCH_INTERVAL_COUNT, 0)
         window = slice(start, index + MAX_GLITCH_INTERVAL_COUNT + 1)
@@ -224,9 +230,20 @@ def _pair_spikes(
         if np.count_nonzero(2 * rivals_wh >= spikes_wh[index]) > _MAX_STEP_INTERVAL_COUNT:
             continue
         shown_wh, least_wh = -sign * excess_wh[window], spikes_wh[index] - spikes_wh[index] // MATCH_DIVISOR
-        room_wh = shown_wh if shown_wh.max() >= least_wh else shown_wh + slack_wh[int(sign > 0), window]
-        if room_wh.max() >= least_wh and (other := start + int(room_wh.argmax())) != index:
-            yield ((index, index + 1), (other, other + 1)), int(excess_wh[index])
+        room_wh = shown_wh + threshold_wh[window] + slack_wh[int(sign > 0), window]
+        # A step within a gap in a meter's readings is spread over that gap.
+        spread = np.flatnonzero((shown_wh > threshold_wh[window]) & slack_wh[:, window].any(0))
+        if shown_wh.max() >= least_wh:
+            first = last = int(shown_wh.argmax())
+        elif shown_wh[spread].sum() >= least_wh:
+            first, last = spread[[0, -1]].tolist()
+        elif room_wh.max() >= least_wh and start + room_wh.argmax() != index:
+            run_numbers = np.cumsum(room_wh < least_wh)
+            is_in_run = (room_wh >= least_wh) & (run_numbers == run_numbers[room_wh.argmax()])
+            first, last = np.flatnonzero(is_in_run)[[0, -1]].tolist()
+        else:
+            continue
+        yield ((index, index + 1), (start + first, start + last + 1)), int(excess_wh[index])
 
 
 def _check_other_balance(

@@ -6,12 +6,14 @@ The sums are of integers, so they do not depend on the chunks. Arrays are by nod
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering.installations import NO_INDEX
 from gridquorum.market.metering.network import MeterNetwork, add_by_node, spread_nodes
 from gridquorum.market.metering.series import Series, SeriesChunk, gather_series
+from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
 from gridquorum.market.reconciliation.gaps import LOSS_UNCERTAINTY_PPM
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.encoding import Record
@@ -86,7 +88,9 @@ def narrow_slack(network: MeterNetwork, sums: DownstreamSums, meters: Int64Array
     errors_wh = (sums.net_wh[nodes] - series.net_wh) * series.is_unmeasured
     bounds_wh = sums.slack_wh[:, nodes] + sums.rounding_wh[nodes]
     bounds_wh += sums.gross_wh[nodes] * get_band_ppm(network.parameters) // PPM
-    bounds_wh += np.abs(series.offset_wh)
+    # A glitch that its gateway has seen may begin or end while it has no valid readings.
+    offsets_wh = np.pad(np.abs(series.offset_wh), ((0, 0), (0, 0), (MAX_GLITCH_INTERVAL_COUNT, 0)))
+    bounds_wh += sliding_window_view(offsets_wh, MAX_GLITCH_INTERVAL_COUNT + 1, 2).max(3)
     # What a gap in its readings has beyond the downstream flow may lie in any one of its intervals.
     bounds_wh += np.abs(errors_wh) + np.abs(sum_gaps(errors_wh, series.is_open))
     above_wh, below_wh = np.minimum(series.slack_wh, bounds_wh)
