@@ -61,4 +61,7 @@ So the model is too fast, above all under faults, and only its difference is use
 A prototype checked each site's first bid on arrival, while the round waited for the other batches. The last row fell to 36.5 s, which would give 58 s, and the simulator's tests of timing passed.
 It was not kept. It moves work into every round's window, which a leader's allowance does not count, and it could not be run on 31 real validators. Loss would still time out.
 
-**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. Both tests in `tests/simulator/test_lossy_links.py` are expected to fail; its model of loss has no fillers.
+**In 0.4.0** the signatures are checked on arrival, and count as the validator's work, and a round has [five message delays](five-delays.md). That closes the case of mixed faults in the model.
+With loss, 13 validators take 272 ms a round if a retransmission timeout takes 80 ms, and 322 ms if it takes the 200 ms of Linux before 6.15. 31 validators take 290 ms with 80 ms, which leaves no margin, so that case stays open.
+
+**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms is expected to fail.
