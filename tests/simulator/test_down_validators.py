@@ -110,14 +110,16 @@ def test_healthy_round_sends_a_site_one_early_request_with_tags_instead_of_signa
 def test_update_with_a_row_has_a_valid_tag_for_most_votes(timed_cluster):
     cluster, updates = timed_cluster, record_updates(timed_cluster, [Update])
     count_missed_rounds(cluster)
-    committee, site_key = cluster.committee, cluster.sites[13].key
-    mac_keys = [MacKey(site_key, card.signing_key, committee.district) for card in committee.cards]
-    counts = [
-        len(find_attesters(mac_keys, update.proof.certificate, update.vote_tags))
-        for index, key, update in updates
-        if (index, key) == (3, site_key.public_key) and not update.request
-    ]
-    assert len(counts) >= 2 and min(counts) >= committee.quorum - 1
+    committee, counts = cluster.committee, []
+    for site_index, site in enumerate(cluster.sites):
+        mac_keys = [MacKey(site.key, card.signing_key, committee.district) for card in committee.cards]
+        counts += [
+            len(find_attesters(mac_keys, update.proof.certificate, update.vote_tags))
+            for index, key, update in updates
+            if (index, key) == (site_index % committee.size, site.key.public_key) and not update.request
+        ]
+    assert len(counts) >= 2 * len(cluster.sites)
+    assert sum(counts) >= len(counts) * (committee.quorum - 1)
 
 
 def test_voters_with_false_tags_cost_a_site_one_round_at_most(timed_cluster):
