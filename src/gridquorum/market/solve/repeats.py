@@ -16,7 +16,7 @@ from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
-# Longer than an agent needs to restart. A site that stays silent is awaited by two repeats within a minute.
+# Longer than an agent needs to restart. Two repeats still fit a minute.
 HELD_REPEAT_DELAY_MS: Final = 20_000
 
 
