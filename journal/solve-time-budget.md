@@ -7,9 +7,27 @@ With validators on mobile links a round took 2 s, a load step took 69 to 78 s to
 
 ## Measurements
 
-`python -m benchmarks.slow_rounds --seeds 20` runs 60 load steps and 20 outages in generated districts of 20 sites, with rounds of 2 s of simulated time. The table has the seconds from a step to its plan.
+`python -m benchmarks.slow_rounds --seeds 20 --first-seed 101` runs 60 load steps and 20 outages in generated districts of 20 sites, with rounds of 2 s of simulated time. The table has the seconds from a step to its plan.
 
-@@TABLE@@
+| Rules | p50 / p90 / maximum | Over 40 s | With `--round-ms 100 --supplier-ms 2000` | Over 40 s |
+| --- | --- | --- | --- | --- |
+| 0.3.0, with two failed solves | 56.9 / 79.4 / 130.8 | 48 | 41.3 / 52.4 / 58.9 | 31 |
+| The certificate alone | 50.9 / 65.5 / 87.8 | 48 | 40.0 / 50.6 / 60.9 | 31 |
+| With the budget and [revisions](solve-revisions.md) | 30.9 / 47.0 / 65.7 | 9 | 24.1 / 35.9 / 55.4 | 5 |
+
+The two steps beyond 60 s cancel each other within a second, so they open no solve, and count until a later repeat includes them. The next longest took 59 s. The gain costs accuracy: at 2 s a round, a search has nine rounds, and most first plans are provisional.
+
+The constants were chosen on seeds 1 to 20:
+
+| Reserved rounds | Step scale per balancing round | p50 / p90 / maximum | Over 40 s |
+| --- | --- | --- | --- |
+| 6 | 5/8 | 32.9 / 42.8 / 61.9 | 16 |
+| 8 | 5/8 | 29.8 / 42.6 / 63.9 | 12 |
+| 10 | 5/8 | 27.0 / 42.7 / 64.6 | 12 |
+| 8 | 3/8 | 25.6 / 35.5 / 49.9 | 3 |
+| **6** | **3/8** | 30.4 / 40.1 / 51.9 | 7 |
+
+Eight rounds end the search beside a supplier of 3 s after 14 s, two of its answers too early. All rows but the last also credited a step to a correction that had opened before it.
 
 ## What failed
 
