@@ -5,7 +5,8 @@ import numpy as np
 from gridquorum.market.exchange.convexity import Answers, derive_answers
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.market.solve.search import evaluate_round, open_round, start_search
+from gridquorum.market.solve.active_set import include_all_sites
+from gridquorum.market.solve.search import evaluate_round, open_round, save_search, start_search
 from gridquorum.market.solve.search_state import RoundInput
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import expand_steps
@@ -78,6 +79,18 @@ class SearchRun:
         self.round, self.answered_rounds = 0, np.zeros(site_count, np.int64)
         self.is_silent, self.is_awaited = np.zeros(site_count, bool), np.ones(site_count, bool)
         self.asked_counts = []
+
+    def change_terms(self, target_w=None, zones=None, withdrawn_sites=()):
+        """Continue the search as a revision of its solve does."""
+        old, limits_w = include_all_sites(self.search), self.sites.limits_w
+        width_w, zones = limits_w.sum(2, keepdims=True), zones or old.exchange.zones
+        exchange = start_exchange(self.parameters, width_w, save_search(old, 0), 0, zones)
+        rows = np.array(withdrawn_sites, int)
+        answers = old.answers.replace_rows(rows, Answers.create_held(0 * old.answers.power_w[rows]))
+        target_w = old.target_w if target_w is None else target_w
+        self.search = start_search(
+            exchange, answers, target_w, limits_w, self.parameters, False, self.round + 1
+        )
 
     def falsify_answers(self, power_w):
         return power_w

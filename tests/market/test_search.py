@@ -4,11 +4,10 @@ import numpy as np
 import pytest
 
 from gridquorum.market.exchange import certificate
-from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve import proofs
 from gridquorum.market.solve.active_set import include_all_sites
-from gridquorum.market.solve.search import change_search, open_round
+from gridquorum.market.solve.search import open_round
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from tests.market.linear_sites import LinearSites, SearchRun
@@ -99,9 +98,8 @@ def test_standing_answers_are_certified_too_but_read_in_few_rounds(seed, monkeyp
         return sum_regrets(tolerances, site_zones, *arguments)
 
     check_certified_plan(run)
-    run.search = change_search(run.search, target_w=np.full(VECTOR_SHAPE, 300_000))
-    # A cold search asks all sites in its first 50 rounds.
-    run.round, run.asked_counts = run.round + 50, []
+    run.change_terms(target_w=np.full(VECTOR_SHAPE, 300_000))
+    run.asked_counts = []
     monkeypatch.setattr(certificate, "sum_regrets", count_rows)
     check_certified_plan(run)
     full_count = run.asked_counts.count(400)
@@ -116,7 +114,7 @@ def test_search_continues_after_a_change_of_target_in_fewer_rounds_than_a_new_on
     check_certified_plan(run)
     first_round_count, target_w = run.round, np.zeros(VECTOR_SHAPE, np.int64)
     target_w[0, :8] = -40_000
-    run.search = change_search(run.search, target_w=target_w)
+    run.change_terms(target_w=target_w)
     check_certified_plan(run)
     assert run.round < 2 * first_round_count
     assert np.abs(run.search.answers.total_w - target_w).max() <= TOLERANCE_W
@@ -128,10 +126,10 @@ def test_search_continues_after_a_feeder_is_limited_and_after_it_is_released(rou
     free_zones, limit_w = run.search.exchange.zones, compute_feeder_limit_w(sites)
     while run.run_round() is None and run.round < round_count:
         pass
-    run.search = change_search(run.search, zones=create_zones(sites, limit_w))
+    run.change_terms(zones=create_zones(sites, limit_w))
     check_certified_plan(run)
     assert np.abs(run.search.answers.power_w[:FEEDER_SITE_COUNT].sum(0)).max() <= limit_w
-    run.search = change_search(run.search, zones=free_zones)
+    run.change_terms(zones=free_zones)
     check_certified_plan(run)
 
 
@@ -141,9 +139,7 @@ def test_search_continues_after_a_site_withdraws_and_bids_other_costs(round_coun
     while run.run_round() is None and run.round < round_count:
         pass
     sites.length_w[:2, 0] = 0
-    held = Answers.create_held(np.zeros((1, *VECTOR_SHAPE), np.int64))
-    answers = run.search.answers.replace_rows(np.array([0]), held)
-    run.search = change_search(run.search, answers=answers, limits_w=sites.limits_w)
+    run.change_terms(withdrawn_sites=[0])
     check_certified_plan(run)
 
 
@@ -158,7 +154,7 @@ def test_imbalance_that_nobody_can_remove_is_proved_and_located(sign):
     # Releasing the target ends the shortage, and its price.
     target_w = np.zeros(VECTOR_SHAPE, np.int64)
     target_w[1, 40] = sign * 300_000
-    run.search = change_search(run.search, target_w=target_w)
+    run.change_terms(target_w=target_w)
     check_certified_plan(run)
 
 

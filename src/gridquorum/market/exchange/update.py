@@ -231,19 +231,6 @@ def start_exchange(
     )
 
 
-def change_zones(exchange: Exchange, zones: Zones) -> Exchange:
-    """Return `exchange`, which has all sites, under other feeder limits."""
-    prices = zones.convert_prices(exchange.zones, exchange.requests.zone_prices)
-    return replace(
-        exchange,
-        requests=replace(exchange.requests, zone_prices=prices),
-        zones=zones,
-        total_step_w=zones.sum_steps(exchange.step_bits),
-        min_weights=np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
-        accepted_imbalance_w=np.zeros(zones.shape, np.int64),
-    )
-
-
 def _align_intervals(values: ArrayT, elapsed_count: int) -> ArrayT:
     """A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
     better than the same time of the day before."""

@@ -81,13 +81,13 @@ class Zones(Struct, frozen=True):
 
     def sum_rows(self, rows: Int64Array, is_selected: Mask | None = None) -> Int64Array:
         """Return each zone's sum, of all sites by default."""
-        return self._sum_selected(_sum_rows, rows, is_selected)
+        return self._sum_selected(_sum_rows, rows, is_selected, False)
 
     def sum_steps(self, step_bits: StepBits, is_selected: Mask | None = None) -> Int64Array:
         return self._sum_selected(_sum_steps, step_bits, is_selected)
 
     def sum_magnitudes(self, rows: Int64Array, is_selected: Mask | None = None) -> Int64Array:
-        return self._sum_selected(_sum_magnitudes, rows, is_selected)
+        return self._sum_selected(_sum_rows, rows, is_selected, True)
 
     def split_total(self, total: Int64Array, rows: Int64Array) -> Int64Array:
         """Like `sum_rows`, but reads only the limited feeders' rows, given the `total` of all."""
@@ -98,13 +98,13 @@ class Zones(Struct, frozen=True):
         return sums
 
     def _sum_selected(
-        self, add: Callable[..., None], rows: NDArray[Any], is_selected: Mask | None
+        self, add: Callable[..., None], rows: NDArray[Any], is_selected: Mask | None, *options: bool
     ) -> Int64Array:
         sums = np.zeros(self.shape, np.int64)
         if is_selected is None:
             is_selected = np.ones(len(rows), np.bool_)
         if is_selected.any():
-            add(0, len(rows), self.site_zones, is_selected, rows, sums)
+            add(0, len(rows), self.site_zones, is_selected, rows, *options, sums)
         return sums
 
     def find_excesses(self, flow_w: Int64Array) -> Int64Array:
@@ -127,33 +127,18 @@ class Zones(Struct, frozen=True):
         premiums = zip(self.feeders, zone_prices[1:] - zone_prices[0], strict=True)
         return tuple((feeder, premium) for feeder, premium in premiums if premium.any())
 
-    def convert_prices(self, other: "Zones", zone_prices: Int64Array) -> Int64Array:
-        """Return `zone_prices` of `other` by these zones. A newly limited feeder has no premium."""
-        return self.add_premiums(zone_prices[0], other.list_premiums(zone_prices))
-
 
 @kernel
 def _sum_rows(
-    start: int, stop: int, zones: RowZones, is_selected: RowMask, rows: Rows, sums: ZoneSums
+    start: int, stop: int, zones: RowZones, is_selected: RowMask, rows: Rows, is_absolute: int, sums: ZoneSums
 ) -> None:
     for row in range(start, stop):
         if is_selected[row]:
             zone = zones[row]
             for market in range(MARKET_COUNT):
                 for interval in range(HORIZON):
-                    sums[zone, market, interval] += rows[row, market, interval]
-
-
-@kernel
-def _sum_magnitudes(
-    start: int, stop: int, zones: RowZones, is_selected: RowMask, rows: Rows, sums: ZoneSums
-) -> None:
-    for row in range(start, stop):
-        if is_selected[row]:
-            zone = zones[row]
-            for market in range(MARKET_COUNT):
-                for interval in range(HORIZON):
-                    sums[zone, market, interval] += abs(rows[row, market, interval])
+                    value = rows[row, market, interval]
+                    sums[zone, market, interval] += abs(value) if is_absolute else value
 
 
 @kernel

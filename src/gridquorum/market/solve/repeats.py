@@ -8,7 +8,6 @@ from typing import Annotated, Final
 
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
-from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.encoding import Record
@@ -27,20 +26,6 @@ class Repeat(Record, frozen=True):
     range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
     min_allowed_w: Annotated[Int64Array, BY_SITE] | None = None
     start_ms: int = 0
-
-
-def save_search(solve: Solve) -> WarmStart:
-    """The shrinking steps of an overdue solve move its vectors and weights away from the optimum."""
-    full = include_all_sites(solve.search)
-    exchange, prices = full.exchange, full.exchange.requests.zone_prices
-    return WarmStart(
-        solve.task.first_interval,
-        prices[0],
-        full.answers.power_w,
-        exchange.weights.searched,
-        exchange.zones.list_premiums(prices),
-        step_count=full.resumed_step_count + full.step_count,
-    )
 
 
 def plan_repeat(solve: Solve, overdue_count: int) -> Repeat | None:

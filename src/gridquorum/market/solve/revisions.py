@@ -24,7 +24,7 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
 from gridquorum.market.solve.opening import create_solve
-from gridquorum.market.solve.repeats import save_search
+from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task, create_search
 from gridquorum.market.state import State
@@ -102,7 +102,10 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
     # A correction's first values change with its start time.
     if is_continued := is_continued and new.correction is None:
-        width_w, warm_start = new.bids.bounds_w.sum(2, keepdims=True), save_search(old)
+        width_w, warm_start = (
+            new.bids.bounds_w.sum(2, keepdims=True),
+            save_search(old.search, old.task.first_interval),
+        )
         exchange = start_exchange(parameters, width_w, warm_start, task.first_interval, exchange.zones)
     else:
         # Only a punctual site soon replaces its answer to the abandoned prices.

@@ -17,8 +17,7 @@ from gridquorum.market.solve.attendance import (
     find_held_sites,
 )
 from gridquorum.market.solve.overdue_prices import limit_overdue_prices
-from gridquorum.market.solve.repeats import save_search
-from gridquorum.market.solve.search import change_search, evaluate_round, open_round
+from gridquorum.market.solve.search import evaluate_round, open_round, reopen_search, save_search
 from gridquorum.market.solve.search_state import Phase, RoundInput, Search, Verdict
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.solve.submissions import Submissions
@@ -41,9 +40,10 @@ def _advance_search(solve: Solve, parameters: MarketParameters) -> Solve:
     search = evaluate_round(solve.search, solve.bids.answers, _describe_round(solve, parameters))
     solve = replace(solve, search=search)
     if was_searching and search.phase == Phase.BALANCING:
-        solve = replace(solve, unfinished_search=save_search(solve))
+        # Shrinking steps will move the vectors and weights away from the optimum.
+        solve = replace(solve, unfinished_search=save_search(search, solve.task.first_interval))
     if paced := await_lagging_sites(solve, parameters):
-        solve = replace(paced, search=change_search(search))
+        solve = replace(paced, search=reopen_search(search))
     elif search.verdict is not None and solve.may_end:
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
     if solve.has_ended:
@@ -89,7 +89,7 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
         return deferred
     if sites := _list_obstructing_sites(search, solve.bids.held_w):
         bids = solve.bids.discard_vectors(sites)
-        return replace(solve, bids=bids, search=change_search(search, answers=bids.answers))
+        return replace(solve, bids=bids, search=reopen_search(search, bids.answers))
     return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
 
 

@@ -20,7 +20,7 @@
    step scale.
 
 Each round, the caller calls `evaluate_round`, and then either accepts a verdict or calls `open_round`.
-Between the two it may call `change_search`.
+Between the two it may call `reopen_search`, or `save_search` to continue under other terms.
 """
 
 from typing import Final
@@ -34,13 +34,13 @@ from gridquorum.market.exchange.update import (
     Exchange,
     Observation,
     Pace,
+    WarmStart,
     adapt_exchange,
-    change_zones,
     observe_round,
     update_exchange,
 )
 from gridquorum.market.exchange.weights import damp_weights
-from gridquorum.market.exchange.zones import MIN_TOLERANCE_W, Zones
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.price_reset import record_reversals, reset_prices
 from gridquorum.market.solve.proofs import check_closing, check_search, is_closed
@@ -140,48 +140,34 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     )
 
 
-def change_search(
-    search: Search,
-    *,
-    target_w: Int64Array | None = None,
-    zones: Zones | None = None,
-    limits_w: Int64Array | None = None,
-    answers: Answers | None = None,
-) -> Search:
-    """Continue from the present prices, references and weights, without the proof and the verdict.
+def reopen_search(search: Search, answers: Answers | None = None) -> Search:
+    """Continue without the proof and the verdict. `answers`, which are of all sites, replace the last ones.
 
-    The arguments are of all sites. The next round asks all of them, with the full step scale, which they need
-    to follow a jump.
+    The next round asks all sites, with the full step scale, which they need to follow a jump.
     """
     evaluation, search = search.get_evaluation(), include_all_sites(search)
-    if target_w is not None:
-        imbalance_w = search.first_imbalance_w
-        imbalance_w = None if imbalance_w is None else imbalance_w + search.target_w - target_w
-        search = replace(search, target_w=target_w, first_imbalance_w=imbalance_w, slack_w=None)
-    if zones is not None:
-        old_zones, prices = search.exchange.zones, search.prices
-        search = replace(
-            search,
-            exchange=change_zones(search.exchange, zones),
-            first_prices=zones.convert_prices(old_zones, search.first_prices),
-            prices=None if prices is None else zones.convert_prices(old_zones, prices),
-            max_imbalance_w=None,
-        )
     return replace(
         search,
-        limits_w=search.limits_w if limits_w is None else limits_w,
         answers=search.answers if answers is None else answers,
         phase=Phase.BALANCING if search.phase == Phase.BALANCING else Phase.SEARCHING,
         proof=None,
         verdict=None,
         failing_signs=None,
-        evaluation=replace(
-            evaluation,
-            observation=None,
-            step_scale=search.exchange.full_step_scale,
-            needs_full_round=True,
-            resumed=None,
-        ),
+        evaluation=Evaluation(evaluation.input, None, search.exchange.full_step_scale, needs_full_round=True),
+    )
+
+
+def save_search(search: Search, first_interval: int) -> WarmStart:
+    """Return the start from which another search continues this one, even with other targets or limits."""
+    full = include_all_sites(search)
+    exchange, prices = full.exchange, full.exchange.requests.zone_prices
+    return WarmStart(
+        first_interval,
+        prices[0],
+        full.answers.power_w,
+        exchange.weights.searched,
+        exchange.zones.list_premiums(prices),
+        step_count=full.resumed_step_count + full.step_count,
     )
 
 
