@@ -83,10 +83,11 @@ def test_regrets_match_python_integers_at_extreme_inputs(bits):
     regrets = sum_regrets(create_tolerances(prices, answers), answers, limits_w)
     power_w, limits_w, prices = (item.astype(object) for item in (answers.power_w, limits_w, prices))
     offsets, scales = answers.gradient + prices, abs(prices) + certificate.PRICE_FLOOR
+    max_offsets = np.maximum(abs(prices), certificate.PRICE_FLOOR) // 64
     rounding = 2 * PRICE_SCALE // expand_steps(answers.step_bits).astype(object)
     distances = np.minimum(np.maximum(abs(offsets) - rounding, 0), scales)
     room_w = np.maximum(np.where(offsets > 0, limits_w[..., :1] + power_w, limits_w[..., 1:] - power_w), 0)
-    assert (regrets.distant_room_w[0] == (room_w * (distances > scales // 64)).sum(0)).all()
+    assert (regrets.distant_room_w[0] == (room_w * (distances > max_offsets)).sum(0)).all()
     assert regrets.total == pytest.approx((distances * room_w).sum(), rel=1e-6)
 
 
@@ -104,7 +105,12 @@ def test_sums_of_the_largest_district_fit_int64(price):
     expected = 192 * (price + certificate.PRICE_FLOOR) * 2 * MAX_POWER_W
     assert regrets.total == pytest.approx(expected, rel=1e-6)
     costs = sum_closing_costs(tolerances, answers, -power_w)
-    for value in (site_regrets[0] // 192, costs.max(), 4 * regrets.distant_room_w.max()):
+    assert site_regrets[0] > 0
+    for value in (
+        (site_regrets[0] >> certificate.DISTANT_RANK_SHIFT) // 192,
+        costs.max(),
+        4 * regrets.distant_room_w.max(),
+    ):
         assert 0 < int(value) * MAX_SITE_COUNT < 2**63
 
 

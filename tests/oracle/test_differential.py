@@ -103,8 +103,13 @@ def test_every_price_of_a_drift_solve_is_accurate():
 
 @pytest.mark.parametrize(
     ("seed", "solve_count"),
-    [(53037, 1), (61053, 5), (61071, 2)],
-    ids=["peak that is still falling", "small site beside a grid at its peak", "turning point of a price"],
+    [(53037, 1), (61053, 5), (61071, 2), (130143, 7)],
+    ids=[
+        "peak that is still falling",
+        "small site beside a grid at its peak",
+        "turning point of a price",
+        "price near the floor",
+    ],
 )
 def test_search_does_not_end_while_a_marginal_cost_differs_from_the_price(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []

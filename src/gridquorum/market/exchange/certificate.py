@@ -9,7 +9,7 @@ For any prices p and the *offset* e = p - m, convexity bounds what the site coul
 The regrets and the value of the imbalance r sum to the duality gap, which bounds the plan's excess cost. With
 the *scale* s = |p| + PRICE_FLOOR, the traded value V and the tolerance R of a search, the tests are:
 
-1. Per price, the sites with |e| > s / 64 have at most R / 4 of room.
+1. Per price, the sites with |e| > max(|p|, PRICE_FLOOR) / 64 have at most R / 4 of room.
 2. sum(min(|e|, s) room) <= V / 1024. By test 1 the minimum concerns only that little room. Without it, a site
    of a few watts could fail this test with a false marginal value.
 3. Per price, |r| <= R, and r moves the price by at most s / 256 in a round. Where no site moves, r = 0.
@@ -81,6 +81,8 @@ ROUNDING_W: Final = 4
 WIDE_SITE_DIVISOR: Final = 8
 # Held sites may move a price by this fraction of its scale.
 HELD_SHIFT_DIVISOR: Final = 32
+# In the rank of a site's regret, a term that fails test 1 is shifted by this.
+DISTANT_RANK_SHIFT: Final = 6
 
 # An offset is reduced to _OFFSET_BITS, and a room has 36 bits. The sum of 2^17 shifted products fits int64.
 _OFFSET_BITS: Final = 25
@@ -139,7 +141,8 @@ def sum_regrets(
     distant_room_w, regrets = np.zeros((2, *scales.shape), np.int64)
     site_regrets = np.zeros(len(is_tested), np.int64)
     rows = site_zones, is_tested, limits_w, answers.power_w, answers.gradient, answers.step_bits
-    by_zone = tolerances.prices, scales, scales // OFFSET_DIVISOR, shifts
+    max_offsets = np.maximum(np.abs(tolerances.prices), PRICE_FLOOR) // OFFSET_DIVISOR
+    by_zone = tolerances.prices, scales, max_offsets, shifts
     _sum_regrets(0, len(is_tested), *rows, *by_zone, distant_room_w, regrets, site_regrets)
     return Regrets(distant_room_w, multiply_exactly(regrets, 1 << shifts) << _REGRET_SHIFT), site_regrets
 
@@ -237,7 +240,7 @@ def may_held_sites_move_prices(
 ) -> bool:
     """Whether answers of held sites could change the prices. The arguments by site have only their rows.
 
-    That is so if a wide one fails test 1, or if the last bids' responses at `step_bits` would shift a price.
+    That is so if a wide one has |e| > s / 64, or if the last bids at `step_bits` would shift a price.
     A site without a bid has `first_prices`, at which it chose its held row, as its marginal values.
     `total_step_w` is by zone, and includes all sites.
     """
@@ -296,9 +299,10 @@ def _sum_regrets(
                 room_w = max(max_supply_w + power_w[index] if offset > 0 else max_draw_w - power_w[index], 0)
                 distance = min(max(abs(offset) - _compute_rounding(step_bits[index]), 0), scales[zone_index])
                 regret = (distance >> shifts[zone_index]) * room_w >> _REGRET_SHIFT
-                distant_room_w[zone_index] += room_w * (distance > max_offsets[zone_index])
+                is_distant = distance > max_offsets[zone_index]
+                distant_room_w[zone_index] += room_w * is_distant
                 regrets[zone_index] += regret
-                site_regret += regret
+                site_regret += regret << DISTANT_RANK_SHIFT * is_distant
         site_regrets[row] = site_regret
 
 

@@ -88,7 +88,10 @@ def _is_nearly_balanced(
     exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
-    limit_w = certificate.limit_imbalances(tolerances, observation.free_step_w, is_moving, search.site_count)
+    step_w = observation.free_step_w
+    if search.standing is not None:
+        step_w = step_w + observation.congestion.sum_pool(search.standing.total_step_w)
+    limit_w = certificate.limit_imbalances(tolerances, step_w, is_moving, search.site_count)
     previous_limit_w = np.where(is_moving, limit_w, tolerances.max_imbalance_w)
     if ((np.abs(imbalance_w) > limit_w) | (np.abs(exchange.accepted_imbalance_w) > previous_limit_w)).any():
         return False
