@@ -38,6 +38,7 @@ Saving them needs a slack with a threshold price in the exchange itself, which i
 ## What failed
 
 - New drift restored a shift that the solve had just found infeasible, and the solve timed out proving it again. A released interval now stays released unless the drift reverses.
+- On real processes with slow links, a step in a congested district took 71 s. The open solve left its drift to an expected correction, which never came, and then a repeat took it without urgency. Drift now waits for a correction only once, whether or not a solve is open, and no repeat opens meanwhile.
 - The two ladders could not become one row for each constraint. A balanced result gives up a harmful shift before a margin, while an infeasible one keeps its shift longest. The shift therefore has two rows.
 
 ## Cost

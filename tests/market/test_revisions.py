@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import plan_target
+from gridquorum.market.solve import triggers
 from gridquorum.market.solve.revisions import MAX_TRIGGER_COUNTS, take_in_drift
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
@@ -161,6 +162,19 @@ def test_second_step_is_planned_within_40_s_if_a_round_takes_2_s(monkeypatch, de
     _, plans = run_load_steps(monkeypatch, 2000, steps)
     for (step_s, *_), market in zip(steps, (ELECTRICITY, HEAT), strict=True):
         assert min(time_s for time_s, plan in plans if plan.shift_w[market, 0] < -5000) - step_s <= 40
+
+
+@pytest.mark.parametrize("delay_s", [6, 10, 14, 18, 22])
+def test_correction_that_is_expected_in_vain_delays_a_step_only_by_its_own_wait(monkeypatch, delay_s):
+    """The drift meets the open solve, or else the repeat of its provisional plan."""
+    monkeypatch.setattr(triggers, "is_correction_expected", lambda *_: True)
+    district, plans = run_load_steps(
+        monkeypatch, 2000, ((120, "electricity", 120), (120 + delay_s, "heat", 120))
+    )
+    end_s, plan = next(item for item in plans if item[1].shift_w[HEAT, 0] < -5000)
+    (end,) = (end for end in district.solve_ends if end.solve == plan.solve)
+    assert end.trigger == Trigger.DRIFT and (Revision.DRIFT in end.revisions or delay_s > 10)
+    assert end_s - 120 - delay_s <= 40 + triggers.LIMIT_READING_TIMEOUT_MS / 1000
 
 
 def test_meter_that_keeps_stepping_delays_no_plan(monkeypatch):

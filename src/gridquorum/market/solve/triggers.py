@@ -49,7 +49,8 @@ def _get_request_time_ms(state: State, time_ms: int, boundary_ms: int) -> int | 
     """Return when the first request or repeat is due, but not before `time_ms`."""
     times_ms = (
         time_ms if state.is_solve_requested else None,
-        state.repeat.start_ms if state.is_repeat_due else None,
+        # A repeat would take the drift that waits for a correction, and plan it without urgency.
+        max(state.repeat.start_ms, state.drift_delay_end_ms) if state.is_repeat_due else None,
         state.deferred_requests.get_due_ms(boundary_ms),
     )
     return min((max(item, time_ms) for item in times_ms if item is not None), default=None)
@@ -74,11 +75,17 @@ def start_due_solve(state: State, block: BlockInput) -> State:
     start_ms, trigger = get_next_solve(state, block.time_ms)
     if block.time_ms < start_ms:
         return state
-    is_delayed = block.time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
-    if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(inputs, block.time_ms):
-        end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state.balancing))
-        return replace(state, drift_delay_end_ms=end_ms)
-    return start_shifted_solve(state, block, trigger)
+    delayed = _delay_drift(state, block.time_ms) if trigger == Trigger.DRIFT else None
+    return delayed or start_shifted_solve(state, block, trigger)
+
+
+def _delay_drift(state: State, time_ms: int) -> State | None:
+    """Let due drift wait once for an expected correction. Return None if it is to be planned now."""
+    has_waited = time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
+    if has_waited or not is_correction_expected(state.balancing_input, time_ms):
+        return None
+    end_ms = max(time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state.balancing))
+    return replace(state, drift_delay_end_ms=end_ms)
 
 
 def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
@@ -95,12 +102,12 @@ def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
 
 def _may_take_in_drift(state: State, solve: Solve, block: BlockInput) -> bool:
     """Only a round that this block has opened can change. A correction would trade the drift instead."""
-    inputs = state.balancing_input
     is_searching = block.closes_round and not solve.is_past_search_deadline
     return (
         is_searching
+        and block.time_ms >= state.drift_delay_end_ms
         and may_take_in(solve, Revision.DRIFT, block.time_ms)
-        and not (find_due_correction(inputs, block.time_ms) or is_correction_expected(inputs, block.time_ms))
+        and not find_due_correction(state.balancing_input, block.time_ms)
     )
 
 
@@ -109,9 +116,10 @@ def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: 
     state = _restore_allowances(state, solve, block.time_ms)
     due_ms, task = state.balancing.drift.trigger.due_ms, solve.task
     if due_ms is not None and due_ms <= block.time_ms:
-        if _may_take_in_drift(state, solve, block):
-            return take_in_drift(replace(state, drift_wait_start_ms=None), solve, block)
         state = replace(state, drift_wait_start_ms=state.drift_wait_start_ms or block.time_ms)
+        if _may_take_in_drift(state, solve, block):
+            delayed = _delay_drift(state, block.time_ms)
+            return delayed or take_in_drift(replace(state, drift_wait_start_ms=None), solve, block)
     if not task.is_repeat:
         return state
     successor = start_due_solve(replace(state, solve=None), block)
