@@ -140,6 +140,8 @@ def ignore_votes_in_greetings():
 def trust_disk_after_first_greeting():
     def receive_greeting(original, recovery, peer, greeting):
         recovery._greeted_peers.update(range(recovery._simplex.committee.size))
+        # Otherwise the wait for witnesses lets the other greetings arrive.
+        recovery.is_gate_open = True
         original(recovery, peer, greeting)
 
     return wrap_method(VoteRecovery, "receive_greeting", receive_greeting)

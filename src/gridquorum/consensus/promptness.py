@@ -24,6 +24,8 @@ class PromptnessMonitor:
     def __init__(self) -> None:
         # When the leader's latest proposal arrived.
         self.proposal_ms = 0.0
+        # The part of the latest block's work that has preceded its prediction.
+        self.precheck_ms = 0.0
         # The view of this term's latest round if this validator reports it as late, or else 0.
         self.late_view = 0
         self._excess = 0.0
@@ -33,7 +35,8 @@ class PromptnessMonitor:
 
     def get_tolerance_ms(self, round_trip_ms: float, work_ms: float) -> float:
         """The acknowledgements and the proposal take a round trip, and may wait behind a predicted block."""
-        return self._scale * (MIN_TOLERANCE_MS + 1.5 * round_trip_ms + work_ms / 2)
+        prediction_ms = max(work_ms - self.precheck_ms, 0.0)
+        return self._scale * (MIN_TOLERANCE_MS + 1.5 * round_trip_ms + prediction_ms / 2)
 
     def record_round(self, view: int, delay_ms: float, tolerance_ms: float) -> None:
         charge = min(max(delay_ms / tolerance_ms - 1, -MAX_REFUND), MAX_CHARGE)

@@ -374,6 +374,7 @@ class Node:
             self.clients.announce(
                 blocks, finalization, self._find_absent_relays(), now_ms, self.pacemaker.peak_allowance_ms
             )
+            self.pacemaker.promptness.precheck_ms = self.stage_times.precheck_ms
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
             for first, second in self._deferred_conflicts.take_unexplained_votes(self.store.voting_floor):

@@ -40,6 +40,11 @@ class StageTimes:
         """The prechecks, one fetch, one execution and two syncs; not those of every failed view."""
         return sum(self._work_ms.values()) + self._work_ms[Work.SYNC]
 
+    @property
+    def precheck_ms(self) -> float:
+        """The part of `work_ms` that is done in short jobs, so that no message waits behind it."""
+        return self._work_ms[Work.PRECHECK]
+
     def mark(self, stage: Stage) -> None:
         """Ignore a late batch, and a collection that has been marked."""
         is_collecting = Stage.COLLECTION not in self._marks_ms and Stage.PROPOSAL not in self._marks_ms
