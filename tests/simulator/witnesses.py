@@ -8,7 +8,13 @@ from msgspec import structs
 from gridquorum.protocol.client_messages import WitnessAnswer
 from gridquorum.protocol.proofs import Proof
 from tests.simulator.checkers import CheckError
-from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, check_recovery, wait_until
+from tests.simulator.checkers.progress import (
+    RECOVERY_TIMEOUT_MS,
+    SOLVE_TIMEOUT_MS,
+    check_progress,
+    check_recovery,
+    wait_until,
+)
 from tests.simulator.cluster import start_cluster
 from tests.simulator.faults import TRANSIENT_FAULTS, split_district
 from tests.simulator.handover import Replacement
@@ -103,6 +109,8 @@ def roll_back_quorum(cluster, faults):
     cluster.network.reset_damaged_links()
     accept_loss(cluster)
     _run_faults(cluster, faults, random.choice([0, 3000]))
+    # Progress then counts from the surviving height, and not from a discarded one.
+    wait_until(cluster, "the recovery", RECOVERY_TIMEOUT_MS, lambda: cluster.ledger.recoveries)
     cluster.coverage["quorum_rollbacks"] += 1
 
 
