@@ -51,3 +51,17 @@ An agent that has seen a discarded block exits once instead of resetting itself,
 
 **Limits.** A recovery needs every seat, so one dishonest validator can prevent it, as before. A replaced validator is disconnected as soon as its handover is known, so its directory must be restored at its successor.
 A snapshot with memory does not start the process, and so asks no witness. A backup from before the upgrade is recovered by release 0.3.0, which removed the voting rules that only that case had needed.
+
+The inode times, `accept-loss` and the substitution of seats were removed by "Ask clients for their proofs at a start, and recover by a signed block" (8e122737).
+
+## Measurements
+
+A proof of 31 validators has 3.2 KB. On a loaded machine, checking its signatures took 2.6 ms of CPU, which a site now spends once per row. Overwriting a slot took 0.16, 0.23 and 1.9 ms
+(the median of 100 writes, in three alternating runs), and replacing a file 1.05 to 1.2 ms. Both write one block of data.
+
+With witnesses that show no proof, the seeds of `python -m tests.simulator --witnesses` fail, as a test checks.
+A sweep from seed 1000 with four validators was stopped after about 500 seeds, and 12 seeds with seven passed. Two seeds failed, and pass now: one waited for a height that the recovery had discarded, which was the fault of the harness.
+In the other, a validator took its own signature in a recovery for a vote, and resent it.
+
+On real processes, `tests/deployment/test_live_witnesses.py` rolls back three of four validators under load, with only a restarted agent or only a restarted meter as the witness, and loses nothing.
+A ledger on which release 0.3.0 had accepted a loss passed the audit and the rehearsal of the upgrade; that was run by hand.

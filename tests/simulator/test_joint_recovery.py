@@ -451,3 +451,17 @@ def test_validators_report_a_halt_if_fewer_than_a_quorum_can_vote(
         host.boot()
     check_progress(cluster)
     assert not any({"halted", "no_quorum"} & list_causes(host).keys() for host in cluster.hosts)
+
+
+def test_signature_of_a_recovery_is_never_taken_for_a_vote(create_cluster):
+    """The heartbeat resends the latest votes in the tally, although no log has this one."""
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    lose_disks(cluster, cluster.hosts[1:])
+    accept_loss(cluster)
+    assert cluster.scheduler.run_until(lambda: cluster.ledger.recoveries, 30_000, poll_interval_ms=0.2)
+    view = cluster.ledger.recoveries[0].context.view
+    for host in cluster.hosts:
+        assert all(
+            vote.statement.view != view for vote in host.node.simplex.tally.get_latest_votes(host.index)
+        )

@@ -131,7 +131,8 @@ class WitnessGate:
         if not self.has_heard and self._recovery.has_seat:
             own_views = (vote.statement.view for vote in self._simplex.own_votes.values())
             self._is_log_outdated = max(own_views, default=-1) < context.view
-        for vote in proof.certificate.get_votes():
+        # A recovery's signatures are in no log, and must not be resent as votes.
+        for vote in () if proof.header.recovery else proof.certificate.get_votes():
             self._simplex.tally.note_latest(vote)
         self._adopt_certificate()
         self._recovery.check_votes()
