@@ -132,10 +132,15 @@ class SignedEntries:
 
     def find_contract_w(self, site, solve):
         """Return a grid connection's import and export limit in the solve's first interval, or None."""
-        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)) is None:
-            return None
-        column = solve.first_interval - tariff[3]
-        return tariff[6] if column == -1 else wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
+        # After a jump of its clock, an agent may omit the current interval, whose earlier limits stay.
+        for height in range(solve.terms_height, 0, -1):
+            if (tariff := self._find_declaration(wire.TARIFF_TAG, site, height)) is None:
+                break
+            if (column := solve.first_interval - tariff[3]) != -1:
+                return wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
+            if tariff[6] is not None:
+                return tariff[6]
+        return None
 
     def find_tariff_limits_w(self, site, solve):
         """Return a grid connection's import and export limit by interval, or None."""
