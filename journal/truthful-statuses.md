@@ -36,7 +36,8 @@ An outbox therefore keeps the window itself, and the client's own queue is dropp
 | Maximum Packet Size 10,240, set-points of 12.7 kB | A reconnection every second, no set-points | Connected, with the earliest set-points and a warning |
 
 Splitting a list over several topics would keep all of it, but subscribers would need a second format. A list is in order of time and is republished every interval, so its beginning suffices.
-A limit that the broker does not announce, such as Mosquitto's `message_size_limit`, is only reported.
+Mosquitto's `message_size_limit` is not announced, and its refusal has a reason code on which paho closes the connection. With announced limits alone the agent still reconnected every second,
+so the outbox halves the size after two consecutive connections have ended on a large packet. With MQTT 3.1.1 that broker drops the packet silently, which no client can see.
 
 ## A stopped simulation
 

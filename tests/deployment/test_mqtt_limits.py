@@ -116,6 +116,29 @@ async def test_outputs_are_shortened_to_the_maximum_packet_size(tmp_path, packet
 
 @requires_mosquitto
 @run_in_loop
+async def test_size_limit_that_the_broker_does_not_announce_is_inferred(tmp_path):
+    async with run_session(tmp_path, "message_size_limit 5000\n") as (session, equipment):
+        session.set_outputs({"set-points/load": SET_POINTS, "status": {"height": 7}})
+        await wait_until(lambda: equipment.outputs.get("set-points/load") and not session.list_problems())
+        received = equipment.outputs["set-points/load"]
+        assert received == SET_POINTS[: len(received)] and len(received) > 50
+        assert "its inferred packet size" in session.list_warnings()[0]
+
+
+def test_only_consecutive_losses_of_a_large_packet_lower_the_size():
+    sizes = []
+    outbox = MqttOutbox(lambda _, payload, __: sizes.append(len(payload)) or len(sizes))
+    for is_acknowledged in (False, True, False, False, True, True):
+        outbox.add_publication(Publication("topic", SET_POINTS, True))
+        outbox.set_limits(BrokerLimits())
+        if is_acknowledged:
+            outbox.acknowledge_packet(len(sizes))
+        outbox.set_limits(None)
+    assert [size == sizes[0] for size in sizes] == [True, True, True, True, False, True]
+
+
+@requires_mosquitto
+@run_in_loop
 async def test_failed_network_thread_is_reported_and_restarted(tmp_path):
     async with run_session(tmp_path, "") as (session, equipment):
         session.set_outputs({"status": {"height": 1}})

@@ -16,6 +16,10 @@ PUBLISH_OVERHEAD_BYTES: Final = 5 + 2 + 2 + 1
 # Times stay whole, and a message keeps its first words.
 MIN_TEXT_LENGTH: Final = 32
 NULL_PAYLOAD: Final = b"null"
+# A broker with a limit that it does not announce closes the connection. This many connections in a row
+# must end on a large packet before the size is halved, since a link can also fail during one.
+MIN_LOST_PACKET_COUNT: Final = 2
+MIN_INFERRED_PACKET_BYTES: Final = 512
 
 
 class BrokerLimits(NamedTuple):
@@ -30,6 +34,12 @@ class Publication(NamedTuple):
     is_retained: bool
 
 
+class _SentPublication(NamedTuple):
+    key: str | int
+    publication: Publication
+    packet_bytes: int
+
+
 class MqttOutbox:
     """`send` publishes a topic, a payload and the retain flag with QoS 1, and returns the packet's id."""
 
@@ -40,14 +50,19 @@ class MqttOutbox:
         # In order of their arrival. The key is a retained value's topic, or an event's number.
         self._queued: dict[str | int, Publication] = {}
         self._event_numbers = count()
-        self._in_flight: dict[int, tuple[str | int, Publication]] = {}
+        self._in_flight: dict[int, _SentPublication] = {}
+        self._max_acknowledged_bytes = self._lost_packet_count = 0
+        self._inferred_packet_bytes = MAX_PACKET_BYTES
         # By topic, why its retained value is shortened, and why it is replaced by null.
         self.warnings: dict[str, str] = {}
         self.errors: dict[str, str] = {}
 
     def set_limits(self, limits: BrokerLimits | None) -> None:
         """Call when a connection begins or ends. Unacknowledged publications are sent again."""
-        self._queued, self._in_flight = dict(self._in_flight.values()) | self._queued, {}
+        if self._limits is not None:
+            self._infer_packet_size()
+        unacknowledged = {item.key: item.publication for item in self._in_flight.values()}
+        self._queued, self._in_flight, self._max_acknowledged_bytes = unacknowledged | self._queued, {}, 0
         self._limits = limits
         self._send_queued()
 
@@ -62,16 +77,31 @@ class MqttOutbox:
 
     def acknowledge_packet(self, identifier: int) -> Publication | None:
         """Return None if `identifier` belongs to an earlier connection."""
-        item = self._in_flight.pop(identifier, None)
+        if (item := self._in_flight.pop(identifier, None)) is None:
+            return None
+        self._max_acknowledged_bytes = max(self._max_acknowledged_bytes, item.packet_bytes)
         self._send_queued()
-        return None if item is None else item[1]
+        return item.publication
+
+    def _infer_packet_size(self) -> None:
+        """Call when a connection ends. Any other end lifts the limit, since the broker may have changed."""
+        lost_bytes = max((item.packet_bytes for item in self._in_flight.values()), default=0)
+        if lost_bytes <= max(self._max_acknowledged_bytes, 2 * MIN_INFERRED_PACKET_BYTES):
+            self._lost_packet_count, self._inferred_packet_bytes = 0, MAX_PACKET_BYTES
+            return
+        self._lost_packet_count += 1
+        if self._lost_packet_count >= MIN_LOST_PACKET_COUNT:
+            self._inferred_packet_bytes = lost_bytes // 2
 
     def _send_queued(self) -> None:
         while self._queued and self._limits and len(self._in_flight) < self._limits.in_flight_count:
             key = next(iter(self._queued))
             topic, _, is_retained = publication = self._queued.pop(key)
-            if payload := self._encode_payload(publication, self._limits.packet_bytes):
-                self._in_flight[self._send(topic, payload, is_retained)] = key, publication
+            max_packet_bytes = min(self._limits.packet_bytes, self._inferred_packet_bytes)
+            if payload := self._encode_payload(publication, max_packet_bytes):
+                packet_bytes = PUBLISH_OVERHEAD_BYTES + len(topic.encode()) + len(payload)
+                identifier = self._send(topic, payload, is_retained)
+                self._in_flight[identifier] = _SentPublication(key, publication, packet_bytes)
 
     def _encode_payload(self, publication: Publication, packet_bytes: int) -> bytes | None:
         topic, value, is_retained = publication
@@ -80,7 +110,8 @@ class MqttOutbox:
         self.errors.pop(topic, None)
         if len(payload := msgspec.json.encode(value)) <= max_bytes:
             return payload
-        limit_text = f"its maximum packet size of {packet_bytes:,} bytes"
+        kind = "inferred" if packet_bytes == self._inferred_packet_bytes else "maximum"
+        limit_text = f"its {kind} packet size of {packet_bytes:,} bytes"
         value = msgspec.json.decode(payload)
         lengths = range(1, len(value)) if isinstance(value, list) else range(MIN_TEXT_LENGTH, max_bytes)
         if index := bisect_right(lengths, max_bytes, key=lambda length: len(_encode_prefix(value, length))):
