@@ -10,14 +10,13 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from aiohttp import web
 from msgspec.structs import replace
 from paho.mqtt.client import MQTTMessage
 
 from gridquorum.cli.site import _load_setup
 from gridquorum.client import ReadError, VerifiedRow
 from gridquorum.local_io.config import HttpConfig, MqttConfig
-from gridquorum.local_io.http import serve_application
+from gridquorum.local_io.http import load_certificate
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.site.control.controller import Controller
@@ -361,16 +360,12 @@ def test_site_that_stays_held_is_not_healthy(setup, monkeypatch):
     run_with_site(setup, check)
 
 
-@run_in_loop
-async def test_tls_key_that_others_can_read_is_refused(tmp_path):
+def test_tls_key_that_others_can_read_is_refused(tmp_path):
     write_certificate(tmp_path, "127.0.0.1")
     (tmp_path / "broker.key").chmod(0o644)
-    (port,) = founders.find_free_ports(1)
-    config = HttpConfig(port=port, certificate="broker.crt", private_key="broker.key")
+    config = HttpConfig(certificate="broker.crt", private_key="broker.key")
     with pytest.raises(InputError, match="mode 0644"):
-        await asyncio.wait_for(
-            serve_application(web.Application(), "secret", config, tmp_path / "site.toml"), 1
-        )
+        load_certificate(config, tmp_path / "site.toml")
 
 
 class FakeReader:
