@@ -22,7 +22,7 @@ NAMES = ["first-1.o", "second-2.o"]
 def create_arguments(**changes):
     rows, sums = np.ones((3, *VECTOR_SHAPE), np.int64), np.zeros((2, *VECTOR_SHAPE), np.int64)
     arguments = {"start": 0, "stop": 3, "zones": np.array([0, 1, 1]), "is_selected": np.ones(3, bool)}
-    return arguments | {"rows": rows, "sums": sums} | changes
+    return arguments | {"rows": rows, "is_absolute": 0, "sums": sums} | changes
 
 
 def test_strided_input_of_a_narrower_type_is_converted():
