@@ -59,6 +59,7 @@ def check_rolls(ledger, timeline, verdict):
     for height in range(first_height, len(ledger.blocks)):
         first, last = (ledger.get_header(h).time_ms // wire.INTERVAL_MS for h in (height, height + 1))
         seen_ms, next_ms = (timeline.first_seen_ms.get(h, timeline.end_ms) for h in (height, height + 1))
+        seen_ms = min(seen_ms, timeline.first_answered_ms.get(height, seen_ms))
         if first < last and timeline.get_healthy_since_ms(seen_ms, next_ms) == seen_ms:
             verdict.count("rolling", last - first)
             if missed := set(range(first + 1, last + 1)) - planned_intervals:

@@ -25,6 +25,10 @@ class Timeline:
         self._district = district
         end_times_ms = {record.event: record.time_ms for record in history["FaultEnd"]}
         self.first_seen_ms = _find_first_sightings(history)
+        # By height: when a site first answered it. An outage can come between that and its finalization.
+        self.first_answered_ms = {
+            bid.height: bid.time_ms for bid in sorted(history["BidSigned"], reverse=True)
+        }
         self.faults = []
         for time_ms, event, mode, validators, sites, is_deferred, trigger_height in history["FaultStart"]:
             start_ms = min(time_ms, self.first_seen_ms.get(trigger_height, time_ms))
