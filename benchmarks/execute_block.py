@@ -1,4 +1,4 @@
-"""Times execute_block on every kind of block, with synthetic sites so that any size is quick.
+"""Times the filter and the execution of every kind of block, with synthetic sites so that any size is quick.
 
     python -m benchmarks.execute_block [--sites 400 4000 40000] [--threads 4] [--profile KIND]
 
@@ -89,8 +89,14 @@ class TimedDistrict:
             self.height, 0, self.time_ms, parent.solve is not None, entries, frozenset(), accept_signatures
         )
         start_s, start_cpu_s = time.perf_counter(), time.process_time()
-        transition = market.execute_block(parent, block)
-        elapsed_ms = 1000 * (time.perf_counter() - start_s), 1000 * (time.process_time() - start_cpu_s)
+        state, is_retained, _ = market.filter_entries(parent, block)
+        filter_s = time.process_time() - start_cpu_s
+        transition = market.execute_block(state, block)
+        elapsed_ms = 1000 * np.array(
+            (time.perf_counter() - start_s, time.process_time() - start_cpu_s, filter_s)
+        )
+        if not is_retained.all():
+            raise RuntimeError(f"block {self.height} has discarded entries")
         if transition.outcome.rejections or (transition.outcome.solve_end and not transition.documents):
             raise RuntimeError(f"block {self.height} has rejections, or its solve failed")
         self.state, kind = transition.state, name_block(parent, transition) or kind
@@ -195,10 +201,10 @@ def time_district(site_count, options):
     tune_runtime()
     district.run()
     peak_mb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
-    print(f"{site_count} sites, peak {peak_mb} MB{'blocks':>20} median ms    CPU ms")
+    print(f"{site_count} sites, peak {peak_mb} MB{'blocks':>20} median ms    CPU ms filter ms")
     for kind, times_ms in sorted(district.times_ms.items()):
-        wall_ms, cpu_ms = np.median(times_ms, axis=0)
-        print(f"  {kind:36}{len(times_ms):6}{wall_ms:10.2f}{cpu_ms:10.2f}", flush=True)
+        wall_ms, cpu_ms, filter_ms = np.median(times_ms, axis=0)
+        print(f"  {kind:36}{len(times_ms):6}{wall_ms:10.2f}{cpu_ms:10.2f}{filter_ms:10.2f}", flush=True)
     if options.profile:
         pstats.Stats(district.profile).strip_dirs().sort_stats("cumulative").print_stats(50)
 

@@ -1,4 +1,4 @@
-# A faulty validator can fill the others' disks (open)
+# A faulty validator can fill the others' disks
 
 **Found by** the project's own records.
 
@@ -44,6 +44,6 @@ These were worked through on paper:
 | Each validator charges every copy to its signer | A hostile member could use up another's quota by replaying its entries. |
 | A limit on a block's rejected bytes | A leader learns of rejections only by executing, and must include confirmed batches. |
 
-A fix needs that budget, a quota by signer for accepted entries, and a relay that rations its budget among keys instead of pausing. Until then, a quorum can replace the validator.
+**How it was closed.** All three prototypes refused whole batches before the vote. The [entry filter](entry-filter.md) instead discards single entries at execution, by quotas in the replicated state.
 
-**Test.** `tests/simulator/test_relay_disk_use.py` is expected to fail. It shows the first row only.
+**Test.** `tests/simulator/test_relay_disk_use.py` and `tests/validator/test_entry_filter.py`.

@@ -11,7 +11,7 @@ from gridquorum.protocol.client_messages import Receipt, Submit
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode
 from gridquorum.protocol.entries import MAX_DEFERRAL_MS, parse_entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import Reading, ResendRequest
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
 from gridquorum.validator.batches.fair_queue import ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY
 from gridquorum.validator.limits import TICK_MS
@@ -117,3 +117,15 @@ def test_rest_of_a_flight_moves_to_the_next_relay():
     del meter.connections[0]
     meter.outbox.resend_entries()
     assert meter.drain(1) == [meter.entries[4:]]
+
+
+def test_invented_discards_get_one_request_per_relay_and_timeout():
+    meter = MeterOutbox([0])
+    (entry,), relay = meter.entries, meter.connections[0]
+    request = sign_entry(ResendRequest(1, entry.digest), KEY, bytes(32))
+    for expected in ([], [request, entry], [request, entry]):
+        relay.take_entries()
+        for digest in (entry.digest, entry.digest, ZERO_DIGEST):
+            meter.outbox.handle_discard(digest, relay, lambda: request)
+        assert relay.take_entries() == expected
+        meter.scheduler.run_for(1000 * RECEIPT_TIMEOUTS_S[0] + 1)

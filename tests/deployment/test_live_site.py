@@ -314,7 +314,8 @@ def test_readings_are_forwarded_before_the_first_forecast(root, setup, monkeypat
     assert submitted_lines == lines
 
 
-def test_new_meters_readings_wait_for_its_service_record(root, setup, monkeypatch):
+@pytest.mark.parametrize("has_card", [True, False], ids=["configured card", "removed card"])
+def test_new_meters_readings_wait_for_its_service_record(root, setup, monkeypatch, has_card):
     key, submitted_counts = setup.members.sites[setup.index].meter.key, []
     setup.members.used_keys.remove(key)
 
@@ -326,7 +327,7 @@ def test_new_meters_readings_wait_for_its_service_record(root, setup, monkeypatc
         monkeypatch.setattr(ledger_reads, "Reader", lambda *_: Mock(read_members=read_members))
 
     monkeypatch.setattr(ledger_reads, "METER_POLL_PERIOD_S", 0.005)
-    setup = dataclasses.replace(setup, new_meter_key=key)
+    setup = dataclasses.replace(setup, new_meter_key=key if has_card else None)
     lines, submitted_lines = forward_readings(root, setup, monkeypatch, patch_reader)
     assert (submitted_lines, submitted_counts) == (lines, [0] * 20)
 

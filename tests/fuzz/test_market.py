@@ -1,5 +1,6 @@
 """No correctly signed payload may make a block's execution raise, or its result undecodable."""
 
+import dataclasses
 from functools import cache
 
 from hypothesis import given
@@ -87,13 +88,21 @@ def draw_entries(data, state, time_ms, honest_entries):
     return [parse_entry(sign_entry(payload, key, district).data) for payload, keys in signed for key in keys]
 
 
+def check_filter(state, block):
+    """The retained entries pass the filter again, at the same charges."""
+    first = market.filter_entries(state, block)
+    retained = block.entries.select(first.is_retained.nonzero()[0])
+    second = market.filter_entries(state, dataclasses.replace(block, entries=retained))
+    assert second.is_retained.all() and second.state.membership.quotas == first.state.membership.quotas
+
+
 def execute_checked(state, height, time_ms, entries):
     closes_round = market.get_open_round(state) is not None
     for entry in entries:
         market.is_pending(state, entry)
-    transition = market.execute_block(
-        state, market.BlockInput(height, 0, time_ms, closes_round, EntryTable.from_entries(entries))
-    )
+    block = market.BlockInput(height, 0, time_ms, closes_round, EntryTable.from_entries(entries))
+    check_filter(state, block)
+    transition = market.execute_block(state, block)
     assert decode(encode(transition.outcome), Outcome) == transition.outcome
     for kind, document in zip(transition.outcome.document_kinds, transition.documents, strict=True):
         if kind == DocumentKind.BILLS:

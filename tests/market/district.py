@@ -97,9 +97,12 @@ class District:
             frozenset(forged_indexes),
             view=self.view,
         )
-        self.transition = market.execute_block(self.state, block)
+        self.transition = self.execute_block(block)
         self.state = self.transition.state
         return self.outcome
+
+    def execute_block(self, block):
+        return market.execute_block(self.state, block)
 
     def open_solve(self):
         while market.get_open_round(self.state) is None:

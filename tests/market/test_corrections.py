@@ -164,7 +164,7 @@ def test_a_snapshot_after_a_correction_gives_the_same_roots():
     blocks.clear()
     run_until(district, 31)
     for block, transition in blocks:
-        state = market.execute_block(state, block).state
+        state = market.execute_block(market.filter_entries(state, block).state, block).state
         assert state.root == transition.state_root
 
 

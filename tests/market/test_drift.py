@@ -192,7 +192,7 @@ def test_restored_snapshot_and_competing_blocks_give_the_same_roots():
                 block.height, 0, block.time_ms + 1, False, EntryTable.from_entries(list(block.entries)[::2])
             ),
         )
-        transition = market.execute_block(state, block)
+        transition = market.execute_block(market.filter_entries(state, block).state, block)
         assert transition.state_root == expected.state_root
         state = transition.state
         if transition.is_checkpoint:

@@ -17,7 +17,6 @@ from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
 from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
@@ -106,16 +105,6 @@ def test_exchange_needs_both_owners(signer_count):
         assert reasons == [[Reason.WRONG_KEY]] * 5
         assert (bench.get_billed_wh(), bench.list_estimated()) == (440_000, [4, 5, 6, 7])
     assert bench.list_site_flags() == []
-
-
-@mark_known_bug("a forgotten key's numbers are used up only as far as the ledger's time")
-def test_rejected_reading_with_a_number_above_the_ledgers_time_stays_rejected_after_a_flood():
-    bench = Bench()
-    reading = Reading(bench.start_ms + DAY_MS, bench.start_ms, (1200, 0, 0, 0), ZERO_DIGEST)
-    reasons = bench.commit([entry := bench.sign(reading, NEW_KEY)], bench.start_ms)
-    bench.commit([bench.sign(reading, SigningKey(bytes([1 + index]) * 32)) for index in range(200)])
-    reasons += bench.service(0, NEW_KEY, bench.owners) + bench.commit([entry])
-    assert reasons == [Reason.WRONG_KEY, Reason.REPLAY]
 
 
 @pytest.mark.parametrize("other_key_count", [0, 200])

@@ -66,6 +66,10 @@ class ChangingDistrict(District):
     def members(self):
         return self.state.roster.members
 
+    def execute_block(self, block):
+        """Charge the quotas, so that `contents` replay to the same roots unless an entry is discarded."""
+        return market.execute_block(market.filter_entries(self.state, block).state, block)
+
     def commit(self, entries=(), **options):
         closes_round = market.get_open_round(self.state) is not None
         outcome = super().commit(entries, **options)

@@ -67,8 +67,7 @@ class RecordedDistrict(InProcessDistrict):
             entry for entry in self._delayed_entries + entries if entry.public_key not in self.lost_keys
         ]
         self._delayed_entries = [entry for entry in entries if entry.public_key in self.delayed_keys]
-        self._entries = [entry for entry in entries if entry.public_key not in self.delayed_keys]
-        super()._commit(self._entries)
+        super()._commit([entry for entry in entries if entry.public_key not in self.delayed_keys])
 
     def _record_block(self, block, transition):
         outcome, leaves = transition.outcome, (document.leaves for document in transition.documents)
@@ -80,7 +79,7 @@ class RecordedDistrict(InProcessDistrict):
                 height=block.height,
                 time_ms=block.time_ms,
                 outcome=encode(outcome),
-                entries=[entry.data for entry in self._entries],
+                entries=[entry.data for entry in block.entries],
                 leaves_by_kind=leaves_by_kind,
             )
         )

@@ -11,6 +11,7 @@ from contextlib import nullcontext
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulator.adversaries.disk_filler import DiskFiller
 from tests.simulator.handover import run_handover_seed
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import ADVERSARIES, run_seed
@@ -18,7 +19,7 @@ from tests.simulator.witnesses import run_witness_seed
 
 # Times the square of the validator count: about a hundred times a typical seed.
 CPU_LIMIT_SECONDS = 3
-ADVERSARIES_BY_NAME = {classes[0].__name__: classes for classes in ADVERSARIES}
+ADVERSARIES_BY_NAME = {classes[0].__name__: classes for classes in (*ADVERSARIES, [DiskFiller])}
 
 
 def raise_timeout(*_):

@@ -10,6 +10,7 @@ from gridquorum.client.open_round import OpenRoundTracker
 from gridquorum.client.verifier import Verifier
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.client_messages import (
+    Discard,
     EarlyRequest,
     Query,
     Read,
@@ -32,7 +33,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Request
-from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.payloads import Bid, Reading, ResendRequest
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import PRICE_SCALE
 from tests.simulator.checkers import CheckError
@@ -118,6 +119,8 @@ class Site:
         message = decode_union(frame, ServerMessage)
         if isinstance(message, EarlyRequest):
             self._receive_early_request(session, message)
+        if isinstance(message, Discard):
+            self._request_resend(session, message)
         if not isinstance(message, Update | ReadResult):
             return
         cluster = self._cluster
@@ -147,6 +150,14 @@ class Site:
         authenticator = create_authenticator(self.mac_keys if entry is self._bid else (), entry.digest)
         for session in sessions:
             session.send_to_validator(Submit(entry.data, authenticator))
+
+    def _request_resend(self, session, discard):
+        if (entry := self.unreceipted_reading) and entry.digest == discard.entry_digest:
+            self._cluster.coverage["resend_requests"] += 1
+            request = ResendRequest(discard.height, entry.digest)
+            data = sign_entry(request, self.key, self._cluster.committee.district).data
+            session.send_to_validator(Submit(data, needs_receipt=False))
+            self.submit_entry(entry, [session])
 
     def _receive_early_request(self, session, early):
         committee = self.epochs.committee

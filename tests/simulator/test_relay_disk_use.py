@@ -1,18 +1,27 @@
-"""The ledger keeps every entry, so a faulty relay must not add more of one key's than an honest one may."""
+"""A faulty validator adds no more to the ledger than the quotas allow, and takes none from another key."""
 
+import pytest
+
+from gridquorum.market.membership.quotas import BURST_BYTES, BYTES_PER_SECOND, compute_shared_limits
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.cases import Dispute
-from gridquorum.protocol.entries import sign_entry
-from gridquorum.validator.batches.key_quotas import BURST_BYTES
+from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.entries import MAX_ENTRY_SIZE, sign_entry
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Reading, ResendRequest
+from gridquorum.validator.execution import execute_batches, execute_genesis
 from gridquorum.validator.messages import BatchMessage
-from tests.known_bugs import mark_known_bug
 from tests.simulator.adversaries.base import Adversary
-from tests.simulator.checkers.progress import wait_until
+from tests.simulator.adversaries.disk_filler import DiskFiller
+from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.disk_faults import wipe_disk
+from tests.simulator.district import get_key
+from tests.simulator.run import run_seed
+from tests.simulator.timing.timed_site import TimedSite, connect_sites
 
 RELAY, BATCH_COUNT, BATCH_ENTRY_COUNT = 3, 50, 20
 
 
-@mark_known_bug("only a relay applies the quotas of keys; the other validators do not")
 def test_faulty_relay_cannot_store_more_than_a_keys_quota(create_cluster):
     cluster = create_cluster(validator_count=4, min_round_count=60, adversaries={RELAY: [Adversary]})
     relay, ledger = cluster.hosts[RELAY], cluster.ledger
@@ -28,3 +37,51 @@ def test_faulty_relay_cannot_store_more_than_a_keys_quota(create_cluster):
     ]
     stored_size = len(entry.data) * sum(batch.entry_bytes.count(entry.data) for batch in batches)
     assert stored_size < 1.25 * BURST_BYTES
+
+
+def list_stored_blocks(host):
+    store = host.node.store
+    return [store.read_block(height).block for height in range(1, store.height + 1)]
+
+
+@pytest.mark.parametrize("filler_index", [0, RELAY], ids=["leader", "relay"])
+def test_flood_is_bounded_and_its_blocks_replay_on_an_empty_disk(create_cluster, filler_index):
+    cluster = create_cluster(validator_count=7, adversaries={filler_index: [DiskFiller]})
+    filler = cluster.hosts[filler_index]
+    cluster.scheduler.run_for(40_000)
+    blocks = list_stored_blocks(cluster.hosts[1])
+    shared, elapsed_s = compute_shared_limits(len(cluster.sites)), 40
+    max_bytes = BURST_BYTES + BYTES_PER_SECOND * elapsed_s + MAX_ENTRY_SIZE
+    max_bytes += 2 * (shared.burst_bytes + shared.bytes_per_second * elapsed_s + MAX_ENTRY_SIZE)
+    stored_bytes = sum(item.size for block in blocks for item in block.batches if item.relay == filler_index)
+    assert shared.burst_bytes < stored_bytes < max_bytes < filler.sent_bytes / 3
+    executed = execute_genesis(cluster.genesis)
+    for block in blocks:
+        executed = execute_batches(executed.state, block.header.context, block.batches)
+        assert executed.block == block
+    wipe_disk(cluster, 1000)
+    check_progress(cluster)
+
+
+def test_resent_entry_gets_its_verdict_during_a_flood(create_cluster):
+    cluster = create_cluster(
+        validator_count=4, adversaries={RELAY: [DiskFiller]}, site_class=TimedSite, site_count=4
+    )
+    with connect_sites(cluster):
+        cluster.scheduler.run_for(20_000)
+        reading = Reading(1, cluster.scheduler.time_ms, (1, 1, 1, 1), ZERO_DIGEST)
+        entry = sign_entry(reading, get_key("meter", 0), cluster.committee.district)
+        # The second submission is that of a client whose relay has withheld the first receipt.
+        for _ in range(2):
+            result = cluster.sites[0].client.submit(entry)
+            wait_until(cluster, "the reading has a receipt", 20_000, result.done)
+            cluster.scheduler.run_for(3000)
+    assert result.result().rejection == Reason.DUPLICATE and result.result().is_saved
+    payloads = [entry.payload for block in list_stored_blocks(cluster.hosts[0]) for entry in block.entries]
+    assert payloads.count(reading) == 2
+    assert sum(isinstance(payload, ResendRequest) for payload in payloads) == 1
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_flood_is_survived_beside_other_faults(seed):
+    assert run_seed(seed, 4, adversaries={seed: [DiskFiller]}).coverage["schedules"] >= 1

@@ -1,5 +1,7 @@
 """Faulty relays show each validator other batches and report them all, so that the leader fetches them."""
 
+from itertools import count, islice
+
 import pytest
 
 from gridquorum.protocol.blocks import Batch
@@ -61,8 +63,12 @@ def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(create_clus
         validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
     )
     relays, ledger = cluster.hosts[5:], cluster.ledger
-    entry = sign_entry(Dispute(1, "\U0001f600" * 990), relays[0].key, cluster.committee.district)
-    batches = [Batch(relay.index, number, (entry.data,) * 20) for relay in relays for number in range(1, 5)]
+    # Distinct and within their signer's quota, so that a block keeps each batch whole.
+    disputes = (Dispute(1, "\U0001f600" * 990, sequence) for sequence in count())
+    entries = (sign_entry(dispute, relays[0].key, cluster.committee.district).data for dispute in disputes)
+    batches = [
+        Batch(relay.index, number, tuple(islice(entries, 20))) for relay in relays for number in range(1, 5)
+    ]
     wait_until(cluster, "the solve opens", 4000, lambda: ledger.height)
     transmissions = record_messages(cluster)
     for batch in batches:

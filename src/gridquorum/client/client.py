@@ -2,17 +2,26 @@
 
 import asyncio
 import logging
+from functools import partial
 from typing import ClassVar, Final
 
 from gridquorum.client.links import Links, create_validator_order
 from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
 from gridquorum.network import Connection
-from gridquorum.protocol.client_messages import BranchCheck, Refusal, ServerMessage, Update, WitnessRequest
+from gridquorum.protocol.client_messages import (
+    BranchCheck,
+    Discard,
+    Refusal,
+    ServerMessage,
+    Update,
+    WitnessRequest,
+)
 from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import BlocksDiscardedError, DecodeError
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import ResendRequest
 
 MAINTENANCE_INTERVAL_S: Final = 0.5
 
@@ -96,6 +105,11 @@ class Client:
                 self.verifier.keep_proof(message.proof)
             self.handle_update(validator, message)
             self._update_height = self.verifier.highest_height
+        elif isinstance(message, Discard):
+            request = ResendRequest(message.height, message.entry_digest)
+            sign_request = partial(sign_entry, request, self._key, self.verifier.committee.district)
+            if connection := self.links.connections.get(validator):
+                self.outbox.handle_discard(message.entry_digest, connection, sign_request)
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
             _logger.debug("validator %d refused an entry: %r", validator, message.cause)

@@ -113,6 +113,8 @@ class _Stream:
     timeout_count: int = 0
     # Those on which the current attempt was sent.
     connections: list[Connection] = field(default_factory=list)
+    # Those of them on which it was sent again with a ResendRequest.
+    requested_connections: list[Connection] = field(default_factory=list)
     timer: asyncio.TimerHandle | None = None
 
     def count_interval_readings(self, max_count: int) -> int:
@@ -207,6 +209,21 @@ class Outbox:
             else:
                 self._send_flight(stream, self._get_connections())
 
+    def handle_discard(
+        self, digest: Digest, connection: Connection, sign_request: Callable[[], Entry]
+    ) -> None:
+        """Send a discarded entry again, after a ResendRequest.
+
+        A faulty relay can invent discards, so each relay gets one request per timeout at most.
+        """
+        if (submission := self._awaited.get(digest)) is None:
+            return
+        stream = self._streams[submission.entry.public_key]
+        if stream.timeout_count and connection not in stream.requested_connections:
+            stream.requested_connections.append(connection)
+            connection.send(encode(Submit(sign_request().data, needs_receipt=False)))
+            connection.send(encode(Submit(submission.entry.data)))
+
     def resend_entries(self) -> None:
         """Call when the set of open connections has changed."""
         connections = self._get_connections()
@@ -262,5 +279,5 @@ class Outbox:
         if stream.timeout_count == 0:
             self._on_first_timeout(stream.connections)
         stream.timeout_count = min(stream.timeout_count + 1, len(RECEIPT_TIMEOUTS_S) - 1)
-        stream.timer, stream.connections = None, []
+        stream.timer, stream.connections, stream.requested_connections = None, [], []
         self._send_flight(stream, self._get_connections())

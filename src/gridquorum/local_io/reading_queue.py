@@ -49,7 +49,7 @@ class ReadingQueue:
 
     def __init__(self, state_directory: Path, disk: DiskThread) -> None:
         self._disk = disk
-        self._deferred_key: PublicKey | None = None
+        self._deferred_keys: frozenset[PublicKey] = frozenset()
         self._deferred_names: set[str] = set()
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
@@ -80,6 +80,13 @@ class ReadingQueue:
 
     def list_sequences(self) -> list[int]:
         return [int(name.split("-")[1]) for name in self._names]
+
+    async def read_keys(self) -> set[PublicKey]:
+        """Return the signers of the queued readings. Call before `submit_forever`."""
+        paths = [self._directory / name for name in self._names]
+        return await self._disk.run_operation(
+            lambda: {signed.entry.public_key for signed in map(_read_file, paths) if signed}
+        )
 
     def check_capacity(self, source: str, reading_count: int) -> None:
         if len(self) + reading_count > MAX_QUEUED_READING_COUNT:
@@ -127,11 +134,11 @@ class ReadingQueue:
     @contextmanager
     def defer_meter(self, key: PublicKey) -> Iterator[None]:
         """Meanwhile, that meter's readings stay queued, and other meters' pass them."""
-        self._deferred_key = key
+        self._deferred_keys |= {key}
         try:
             yield
         finally:
-            self._deferred_key = None
+            self._deferred_keys -= {key}
             self._deferred_names.clear()
             self._changed.set()
 
@@ -143,15 +150,15 @@ class ReadingQueue:
                 for name in islice(names, MAX_IN_FLIGHT_READING_COUNT):
                     if name not in self._in_flight_names:
                         self._in_flight_names.add(name)
-                        tasks.create_task(self._submit_reading(client, name, self._deferred_key))
+                        tasks.create_task(self._submit_reading(client, name, self._deferred_keys))
                 await self._changed.wait()
 
-    async def _submit_reading(self, client: Client, name: str, deferred_key: PublicKey | None) -> None:
+    async def _submit_reading(self, client: Client, name: str, deferred_keys: frozenset[PublicKey]) -> None:
         """`replace_readings` may remove `name` at each await, and in `on_replay`."""
         signed = await self._disk.run_operation(_read_file, self._directory / name) if name in self else None
-        is_deferred = signed is not None and signed.entry.public_key == deferred_key
+        is_deferred = signed is not None and signed.entry.public_key in deferred_keys
         # If the deferral has just ended, the reading must still follow the earlier ones.
-        if is_deferred and self._deferred_key:
+        if signed and is_deferred and signed.entry.public_key in self._deferred_keys:
             self._deferred_names.add(name)
         if signed and not is_deferred and not self._is_replay(signed):
             result = await client.submit(signed.entry)

@@ -5,6 +5,7 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import migrate_state
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
+from gridquorum.market.transition.entry_filter import filter_entries
 from gridquorum.market.transition.pipeline import execute_block, execute_recovery
 from gridquorum.market.transition.queries import (
     OpenRound,
@@ -28,6 +29,7 @@ __all__ = [
     "encode_state",
     "execute_block",
     "execute_recovery",
+    "filter_entries",
     "get_asked_sites",
     "get_due_time_ms",
     "get_missed_round_counts",

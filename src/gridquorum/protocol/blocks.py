@@ -10,7 +10,7 @@ from msgspec import Meta, Raw
 from gridquorum.protocol.changes import Recovery, Upgrade
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, encode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
-from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.entry_table import BoolArray, EntryTable
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.merkle import Document, MerkleTree
 from gridquorum.protocol.outcome import Outcome
@@ -57,6 +57,18 @@ class Batch(Record, frozen=True, dict=True):
     def digest(self) -> Digest:
         return hash_record(
             b"batch", (self.relay, self.sequence, self.table.list_digests(), self.forged_indexes)
+        )
+
+    def select(self, is_kept: BoolArray) -> "Batch":
+        """`is_kept` is by entry, and has at least one."""
+        if is_kept.all():
+            return self
+        indexes, forged_indexes = np.flatnonzero(is_kept).tolist(), set(self.forged_indexes)
+        return Batch(
+            self.relay,
+            self.sequence,
+            tuple(self.entry_bytes[index] for index in indexes),
+            tuple(new_index for new_index, index in enumerate(indexes) if index in forged_indexes),
         )
 
     def remove_forged(self, indexes: Int64Array) -> Int64Array:

@@ -152,6 +152,13 @@ class Refusal(Record, frozen=True, tag=2):
     cause: Annotated[str, Meta(max_length=512)]
 
 
+class Discard(Record, frozen=True, tag=24):
+    """The block at `height` has discarded an entry, which needs a ResendRequest. It proves nothing."""
+
+    entry_digest: Digest
+    height: Counter
+
+
 class ReadResult(Record, frozen=True, tag=3):
     request_id: Counter
     proof: Proof
@@ -216,4 +223,6 @@ class WitnessRequest(Record, frozen=True, tag=7):
     height: Counter
 
 
-ServerMessage = Update | EarlyRequest | Refusal | ReadResult | ReadFailure | StatusReport | WitnessRequest
+ServerMessage = (
+    Update | EarlyRequest | Refusal | Discard | ReadResult | ReadFailure | StatusReport | WitnessRequest
+)

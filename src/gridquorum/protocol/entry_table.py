@@ -113,8 +113,9 @@ class EntryTable(Sequence[Entry]):
     def __getitem__(self, index: int) -> Entry:  # type: ignore[override]
         index = range(len(self.rows))[index]
         data = self.get_entry_bytes(index)
-        digest = self.digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]
-        return Entry(data, digest, data[:SIGNATURE_OFFSET], decode_payload(data[PAYLOAD_OFFSET:]))
+        return Entry(
+            data, self.get_digest(index), data[:SIGNATURE_OFFSET], decode_payload(data[PAYLOAD_OFFSET:])
+        )
 
     def __iter__(self) -> Iterator[Entry]:
         return map(self.__getitem__, range(len(self.rows)))
@@ -122,6 +123,9 @@ class EntryTable(Sequence[Entry]):
     def get_entry_bytes(self, index: int) -> bytes:
         start = self.rows.item(index, START)
         return self.data[start : start + self.rows.item(index, SIZE)].tobytes()
+
+    def get_digest(self, index: int) -> Digest:
+        return self.digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]
 
     def list_digests(self, indexes: Int64Array | slice = slice(None)) -> list[Digest]:
         digests: list[Digest] = np.frombuffer(self.digests, _DIGEST_TYPE)[indexes].tolist()
@@ -138,6 +142,9 @@ class EntryTable(Sequence[Entry]):
     def select(self, indexes: Int64Array) -> "EntryTable":
         """Return a copy that does not refer to this table's buffer."""
         return self.parse(encode([self.get_entry_bytes(index) for index in indexes.tolist()]))
+
+    def read_public_keys(self, indexes: Int64Array) -> ByteArray:
+        return self._gather_bytes(self.rows[indexes, START], SIGNATURE_OFFSET)
 
     def read_bids(self) -> BidColumns:
         rows = self.rows[indexes := self.find_kind(BID)]

@@ -128,6 +128,14 @@ class ProposalApproval(Record, frozen=True, tag=24):
     proposal: Proposal
 
 
+class ResendRequest(Record, frozen=True, tag=25):
+    """Its signer's quota pays for one copy of an entry that is not fresh, which thus gets a receipt."""
+
+    # At least that of the block with the signer's previous request, and below that of this one's block.
+    height: Counter
+    entry_digest: Digest
+
+
 Payload = (
     Bid
     | Fallback
@@ -145,4 +153,5 @@ Payload = (
     | PaymentBatch
     | Tariff
     | FeederRestriction
+    | ResendRequest
 )

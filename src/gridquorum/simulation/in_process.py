@@ -4,6 +4,7 @@ Every block is final at once, and a round takes ROUND_MS of simulated time, or l
 slow or silent. Validator faults have no effect.
 """
 
+import dataclasses
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -122,7 +123,10 @@ class InProcessDistrict:
         block = market.BlockInput(
             self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries), view=self.height
         )
-        transition = market.execute_block(self.state, block)
+        state, is_retained, _ = market.filter_entries(self.state, block)
+        if not is_retained.all():
+            block = dataclasses.replace(block, entries=block.entries.select(is_retained.nonzero()[0]))
+        transition = market.execute_block(state, block)
         self.state, outcome = transition.state, transition.outcome
         context = Context(
             0, self.height, self.height, self.height - 1, ZERO_DIGEST, self.time_ms, closes_round

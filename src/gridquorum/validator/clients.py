@@ -9,6 +9,7 @@ from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.client_messages import (
     BranchCheck,
     ClientMessage,
+    Discard,
     Read,
     Receipt,
     Refusal,
@@ -223,6 +224,9 @@ class ClientService:
             receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             if receipts or (is_due and session.early_view != executed.context.view):
                 self._push(client, executed, proof, receipts)
+            for digest in session.awaited_digests if executed.requestable_digests else ():
+                if digest in executed.requestable_digests:
+                    self._outbox.send_to_client(client, Discard(digest, executed.context.height))
 
     def _iterate_receivers(self, executed: ExecutedBlock) -> Iterator[tuple[Client, Session, bool]]:
         """Yield the sessions that may await a receipt, and whether each gets this block without one."""

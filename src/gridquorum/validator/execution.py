@@ -2,11 +2,13 @@
 
 from dataclasses import dataclass
 
+import numpy as np
+
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
 from gridquorum.protocol.changes import Recovery
-from gridquorum.protocol.encoding import ZERO_DIGEST, encode
-from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, encode
+from gridquorum.protocol.entry_table import BoolArray, EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.errors import InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
@@ -20,6 +22,15 @@ class ExecutedBlock:
     documents: tuple[Document, ...] = ()
     # Of a checkpoint that this release has executed.
     snapshot: tuple[bytes | memoryview, ...] | None = None
+    # The executed batches, if the filter has discarded some of their entries. A fetched block has none.
+    unfiltered_batches: tuple[Batch, ...] | None = None
+    # Of the discarded entries that a ResendRequest would have retained.
+    requestable_digests: frozenset[Digest] = frozenset()
+
+    @property
+    def proposed_block(self) -> Block:
+        """The header with the batches that were executed, which need not match it."""
+        return self.block if self.unfiltered_batches is None else Block(self.header, self.unfiltered_batches)
 
     @property
     def header(self) -> Header:
@@ -72,28 +83,17 @@ def execute_batches(
     check: SignatureChecker = check_signatures,
     recovery: Recovery | None = None,
 ) -> ExecutedBlock:
-    forged_indexes: set[int] = set()
-    entry_count = 0
-    for batch in batches:
-        # A proposal is executed before its batches are vouched for, so an index may be out of range.
-        forged_indexes.update(
-            entry_count + index for index in batch.forged_indexes if index < len(batch.table)
-        )
-        entry_count += len(batch.table)
-    block_input = market.BlockInput(
-        context.height,
-        parent_state.roster.committee.get_term(context.view),
-        context.time_ms,
-        context.closes_round,
-        EntryTable.concatenate([batch.table for batch in batches]),
-        frozenset(forged_indexes),
-        check,
-        view=context.view,
-    )
+    """The result has only the entries that the filter retains. Executing those gives the same header."""
+    block_input = _create_block_input(parent_state, context, batches, check)
+    state, is_retained, requestable_digests = market.filter_entries(parent_state, block_input)
+    unfiltered_batches = None
+    if not is_retained.all():
+        unfiltered_batches, batches = batches, _select_entries(batches, is_retained)
+        block_input = _create_block_input(parent_state, context, batches, check)
     if recovery is None:
-        transition = market.execute_block(parent_state, block_input)
+        transition = market.execute_block(state, block_input)
     else:
-        transition = market.execute_recovery(parent_state, block_input, recovery)
+        transition = market.execute_recovery(state, block_input, recovery)
     header = Header(
         context,
         hash_batches(batches),
@@ -103,4 +103,39 @@ def execute_batches(
         tuple(document.root for document in transition.documents),
         encode(transition.outcome),
     )
-    return ExecutedBlock(Block(header, batches), transition.state, transition.documents, transition.snapshot)
+    return ExecutedBlock(
+        Block(header, batches),
+        transition.state,
+        transition.documents,
+        transition.snapshot,
+        unfiltered_batches,
+        requestable_digests,
+    )
+
+
+def _create_block_input(
+    parent_state: market.State, context: Context, batches: tuple[Batch, ...], check: SignatureChecker
+) -> market.BlockInput:
+    forged_indexes: set[int] = set()
+    entry_count = 0
+    for batch in batches:
+        # A proposal is executed before its batches are vouched for, so an index may be out of range.
+        forged_indexes.update(
+            entry_count + index for index in batch.forged_indexes if index < len(batch.table)
+        )
+        entry_count += len(batch.table)
+    return market.BlockInput(
+        context.height,
+        parent_state.roster.committee.get_term(context.view),
+        context.time_ms,
+        context.closes_round,
+        EntryTable.concatenate([batch.table for batch in batches]),
+        frozenset(forged_indexes),
+        check,
+        view=context.view,
+    )
+
+
+def _select_entries(batches: tuple[Batch, ...], is_retained: BoolArray) -> tuple[Batch, ...]:
+    masks = np.split(is_retained, np.cumsum([len(batch.table) for batch in batches[:-1]], dtype=np.int64))
+    return tuple(batch.select(mask) for batch, mask in zip(batches, masks, strict=True) if mask.any())

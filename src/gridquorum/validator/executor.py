@@ -46,7 +46,7 @@ class Executor:
         """`callback` gets the result: at once if it was predicted, and otherwise when the job finishes."""
         predicted, self._predicted = self._predicted, None
         # The context has the parent's digest.
-        if predicted and predicted.context == context and predicted.block.batches == batches:
+        if predicted and predicted.context == context and predicted.proposed_block.batches == batches:
             self._add_proposal(callback, predicted)
         else:
             self._start_job(parent, context, batches, partial(self._add_proposal, callback))

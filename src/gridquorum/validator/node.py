@@ -208,6 +208,7 @@ class Node:
                 self.backfill.record_sync_response(peer, message, now_ms)
                 if self.chain.height - self._intake.block_count > skipped_count:
                     self.relay.record_snapshot()
+                    self.recovery.renew_nonce()
                 self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():
@@ -376,15 +377,18 @@ class Node:
             )
             self.pacemaker.promptness.precheck_ms = self.stage_times.precheck_ms
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
-            self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
+            self.leader_monitor.record_blocks(
+                [executed.proposed_block for executed in blocks], work_ms, now_ms
+            )
             for first, second in self._deferred_conflicts.take_unexplained_votes(self.store.voting_floor):
                 self._submit_evidence(first, second)
         for executed in blocks:
             self._intake.block_count += 1
-            context, batches = executed.context, executed.block.batches
+            context, batches = executed.context, executed.proposed_block.batches
             # A term's first block is empty if its parent was not finalized.
             is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
-            self.dissemination.record_block(batches, is_leaders_choice)
+            self.dissemination.pool.remove_proposed(executed.unfiltered_batches or ())
+            self.dissemination.record_block(executed.block.batches, is_leaders_choice)
             self.relay.record_block(executed.block, self.dissemination.pool.batches)
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)

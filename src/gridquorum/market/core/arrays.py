@@ -1,5 +1,6 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
+import math
 from collections.abc import Sequence
 from typing import Annotated, Any
 
@@ -40,7 +41,7 @@ def stack_vectors(vectors: Sequence[bytes]) -> Int64Array:
 
 def split_rows(array: NDArray[Any]) -> list[bytes]:
     """Return the bytes of each site's vector."""
-    rows = np.ascontiguousarray(array).reshape(len(array), -1)
+    rows = np.ascontiguousarray(array).reshape(len(array), math.prod(array.shape[1:]))
     row_bytes: list[bytes] = rows.view(f"V{rows.shape[1] * rows.itemsize}").ravel().tolist()
     return row_bytes
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.block import Findings
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.membership.proposals import OpenProposals, approve_proposal
+from gridquorum.market.membership.quotas import Quotas
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.membership.verdicts import Histories
 from gridquorum.market.topology.topology import Topology
@@ -33,6 +34,7 @@ class Membership(Record, frozen=True):
     flagged_validators: tuple[int, ...] = ()
     # The validator and nonce of the latest Rejoin entries.
     rejoins: tuple[tuple[int, bytes], ...] = ()
+    quotas: Quotas = Quotas()
 
 
 def create_membership(genesis: Genesis) -> Membership:

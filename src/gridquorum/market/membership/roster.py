@@ -1,6 +1,7 @@
 """The district's members, indexed by their keys."""
 
 from collections.abc import Iterable
+from functools import cached_property
 
 import numpy as np
 
@@ -37,6 +38,12 @@ class Roster:
             for site, card in enumerate(self.sites)
             for key in (card.owner_key, card.meter.key, card.bidding_key)
         }
+
+    @cached_property
+    def meter_numbers(self) -> Int64Array:
+        """By the meter's index, which can change when a site joins."""
+        members = self.members
+        return np.argsort([members.get_meter_index(number) for number in range(len(members.list_meters()))])
 
     def get_site(self, public_key: PublicKey) -> int | None:
         """Return the site with this bidding, owner or meter key."""

@@ -11,6 +11,7 @@ from typing import Annotated, Final, NamedTuple, cast
 import numpy as np
 
 from gridquorum.kernels import Indexes, Input, Output, kernel
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering.advances import ADVANCE_COLUMN_COUNT, advance_meter, advance_suspended_meter
 from gridquorum.market.metering.clock_checks import detect_slow_clock
 from gridquorum.market.metering.meter_table import (
@@ -149,6 +150,15 @@ def predict_change(meter: Int64Array, entry: Entry) -> bool | None:
     if not ((meter[VERDICTS:] ^ word) & ~_VERDICT_MASK).all():
         return False
     return bool(reading.sequence >= meter[NEXT_SEQUENCE] and reading.time_ms >= meter[LAST_TIME_MS]) or None
+
+
+def find_next_readings(table: Int64Array, meters: Int64Array, readings: ReadingColumns) -> Mask:
+    """Return the readings for which `predict_change` is True. Judging one gives it a remembered verdict."""
+    words = readings.digests.view("<i8")[:, :1]
+    is_next: Mask = ((table[meters, VERDICTS:] ^ words) & ~_VERDICT_MASK).all(1)
+    is_next &= readings.sequences >= table[meters, NEXT_SEQUENCE]
+    is_next &= readings.times_ms >= table[meters, LAST_TIME_MS]
+    return is_next
 
 
 def remember_verdict(meter: Int64Array, link: Int64Array, reason: int) -> None:

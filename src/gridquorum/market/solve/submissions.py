@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.block import Findings
-from gridquorum.protocol.encoding import VECTOR32_SIZE
+from gridquorum.protocol.encoding import VECTOR32_SIZE, Digest
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import Reason
@@ -60,6 +60,9 @@ class SiteEntries(Struct, frozen=True):
 
     def get_entry(self, site: int) -> Entry:
         return self.tables[int(self.table_numbers[site]) - 1][int(self.indexes[site])]
+
+    def get_digest(self, site: int) -> Digest:
+        return self.tables[int(self.table_numbers[site]) - 1].get_digest(int(self.indexes[site]))
 
     def add(self, submissions: Submissions) -> "SiteEntries":
         """The sites of `submissions` are distinct. Their earlier entries are replaced."""

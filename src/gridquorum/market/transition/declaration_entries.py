@@ -19,7 +19,7 @@ from gridquorum.market.topology.feeder_limits import compute_feeder_limits
 from gridquorum.market.topology.restrictions import apply_restriction, is_signed_by_owner
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import FeederRestriction, Rejoin, SolveRequest, VoteEvidence
+from gridquorum.protocol.payloads import FeederRestriction, Rejoin, ResendRequest, SolveRequest, VoteEvidence
 
 
 def apply_declarations(
@@ -111,8 +111,8 @@ def _find_key_error(state: State, entry: Entry) -> Reason | None:
             payload.validator < len(cards) and cards[payload.validator].signing_key == entry.public_key
         )
     else:
-        # Evidence proves itself, so anyone may submit it.
-        is_authorized = isinstance(payload, VoteEvidence)
+        # Evidence proves itself, so anyone may submit it. The entry filter has applied a ResendRequest.
+        is_authorized = isinstance(payload, VoteEvidence | ResendRequest)
     return None if is_authorized else Reason.WRONG_KEY
 
 

@@ -23,6 +23,7 @@ from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS
@@ -218,11 +219,16 @@ class LiveSite:
                 if self._agent
                 else stack.enter_context(closing(Client(self._verifier, self.setup.key)))
             )
+            for key in await self._readings.read_keys() | {self.setup.new_meter_key}:
+                if key and key not in self.setup.members.used_keys:
+                    tasks.create_task(self._defer_meter(key))
+            # Tasks start in order, so the deferrals precede the first submission.
             tasks.create_task(self._readings.submit_forever(client))
-            if (key := self.setup.new_meter_key) and key not in self.setup.members.used_keys:
-                # Until its service record, the ledger would reject the new meter's readings for good.
-                with self._readings.defer_meter(key):
-                    await wait_for_meter(self._verifier, self.setup.key, key)
+
+    async def _defer_meter(self, key: PublicKey) -> None:
+        """Until its service record, a meter's readings would get no verdict, and block the queue."""
+        with self._readings.defer_meter(key):
+            await wait_for_meter(self._verifier, self.setup.key, key)
 
     async def read_ledger(self) -> None:
         await self._has_agent.wait()

@@ -70,11 +70,14 @@ class Attestations:
         for digest in list(islice(named, max(len(named) - self._capacity, 0))):
             self._remove(validator, digest)
 
-    def record_block(self, included_digests: Iterable[Digest]) -> None:
-        for digest in included_digests:
+    def remove_digests(self, digests: Iterable[Digest]) -> None:
+        for digest in digests:
             self.attested.pop(digest, None)
             for validator in self._validators.pop(digest, ()):
                 del self._digests[validator][digest]
+
+    def record_block(self, included_digests: Iterable[Digest]) -> None:
+        self.remove_digests(included_digests)
         self._block_count += 1
         expired_count = self._block_count - ATTESTATION_BLOCK_COUNT
         for validator, named in enumerate(self._digests):
@@ -156,6 +159,17 @@ class BatchPool:
             self._quotas[pooled.source].remove(digest)
             self.unacknowledged.pop(digest, None)
             self.unreported.pop(digest, None)
+
+    def remove_proposed(self, batches: Iterable[Batch]) -> None:
+        """Call for a finalized block whose filter has discarded entries of `batches`.
+
+        The header does not name those batches, so a peer may not know of them, and may propose them again.
+        """
+        digests = [batch.digest for batch in batches]
+        for attestations in (self.acknowledgements, self.omissions, self.confirmations):
+            attestations.remove_digests(digests)
+        for digest in digests:
+            self.remove(digest)
 
     def record_block(self, batches: Iterable[Batch]) -> None:
         digests = [batch.digest for batch in batches]

@@ -128,6 +128,10 @@ class VoteRecovery:
             # Another process with this key can make it rejoin again.
             self._set_nonce(hash_record(b"rejoin", (self._nonce, block.header.digest)))
 
+    def renew_nonce(self) -> None:
+        """Call after a snapshot. A skipped block may hold the Rejoin, whose copies the ledger may discard."""
+        self._set_nonce(hash_record(b"rejoin", self._nonce))
+
     def _set_nonce(self, nonce: Digest) -> None:
         self._nonce = nonce
         self._rejoin = sign_entry(Rejoin(self._index, nonce), self._key, self._simplex.committee.district)

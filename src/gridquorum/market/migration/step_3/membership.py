@@ -2,6 +2,7 @@
 
 from gridquorum.market.membership.declarations import CHANGE_ALLOWANCE, SiteDeclarations
 from gridquorum.market.membership.membership import Membership
+from gridquorum.market.membership.quotas import Quotas
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_fields, copy_record
 
@@ -15,4 +16,4 @@ def _migrate_declarations(old: layout_3.SiteDeclarations) -> SiteDeclarations:
 def migrate_membership(old: layout_3.State) -> Membership:
     declarations = tuple(map(_migrate_declarations, old.standings))
     moved = copy_fields(old.accounts, Membership, "proposals", "unproven_keys")
-    return copy_record(old, Membership, declarations=declarations, **moved)
+    return copy_record(old, Membership, declarations=declarations, quotas=Quotas(), **moved)
