@@ -32,12 +32,14 @@ def test_solves_finish_with_f_validators_down_and_a_tenth_of_the_sites_silent(tm
         SiteSilent(at_solve=2, at_round=1, sites=tuple(silent_ids)),
     )
 
-    report = district.simulate("--solves", 3)
+    report = district.simulate("--solves", 4)
 
-    assert list_outcomes(report) == [("roll", "published")] * 3
+    # A repeat follows the first plan without the silent sites, unless that is certified.
+    triggers = "roll", "roll", "roll" if report["solves"][1]["is_certified"] else "request", "roll"
+    assert list_outcomes(report) == [(trigger, "published") for trigger in triggers]
     assert len(report["validators"]) == size.validator_count - size.max_faulty
-    held_ids = [district.read_json(f"states/solve-000{solve}.json")["held_sites"] for solve in (1, 2, 3)]
-    assert held_ids == [[], silent_ids, silent_ids]
+    held_ids = [district.read_json(f"states/solve-000{solve}.json")["held_sites"] for solve in range(1, 5)]
+    assert held_ids == [[], *[silent_ids] * 3]
 
 
 @pytest.mark.parametrize("size", SIZES)
