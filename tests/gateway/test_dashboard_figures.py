@@ -60,6 +60,16 @@ def test_tile_and_chart_have_the_price_that_the_site_pays_and_its_cause(scarce_a
             assert page.eval_on_selector_all(".readout > *", script) == 0
 
 
+def test_lowered_price_cap_is_on_the_tile_and_the_bill(scarce_api):
+    with open_page() as page:
+        load_dashboard(page, scarce_api)
+        bill_text = page.locator("#bill .interval").filter(has_text="00:15\N{EN DASH}00:30").inner_text()
+        assert "last price 1.000 EUR/kWh, capped from " in bill_text
+        seek_minute(page, scarce_api, 25)
+        assert page.inner_text("#electricity-figure strong") == "1.000 EUR/kWh"
+        assert "Capped from " in page.inner_text("#electricity-figure .note")
+
+
 def test_held_sites_are_named_and_the_drift_has_its_time(scarce_api):
     with open_page() as page:
         load_dashboard(page, scarce_api)
