@@ -17,6 +17,9 @@ With validators on mobile links a round took 2 s, a load step took 69 to 78 s to
 
 The two steps beyond 60 s cancel each other within a second, so they open no solve, and count until a later repeat includes them. The next longest took 59 s. The gain costs accuracy: at 2 s a round, a search has nine rounds, and most first plans are provisional.
 
+On real processes, with 20 sites on 4G and four validators at 150 ms with 1% loss, three load steps took 25.8, 28.9 and 23.1 s in one run, and no solve failed. The first was taken in by an open solve.
+Events came every 40 s, and only 2 of 13 plans were certified.
+
 The constants were chosen on seeds 1 to 20:
 
 | Reserved rounds | Step scale per balancing round | p50 / p90 / maximum | Over 40 s |
