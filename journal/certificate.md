@@ -29,6 +29,10 @@ The *small set* is 400 recorded solves of the stressed districts 120001 to 12005
 | A price stays if the imbalance has changed its sign near it | 22.1 | 16/73 | None |
 | A limit on a price's change; half the regrets, closing cost and imbalance value; a failed closing resumes the search | 24.0 | 18/72 | None |
 | A price may double in a round | 23.9 | 18/71 | None |
+| Test 1 relative to the price or 0.06, instead of their sum | 24.0 | 18/71 | None |
+
+The last row followed a run of 2,400 fresh solves, in which one price near 0.06 was 5.1% off. Another 2,400 then had no miss but three [cut rows](bug-losses-cut-honest-draw.md), which the estimate's rules have too.
+Their warm solves took 19 rounds in the median and 88 at the 99th percentile, against a target of 18 and 60.
 
 - **No clipping of the price.** The prototype moved the mean into the interval in which test 1 holds, which needs a sort. Without that, every test is a sum over the sites, so it splits among threads and between asked and standing sites.
 - **The first round at a bound proves nothing.** When a load fell to 0, the search ended in the round in which the boiler reached its bound, at a price of -0.21. The [price reset](bug-no-load-price-overshoots.md) needs one more round to see that nobody moves. Test 3 now covers two rounds.
@@ -39,6 +43,23 @@ The *small set* is 400 recorded solves of the stressed districts 120001 to 12005
 - **A price can swing slowly within every limit.** In district 61375, one heat price near 0.019 swung by 0.007 with a period of 14 rounds, on an imbalance of 100 W. The only site that moved had most of its offset in other values, each within 1/64.
   My first guess was to tighten test 1, but with 1/96 or 1/128 prices were still 13% to 15% off. A limit of 1/256 on the last round's change of the price left 12%. The same limit on both rounds left no miss in its 12 solves, for 1.5 rounds in the mean.
 - **A failed closing resumes the search that it interrupted.** Going on from closing's marginal values moved a price under a peak charge from 0.119 to 0.150 in district 7017, where it stayed, 10% off.
+
+## At 400 sites
+These are 24 recorded solves of four generated districts, each with one outage. With so few, the tail is one or two solves. No row missed a bound.
+
+| Rules | Mean rounds | Warm median/p99 | Bids per site |
+| --- | --- | --- | --- |
+| The estimate | 38.7 | 19/125 | 17.8 |
+| The prototype's tests, with test 5 tightening only the prices that fail it | 37.2 | 16/160 | 19.1 |
+| ... with the next two rows of the small set | 38.6 | 16/217 | 23.2 |
+| ... with all its rows, so that a failed closing resumes the search | 40.8 | 24/108 | 21.0 |
+| Test 3 counts the standing sites' steps | 38.0 | 22/108 | 20.0 |
+| The active set prefers the sites that fail test 1 | 38.2 | 18/116 | 20.0 |
+| Not chosen: a full round after two active ones, without the last row | 38.9 | 21/103 | 22.0 |
+| Not chosen: test 1 exempts four times the room | 34.6 | 16/115 | 18.0 |
+
+So a large district gains the proof, but no speed. A round's execution took 25 ms of CPU in the mean before and after, on a busy machine. The last row is promising, but its accuracy was not measured in small districts.
+The tail is an outage after which one or two prices lie on a nearly vertical part of the supply curve. They swing by 3% on an imbalance of 500 W, long after the regrets are small.
 
 ## False bids
 A site's offset counts for at most the price's scale. Otherwise a site of 100 W could fail test 2 with a marginal value of 1,000. Test 1 already limits the room of such sites to a quarter of the tolerance, so the bound loses only their own regret.
@@ -55,4 +76,5 @@ The smallest steps also prove nothing while a slow site's answers to them are st
 
 ## Open
 - At 60 sites and more, a shortage of 200 W is close to the rounding of the bids, and its price was up to 22% off.
+- When the site that had to move most fell silent after two rounds, 27 of 60 published plans had a wrong price, and one of those was certified. Its price was 140 times the optimal one.
 - Test 1 bounds a change of the costs, not of the prices. A small price that is the difference of large ones can be further off.
