@@ -41,7 +41,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MAX_POWER_W, Int64Array
 
 # From the block that opens the solve until the set-points are assumed to change.
 LEAD_MS: Final = 3_000
@@ -195,7 +195,9 @@ def plan_correction(
         is_reversed = task.is_threatened & (margins_w > limits_w)
         reversed_w = ((margins_w + slack_w) * is_reversed)[1:, ELECTRICITY].sum(0)
         shifted_w[ELECTRICITY] = grid_margins_w[ELECTRICITY].clip(max=reversed_w).clip(shifted_w[ELECTRICITY])
-    added_shift_w = returned_w - shifted_w @ DIRECTION_SIGNS
+    # A schedule cannot state a shift beyond MAX_POWER_W.
+    shift_w = (returned_w - shifted_w @ DIRECTION_SIGNS + position.shift_w).clip(-MAX_POWER_W, MAX_POWER_W)
+    added_shift_w = shift_w - position.shift_w
     margins_w[GRID_LIMIT] += split_directions(added_shift_w)
     margins = margins.replace_first_interval(limits_w, clip_margins(limits_w, margins_w, overloads_w))
     set_points_w = corrected_rows.get_set_points_w(interval, row_w)
@@ -206,7 +208,7 @@ def plan_correction(
             correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
         )
     margins = margins.remove_later_limits() if task.is_single_interval else margins
-    return correction, margins, added_shift_w + position.shift_w
+    return correction, margins, shift_w
 
 
 def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:
