@@ -1,4 +1,4 @@
-"""Another solve follows every provisional plan."""
+"""Another solve follows a provisional plan."""
 
 import pytest
 
@@ -46,3 +46,14 @@ def test_held_site_has_time_to_return_and_a_certified_plan_follows_within_a_minu
     delays_ms = run_until_certified(district, lambda: district.create_bids(excluded=[SITE] * (not is_back)))
     assert delays_ms == [HELD_REPEAT_DELAY_MS]
     assert district.time_ms - end_ms < MarketParameters().solve_timeout_ms
+
+
+def test_site_that_leaves_every_solve_causes_only_one_repeat():
+    district = open_warm_solve()
+    for is_repeat_due in (True, False):
+        district.open_solve()
+        district.commit(district.create_bids())
+        district.run_solve(lambda: district.create_bids(excluded=[SITE]))
+        assert not district.state.schedule.plan.is_certified
+        assert district.state.is_repeat_due == is_repeat_due
+        district.demand_w[1] -= 300_000

@@ -15,7 +15,7 @@ from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
-# Longer than an agent needs to restart. Two repeats still fit a minute.
+# Longer than an agent needs to restart.
 HELD_REPEAT_DELAY_MS: Final = 20_000
 
 
@@ -33,6 +33,9 @@ def plan_repeat(solve: Solve, overdue_count: int) -> Repeat | None:
     if not 0 < overdue_count <= MAX_OVERDUE_REPEAT_COUNT:
         return None
     is_out_of_time = solve.search.phase == Phase.BALANCING or solve.postponed_task is not None
+    # A site that has had its time to return could otherwise cause a solve every HELD_REPEAT_DELAY_MS.
+    if solve.task.is_repeat and not is_out_of_time:
+        return None
     start_ms = solve.time_ms + HELD_REPEAT_DELAY_MS * (not is_out_of_time)
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None:
