@@ -49,11 +49,13 @@ def test_plan_without_a_wide_site_is_provisional_if_the_prices_have_moved():
     assert get_mark(district) is False
 
 
-def test_site_that_breaks_the_rules_cannot_deny_the_certificate():
+@pytest.mark.parametrize("violation_count", [1, 2, 3])
+def test_site_that_breaks_the_rules_cannot_deny_the_certificate(violation_count):
     district = open_solve_after_demand_change()
 
     def create_entries():
-        return [*district.create_bids(excluded=[2]), district.create_bid(2, 10**7)]
+        is_bidding = district.outcome.open_solve.round <= violation_count
+        return district.create_bids(excluded=[2]) + [district.create_bid(2, 10**7)] * is_bidding
 
     assert district.run_solve(create_entries).failure is None
     assert get_mark(district) is True and district.get_rows()[2].round == 0

@@ -64,7 +64,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         is_held=find_held_sites(solve) & ~is_at_offer,
         is_contained=bids.is_contained,
         is_at_offer=is_at_offer,
-        is_awaited=(tracker.was_present | (bids.accepted_rounds > 0)) & ~bids.is_contained,
+        is_awaited=(tracker.was_present | (bids.accepted_rounds > 0)) & (bids.violation_counts == 0),
         may_close=not (is_forced or solve.is_waiting),
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
     )
