@@ -9,7 +9,7 @@ Each retry forgot the slow sites, the violations and the grace periods, so furth
 ## Options
 
 - **A new number for each stage, with the search carried over.** It needs no new field. But every site rebuilds its problem and syncs its disk, a lagging site loses the answers that are on their way, and readers see a failed solve for each load step.
-- **Penalty prices alone** would set billed prices. In the design's prototype they did so in five of nine solves.
+- **Penalty prices alone** would set billed prices. In a prototype they did so in five of nine solves.
 
 ## Where the search continues
 

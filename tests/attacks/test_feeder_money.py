@@ -192,7 +192,9 @@ def test_only_the_owner_restricts_a_feeder_and_only_within_the_approved_limits()
 
     # Neither a limit above the approved one nor one beyond the plan changes the plan's limits.
     higher, later = sign_restriction(district, 3, 5000), sign_restriction(district, 4, 600, 2 * HORIZON)
-    assert commit_entries(district, higher, later, later, higher) == [Reason.DUPLICATE] * 2
+    assert commit_entries(district, higher, later, later, higher) == []
+    # Copies within a block are discarded, since the first has the verdict.
+    assert commit_entries(district, later, higher) == [Reason.DUPLICATE] * 2
     assert len(district.solve_ends) == solve_count
     state = district.state
     limits_w = compute_limits(state.roster.topology, state.restrictions, START_INTERVAL + 2 * HORIZON - 1)

@@ -167,6 +167,14 @@ def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
     assert set(forecasts.forecast.get_series("base", START, 200)) == {400}
 
 
+@pytest.mark.parametrize("placeholder", [0, 1999])
+def test_undeclared_placeholder_cannot_be_told_from_a_night_shift_and_is_reported(grid, placeholder):
+    rows = {interval: placeholder if interval < START else 400 for interval in range(START - 96, START + 48)}
+    (forecasts := ForecastStore(grid, START)).accept("test", create_rows(rows), START)
+    assert set(forecasts.forecast.get_series("base", START + 48, 40)) == {placeholder}
+    assert len(forecasts.warnings) == 1
+
+
 def test_status_warns_while_past_rows_fill_the_plan(grid):
     def send_rows(start, stop):
         ForecastStore(grid, START).accept("test", create_rows(dict.fromkeys(range(start, stop), 400)), START)

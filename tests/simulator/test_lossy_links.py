@@ -1,5 +1,7 @@
 """Long solves with faulty validators, on distant links that lose packets or have little bandwidth."""
 
+import pytest
+
 from tests.known_bugs import mark_known_bug
 from tests.simulator.timing.run import time_solves
 
@@ -10,6 +12,7 @@ BID_SIGNATURES_MS = 22.0
 WAN = {"latency_ms": 10, "uplink_mbit_per_s": 20, "bid_signatures_ms": BID_SIGNATURES_MS}
 # With it, the model of 0.3.0 is a little slower than 31 separate machines were without filler segments.
 FITTED_RETRANSMISSION_TIMEOUT_MS = 80.0
+SLOWEST_LINK = mark_known_bug("a bare quorum waits for its slowest link, and one nearly always has a loss")
 
 
 def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
@@ -19,10 +22,10 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
     assert 200 * steady.duration_ms / steady.round_count < 55_000
 
 
-@mark_known_bug("a bare quorum waits for its slowest link in each phase, and one nearly always has a loss")
-def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms():
+@pytest.mark.parametrize("validator_count", [13, pytest.param(31, marks=SLOWEST_LINK)])
+def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms(validator_count):
     """That is the floor of Linux before 6.15, unless `net.ipv4.tcp_rto_min_us` lowers it."""
-    _, steady = time_solves("pause", 0, validator_count=13, latency_ms=10, loss_share=0.02)
+    _, steady = time_solves("pause", 0, validator_count=validator_count, latency_ms=10, loss_share=0.02)
     assert 200 * steady.duration_ms / steady.round_count < 60_000
 
 
