@@ -1,6 +1,7 @@
 """The meters, the money and the physical district without solves: the test supplies the plans."""
 
 import datetime
+from unittest import mock
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -14,6 +15,7 @@ from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.membership.verdicts import Histories, record_verdicts, select_fresh_entries
 from gridquorum.market.state import create_state
+from gridquorum.market.transition import day_end
 from gridquorum.market.transition.entries import apply_account_entries, apply_block_readings
 from gridquorum.market.transition.interval_end import settle_due_interval
 from gridquorum.market.transition.pipeline import advance_drift_interval
@@ -30,6 +32,7 @@ from gridquorum.simulation.physics.district import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Grid, SiteSpecification
+from tests.market.final_days import FinalDays, finalize_days
 
 START = datetime.datetime(2027, 1, 11, tzinfo=datetime.UTC)
 START_INTERVAL = int(START.timestamp()) * 1000 // INTERVAL_MS
@@ -74,7 +77,16 @@ class MeteredDistrict:
         self.start_ms = scenario.start_interval * INTERVAL_MS
         self.time_ms = self.start_ms - 1
         self.height = 0
+        # `summaries` and `bills` are the provisional ones, by interval.
         self.flags, self.summaries, self.bills = [], [], []
+        self.published_days, self._final = FinalDays(), (None, None)
+
+    @property
+    def final(self):
+        """The `FinalDays` of all settled intervals, as if the current day ended now."""
+        if self._final[0] is not self.state:
+            self._final = self.state, finalize_days(self.state, self.published_days)
+        return self._final[1]
 
     def replace_changes(self, changes):
         """Change only the roster, which suits changes that add no row to the state."""
@@ -100,11 +112,25 @@ class MeteredDistrict:
         block = BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(entries))
         state = apply_block_readings(state, block, block.entries.read_readings(), findings)
         self.state = settle_due_interval(state, block, findings)
+        self._finish_due_runs(block)
         self.flags += list_changes(cases, self.state.credit.cases)[0]
         for document in findings.documents:
             self.summaries.append(decode(document.leaves[0], BillsSummary))
             self.bills.append([decode(leaf, Bill) for leaf in document.leaves[1:]])
         return [rejection.reason for rejection in findings.rejections]
+
+    def _finish_due_runs(self, block):
+        """A ledger would spread these steps over the next blocks."""
+        advance_days = day_end.advance_days
+
+        def record_step(*arguments):
+            days, output = advance_days(*arguments)
+            self.published_days.add_output(output)
+            return days, output
+
+        while day_end.get_final_step_due_ms(self.state) <= block.time_ms:
+            with mock.patch.object(day_end, "advance_days", record_step):
+                self.state = day_end.advance_final_run(self.state, block, Findings())
 
     def publish(self, power_w=None, price=0.2, drops_shift=False):
         """Publish the sites' fixed loads, or `power_w`, with the balancing account's shift."""
@@ -136,5 +162,9 @@ class MeteredDistrict:
                 self.commit(time_ms=deadline_ms)
 
     def sum_lines(self, site, *kinds):
+        """Of the final bills."""
+        return self.final.sum_lines(site, *kinds)
+
+    def sum_provisional_lines(self, site, *kinds):
         lines = (line for bills in self.bills for line in bills[site].lines)
         return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds)

@@ -2,8 +2,8 @@
 
 import numpy as np
 import pytest
-
 from gridquorum.market.reconciliation.deferred_gaps import DEFERRAL_INTERVAL_COUNT
+
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS

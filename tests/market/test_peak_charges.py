@@ -4,13 +4,13 @@ import asyncio
 
 import numpy as np
 import pytest
+from gridquorum.market.settlement.peak_imports import MAX_WAIT_INTERVAL_COUNT
 from msgspec.structs import replace
 
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
 from gridquorum.market.settlement.peak_charges import PeakCharges
-from gridquorum.market.settlement.peak_imports import MAX_WAIT_INTERVAL_COUNT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import decode, encode, encode_power_vector, encode_vector32

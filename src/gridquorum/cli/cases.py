@@ -50,7 +50,7 @@ def run_ruling(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a validator owner's vote on a case. A quorum of equal votes closes it."""
-    from gridquorum.market.settlement.bills import MIN_PENALTIES_PER_DEPOSIT
+    from gridquorum.market.settlement.penalties import MIN_PENALTIES_PER_DEPOSIT
     from gridquorum.market.topology.topology import Topology
     from gridquorum.protocol.cases import Ruling, Verdict
 

@@ -3,7 +3,6 @@
 from gridquorum.market.core.block import BlockInput
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import migrate_state
-from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
 from gridquorum.market.transition.entry_filter import filter_entries
 from gridquorum.market.transition.pipeline import execute_block, execute_recovery
@@ -20,7 +19,6 @@ from gridquorum.market.transition.sealing import Transition
 
 __all__ = [
     "BlockInput",
-    "OpenDays",
     "OpenRound",
     "Roster",
     "State",

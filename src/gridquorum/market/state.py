@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from gridquorum.market.balancing.balancing import Balancing, BalancingInput, create_balancing
 from gridquorum.market.balancing.margins import MarginCuts
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE, SELF_ALIGNED
 from gridquorum.market.core.schedule import Schedule
 from gridquorum.market.credit.credit import CreditState
 from gridquorum.market.credit.ranges import create_credit
@@ -20,7 +20,7 @@ from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.membership.membership import Membership, create_membership
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering.metering import Metering, create_metering
-from gridquorum.market.reconciliation.gap_checks import GapChecks, create_gap_checks
+from gridquorum.market.reconciliation.gap_monitors import GapMonitors
 from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.settlement import Settlement, create_settlement, update_collateral
@@ -54,7 +54,7 @@ class State(Record, frozen=True):
     root: Digest
     membership: Membership
     metering: Metering
-    reconciliation: GapChecks
+    reconciliation: Annotated[GapMonitors, SELF_ALIGNED]
     credit: CreditState
     settlement: Settlement
     balancing: Balancing
@@ -125,7 +125,7 @@ def create_state(genesis: Genesis) -> State:
         genesis.fingerprint,
         create_membership(genesis),
         create_metering(roster.topology),
-        create_gap_checks(roster.topology),
+        GapMonitors(),
         CreditState(create_credit(get_base_collateral(roster.topology))),
         create_settlement(roster.topology),
         create_balancing(roster.topology),

@@ -59,8 +59,10 @@ class BillingParameters(Record, frozen=True):
     # From the end of a period until its invoices are due, and from then until an unpaid one is in default.
     payment_term_day_count: Annotated[int, Meta(ge=0, le=366)] = 30
     payment_grace_day_count: Annotated[int, Meta(ge=0, le=366)] = 15
-    # The members pay a grid connection's declared peak charge up to this rate, and beyond it only from rent.
+    # The members pay a grid connection's declared peak charge up to this rate, and beyond it by an invoice.
     peak_charge_micros_per_kw: Annotated[int, Meta(ge=0, le=1 << 30)] = 0
+    # A day's final run waits at most this long for missing readings. A very large district waits less.
+    final_run_delay_day_count: Annotated[int, Meta(ge=1, le=30)] = 7
 
 
 class MarketParameters(Record, frozen=True):

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.retired_meters import compute_last_interval
 from gridquorum.market.metering.spike_transfers import MAX_TRANSFER_INTERVAL_COUNT
-from gridquorum.market.reconciliation.gap_checks import RULE_DISTRICT_GAP
+from gridquorum.market.reconciliation.findings import RULE_DISTRICT_GAP
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
 from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.changes import MeterExchange, TimedMeterExchange

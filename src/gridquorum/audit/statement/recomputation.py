@@ -19,9 +19,8 @@ from gridquorum.market.settlement.bills import (
     LineKey,
     compute_energy_lines,
     compute_weights,
-    create_terms,
 )
-from gridquorum.market.settlement.deviations import record_terms
+from gridquorum.market.settlement.deviations import create_terms, record_terms
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.members import Members

@@ -42,6 +42,8 @@ BY_METER: Final = Column(Axis.METER)
 BY_METER_AND_MARKET: Final = Column(Axis.METER, dimension=-2)
 BY_BALANCE_AND_MARKET: Final = Column(Axis.BALANCE, dimension=-2)
 PackedBySite = Annotated[bytes, BY_SITE]
+# Annotates a field whose record aligns its own rows, so that `add_rows` leaves it as it is.
+SELF_ALIGNED: Final = "self-aligned"
 
 
 def add_rows(record: RecordT, axis: Axis, index: int | None = None) -> RecordT:
@@ -52,8 +54,8 @@ def add_rows(record: RecordT, axis: Axis, index: int | None = None) -> RecordT:
 
     def extend_value(value: Any, value_type: Any) -> Any:
         origin, arguments = get_origin(value_type), get_args(value_type)
-        if value is None:
-            return None
+        if value is None or (origin is Annotated and SELF_ALIGNED in arguments):
+            return value
         if isinstance(value, Record):
             return add_rows(value, axis, index)
         if origin is Annotated:

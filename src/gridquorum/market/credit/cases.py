@@ -22,14 +22,14 @@ class Case(Record, frozen=True):
     # By owner key.
     disputes: dict[PublicKey, str]
     rulings: Approvals
-    # The sites that may have caused a gap whose flag names none. Their money is held, but they have no flag.
+    # The sites that may have caused a gap whose flag names none. Their payouts are blocked.
     suspects: tuple[int, ...] = ()
     # Those of them whose own readings do not match the gap.
     unmatched_suspects: tuple[int, ...] = ()
 
 
 class Resolution(Record, frozen=True):
-    """A ruling whose money moves with the next bills."""
+    """A ruling that the next provisional run adds to its interval's terms."""
 
     flag: Flag
     ruling: Ruling
@@ -52,16 +52,10 @@ def has_gap_account(flag: Flag) -> bool:
     return flag.rule not in (RULE_QUARANTINE, RULE_OVERDUE_CALL)
 
 
-def compute_suspect_hold(
-    gap_micros: int, collateral_micros: int, free_deposit_micros: int, is_matched: bool
-) -> int:
-    """A suspect may be honest, and the false meter decides how large the gap grows, so the hold has a cap.
-
-    Most unmatched suspects are honest. The open case freezes their `collateral_micros`, which secures the gap
-    only as long as `free_deposit_micros`, the deposit less all debts, covers it.
-    """
-    amount_micros = min(gap_micros, collateral_micros)
-    return amount_micros if is_matched or amount_micros > free_deposit_micros else 0
+def list_gap_nodes(cases: Cases) -> list[int]:
+    """Return the nodes whose gap has a case. A ruling also covers the interval that it is settled with."""
+    flags = (*list_flags(cases), *(resolution.flag for resolution in cases.resolutions))
+    return [get_node(flag.feeder) for flag in flags if has_gap_account(flag)]
 
 
 def get_flagged_sites(cases: Cases) -> set[int]:

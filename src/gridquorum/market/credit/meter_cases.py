@@ -13,7 +13,7 @@ from gridquorum.market.metering.admission import UnknownReading
 from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
-from gridquorum.market.reconciliation.gap_checks import (
+from gridquorum.market.reconciliation.findings import (
     RULE_DISTRICT_GAP,
     RULE_FALSE_METER,
     RULE_FEEDER_GAP,
@@ -39,7 +39,11 @@ def record_findings(
     height: int,
 ) -> Cases:
     """`uncovered_ms` is by meter: the time of the interval that its readings do not cover."""
-    return reduce(_record_gap, findings, _flag_silent_meters(topology, cases, metering, uncovered_ms, height))
+    return record_gaps(_flag_silent_meters(topology, cases, metering, uncovered_ms, height), findings)
+
+
+def record_gaps(cases: Cases, findings: Sequence[Finding]) -> Cases:
+    return reduce(_record_gap, findings, cases)
 
 
 def flag_forgeries(
@@ -100,7 +104,7 @@ def _record_gap(cases: Cases, finding: Finding) -> Cases:
     gap_rules = (RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER)
     known = next((other for other in others if other.rule in gap_rules), None)
     if known is None:
-        # Another site's case does not hold the money of this gap's suspects.
+        # Another site's case does not block the payouts of this gap's suspects.
         if others and {other.site for other in others}.issuperset(finding.suspects):
             return cases
         cases = case_rules.open_case(cases, flag)

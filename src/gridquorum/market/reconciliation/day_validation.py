@@ -30,7 +30,7 @@ from gridquorum.market.reconciliation.blackouts import (
     extend_blackouts,
     find_blackouts,
 )
-from gridquorum.market.reconciliation.gap_checks import Finding
+from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.reconciliation.gap_monitors import (
     GapMonitors,
     Observation,

@@ -19,7 +19,7 @@ from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
 from gridquorum.market.reconciliation import gaps, suspects
-from gridquorum.market.reconciliation.gap_checks import (
+from gridquorum.market.reconciliation.findings import (
     RULE_DISTRICT_GAP,
     RULE_FALSE_METER,
     RULE_FEEDER_GAP,
@@ -133,6 +133,11 @@ def check_interval(
         step_wh, step_bound_wh = (item[network.parents] for item in (result.step_wh, result.step_bound_wh))
         witness = result._replace(step_wh=step_wh, step_bound_wh=step_bound_wh)
     return GapMonitors(tuple(states), observation.parameters.feeder_loss_ppm), findings
+
+
+def find_undecided_nodes(monitors: GapMonitors) -> Mask:
+    """Return by node whether its residual has an excess, or a slack that late readings may withdraw."""
+    return np.asarray(np.any([level.monitor.alarm_wh.any(1) for level in monitors.levels], 0))
 
 
 def create_gap_flag(

@@ -116,21 +116,9 @@ class Result(NamedTuple):
     # The accumulated excess, in 1/ALARM_NOISE_MULTIPLE of the alarm's level.
     score: Int64Array
     has_excess: Mask
-    # In any market: whether the residual may yet be corrected, or raise an alarm.
-    is_undecided: Mask
-    # The rest is for `deferred_gaps.py`. As `Monitor.excess_wh`: the excess without its upper limit; the part
-    # that open slack and rounding can explain; and what its lower limit has cut off, unless that is ordinary.
-    uncapped_wh: Int64Array
+    # As `Monitor.excess_wh`: the part that open slack and rounding can explain.
     margin_wh: Int64Array
-    forgotten_wh: Int64Array
-    # By sign: whether this interval has added to the excess.
-    has_grown: Mask
     alarm_wh: Int64Array
-    slack_wh: Int64Array
-    has_open_slack: Mask
-    # Whether late readings have added evidence on earlier intervals.
-    has_late_evidence: Mask
-    is_ruled: Mask
 
 
 def create_monitor(meter_count: int, balance_count: int) -> Monitor:
@@ -211,9 +199,6 @@ def check_balances(
     sums_wh = (monitor.excess_wh + increments_wh + adjustments_wh) * ~monitor.is_ruled
     uncapped_wh = sums_wh.clip(-pending_wh[:, :, ::-1])
     margin_wh = np.broadcast_to(pending_wh + rounding_wh, sums_wh.shape)
-    # The increments of both signs sum to minus twice the bound. Noise rarely adds half an alarm to that.
-    forgotten_wh = uncapped_wh - sums_wh
-    forgotten_wh *= forgotten_wh > alarm_wh // 2 - increments_wh.sum(axis=1, keepdims=True)
     excess_wh = np.minimum(uncapped_wh, margin_wh + alarm_wh)
     certain_wh = (excess_wh - margin_wh).max(axis=(0, 1, 2))
     has_excess = certain_wh > 0
@@ -242,16 +227,8 @@ def check_balances(
         has_baseline,
         certain_wh.clip(0) * ALARM_NOISE_MULTIPLE // alarm_wh,
         has_excess,
-        (has_excess + balances.sum_meters(is_awaited.astype(np.int64))).sum(axis=1) > 0,
-        uncapped_wh,
         margin_wh,
-        forgotten_wh,
-        (sums_wh - monitor.excess_wh).max(axis=(0, 1)) > 0,
         alarm_wh,
-        immediate_wh.max(axis=0),
-        open_wh.max(axis=0) > 0,
-        balances.sum_meters(monitor.open_slack_wh.sum(axis=0) + np.abs(corrections_wh)) > 0,
-        monitor.is_ruled,
     )
 
 

@@ -4,7 +4,7 @@ A site's *own lines* follow from its row, its prices and its meter. The provisio
 final run adds the lines that depend on other sites' energy, and collects what the day's pools share.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -15,8 +15,7 @@ from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.ranges import Redispatch
 from gridquorum.market.metering.network import MeterNetwork, add_by_node
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, split_amount, sum_amounts
-from gridquorum.market.settlement.bills import create_terms
-from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs
+from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs, create_terms
 from gridquorum.market.settlement.interval_terms import (
     IntervalTerms,
     find_site_zones,
@@ -30,11 +29,18 @@ from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
+# Beside the trades. A PENALTY among an interval's charges is a denier's surcharge.
+OWN_KINDS: Final = frozenset(
+    (LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW, LineKind.PENALTY)
+)
+
 
 class IntervalCharges(NamedTuple):
     postings: list[Posting]
     # What the grid connection and the congested feeders have paid beyond the cost of their energy.
     rent_micros: int
+    # The sum of all feeders' rents, with the shortfalls that were covered.
+    feeder_surplus_micros: int = 0
 
 
 class GapValues(NamedTuple):
@@ -96,10 +102,10 @@ def charge_interval(
         postings.append(_charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
     rent_micros = sum_amounts(rents_micros.clip(0))
     if terms.position.feeders:
-        shortfalls, feeder_rent_micros = _settle_feeder_rents(
-            network, terms, site_terms, metered_w, missed_micros
+        feeders = _settle_feeder_rents(network, terms, site_terms, metered_w, missed_micros)
+        return feeders._replace(
+            postings=postings + feeders.postings, rent_micros=rent_micros + feeders.rent_micros
         )
-        return IntervalCharges([*postings, shortfalls], rent_micros + feeder_rent_micros)
     return IntervalCharges(postings, rent_micros)
 
 
@@ -164,7 +170,7 @@ def _settle_feeder_rents(
     site_terms: Terms,
     metered_w: Int64Array,
     missed_micros: Int64Array,
-) -> tuple[Posting, int]:
+) -> IntervalCharges:
     """Return the shortfalls, and the sum of the positive rents: what sites pay beyond the district's prices.
 
     A rent is negative if a feeder's sites sell back, or leave unused, more than they paid for, as when its
@@ -175,11 +181,13 @@ def _settle_feeder_rents(
     rents_micros = sum_zones(compute_values(metered_w - site_terms.row_w, premiums), zones, position)
     gains_micros = read_rows(terms.gains_micros, np.arange(network.site_count)) - missed_micros
     covered_micros = sum_zones(missed_micros, zones, position)
-    charges_micros, total_micros = np.zeros(network.site_count, np.int64), 0
+    charges_micros, total_micros, surplus_micros = np.zeros(network.site_count, np.int64), 0, 0
     for index, trades in enumerate(position.feeders.values()):
         rent_micros = trades.rent_micros + rents_micros[index]
         total_micros += max(rent_micros, 0)
+        surplus_micros += rent_micros
         if (shortfall_micros := -rent_micros - covered_micros[index]) > 0:
             bases_micros = (gains_micros * (zones == 1 + index)).sum(1).clip(0)
             charges_micros += scale_amounts(bases_micros, shortfall_micros, sum_amounts(bases_micros))
-    return Posting(LineKind.FEEDER_SHORTFALL, None, charges_micros), total_micros
+    shortfalls = Posting(LineKind.FEEDER_SHORTFALL, None, charges_micros)
+    return IntervalCharges([shortfalls], total_micros, surplus_micros + sum_amounts(charges_micros))

@@ -3,8 +3,12 @@
 A site has one deposit, which is its collateral: payments add to it, and clearing a period debits or credits
 its invoice. The deposits and the reserve are never negative, and they sum to the money that was paid in. So
 nobody can be paid what was not collected.
+
+A period has only final days. A provisional day counts for calls and payouts, but for no invoice.
 """
 
+from collections.abc import Sequence
+from functools import reduce
 from itertools import repeat
 from typing import Annotated, Final
 
@@ -13,9 +17,11 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.postings import Posting
 from gridquorum.market.membership.approvals import Approvals, add_approval, list_supporters
 from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
+from gridquorum.market.settlement.pools import sum_by_site
 from gridquorum.market.settlement.waterfall import (
     Allocation,
     Exposure,
@@ -42,7 +48,6 @@ MAX_DEPOSIT_MICROS: Final = 1 << 60
 MAX_ARREARS_MICROS: Final = 1 << 61
 # They do not change the collateral that a site needs for its further draw.
 NONRECURRING_KINDS: Final = (
-    LineKind.HELD,
     LineKind.PENALTY,
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,
@@ -52,6 +57,8 @@ NONRECURRING_KINDS: Final = (
 
 
 class Period(Record, frozen=True):
+    """A billing period, or one provisional day."""
+
     first_interval: int
     amounts_micros: Annotated[Int64Array, BY_SITE]
     # Draw plus supply; 0 for the grid connection.
@@ -70,14 +77,19 @@ class Clearing(Record, frozen=True):
     required_micros: Annotated[Int64Array, BY_SITE]
     term_debts_micros: Annotated[Int64Array, BY_SITE]
     arrears_micros: Annotated[Int64Array, BY_SITE]
-    # Since the last bills.
+    # Since the last bills: the payments, and what final runs have added to the provisional amounts.
     payments_micros: Annotated[Int64Array, BY_SITE]
-    # On undelivered trades: for the open period's settled intervals, and for the unsettled ones.
+    resettlements_micros: Annotated[Int64Array, BY_SITE]
+    # See `payout_blocks.py`.
+    blocked_micros: Annotated[Int64Array, BY_SITE]
+    # On undelivered trades: for the intervals settled since the last invoices, and for the unsettled ones.
     settled_losses_micros: Annotated[Int64Array, BY_SITE]
     open_losses_micros: Annotated[Int64Array, BY_SITE]
     # The open period's bills, less those lines that say nothing about the next period's.
     recurring_micros: Annotated[Int64Array, BY_SITE]
     open_period: Period
+    # Oldest first. The last is incomplete.
+    provisional_days: tuple[Period, ...]
     calls: Calls
     # Of the next batch of payments, by signer.
     approvals: Approvals
@@ -88,6 +100,9 @@ class Clearing(Record, frozen=True):
     complete_until_ms: int = 0
     # Who has borne the arrears, oldest first. Their write-offs sum to `arrears_micros`.
     allocations: tuple[Allocation, ...] = ()
+    # What defaults have collected beyond their debts. It pays only for later defaults, and is negative while
+    # no member has borne a default.
+    default_fund_micros: int = 0
 
 
 def get_base_collateral(topology: Topology) -> Int64Array:
@@ -102,17 +117,20 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
     zeros = np.zeros_like(collateral_micros)
     period = _create_period(first_interval, zeros)
     return Clearing(
-        collateral_micros,
-        collateral_micros,
-        zeros,
-        zeros,
-        zeros,
-        zeros,
-        zeros,
-        zeros,
-        period,
-        Calls(zeros, zeros, zeros, zeros, zeros),
-        {},
+        deposits_micros=collateral_micros,
+        required_micros=collateral_micros,
+        term_debts_micros=zeros,
+        arrears_micros=zeros,
+        payments_micros=zeros,
+        resettlements_micros=zeros,
+        blocked_micros=zeros,
+        settled_losses_micros=zeros,
+        open_losses_micros=zeros,
+        recurring_micros=zeros,
+        open_period=period,
+        provisional_days=(period,),
+        calls=Calls(zeros, zeros, zeros, zeros, zeros),
+        approvals={},
     )
 
 
@@ -135,8 +153,8 @@ def compute_collateral(clearing: Clearing) -> Int64Array:
 
 def compute_payable(clearing: Clearing) -> Int64Array:
     """Return what each site may be paid out: its deposit beyond its collateral and all that it may owe."""
-    debts_micros = _sum_invoices(clearing) + clearing.open_period.amounts_micros.clip(0)
-    debts_micros += clearing.arrears_micros + clearing.open_losses_micros
+    debts_micros = _sum_invoices(clearing) + _sum_uninvoiced(clearing).clip(0)
+    debts_micros += clearing.arrears_micros + clearing.open_losses_micros + clearing.blocked_micros
     return np.asarray(clearing.deposits_micros - clearing.required_micros - debts_micros).clip(0)
 
 
@@ -176,6 +194,17 @@ def apply_payment_batch(
         batch_number=batch.number,
         complete_until_ms=max(clearing.complete_until_ms, batch.complete_until_ms),
     ), [(key, batch.number, approvals[key].sequence) for key in sorted(supporters)]
+
+
+def collect_invoices(parameters: BillingParameters, clearing: Clearing) -> tuple[Clearing, Posting]:
+    """Recover arrears, and clear the oldest period. The DEFAULT lines are final at once."""
+    clearing, recovery_micros = recover_arrears(clearing)
+    fund_micros = clearing.default_fund_micros + sum_amounts(recovery_micros)
+    clearing, default_micros = clear_period(parameters, clearing, fund_micros)
+    lines_micros = recovery_micros + default_micros
+    return replace(
+        _add_amounts(clearing, lines_micros), default_fund_micros=fund_micros + sum_amounts(default_micros)
+    ), Posting(LineKind.DEFAULT, None, lines_micros)
 
 
 def clear_period(
@@ -224,27 +253,55 @@ def recover_arrears(clearing: Clearing) -> tuple[Clearing, Int64Array]:
     ), recovered_micros - refunds_micros
 
 
-def book_bills(
+def book_final_day(
+    topology: Topology, clearing: Clearing, postings: Sequence[Posting], energy_qwh: Int64Array, time_ms: int
+) -> Clearing:
+    """Replace the oldest provisional day by its final `postings`, and close the open period if it ends.
+
+    The time to pay counts from the block's `time_ms`, however long after the period that is.
+    """
+    (day, *days), site_count = clearing.provisional_days, topology.site_count
+    totals_micros = sum_by_site(postings, site_count)
+    amounts_micros = totals_micros - sum_by_site(postings, site_count, LineKind.DEFAULT)
+    recurring_micros = totals_micros - sum_by_site(postings, site_count, *NONRECURRING_KINDS)
+    # A positive correction counts for the collateral, or a site could hide its draw by reporting it late.
+    recurring_micros -= sum_by_site(postings, site_count, LineKind.CORRECTION).clip(max=0)
+    energy_qwh = np.pad(energy_qwh, (0, site_count - len(energy_qwh)))
+    final_day = replace(day, amounts_micros=amounts_micros, energy_qwh=energy_qwh)
+    clearing = replace(
+        clearing,
+        open_period=_merge_periods(clearing.open_period, final_day),
+        provisional_days=tuple(days),
+        resettlements_micros=clearing.resettlements_micros + amounts_micros - day.amounts_micros,
+        recurring_micros=clearing.recurring_micros + recurring_micros,
+    )
+    end_interval, day_count = days[0].first_interval, topology.members.parameters.billing.period_day_count
+    if end_interval < clearing.open_period.first_interval + day_count * HORIZON:
+        return clearing
+    return _close_period(topology, clearing, end_interval, time_ms - time_ms % INTERVAL_MS)
+
+
+def book_provisional_bills(
     topology: Topology,
     clearing: Clearing,
     interval: int,
+    is_day_end: bool,
     totals_micros: Int64Array,
-    nonrecurring_micros: Int64Array,
     energy_qwh: Int64Array,
     is_released: Mask,
     time_ms: int,
 ) -> Clearing:
-    """Add an interval's bills to the open period, and close it if it ends. Released sites have left.
-
-    After a halt the block's `time_ms` is far beyond `interval`, and the time to pay counts from it.
-    """
-    issue_ms = time_ms - time_ms % INTERVAL_MS
-    parameters, clearing = topology.members.parameters.billing, _add_amounts(clearing, totals_micros)
-    period = replace(clearing.open_period, energy_qwh=clearing.open_period.energy_qwh + energy_qwh)
-    recurring_micros = clearing.recurring_micros + totals_micros - nonrecurring_micros
-    clearing = replace(clearing, open_period=period, recurring_micros=recurring_micros)
-    if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
-        clearing = _close_period(topology, clearing, interval + 1, issue_ms)
+    """Add an interval's bills, without the DEFAULT lines, to its day. Released sites have left."""
+    issue_ms, parameters = time_ms - time_ms % INTERVAL_MS, topology.members.parameters.billing
+    *days, day = clearing.provisional_days
+    days.append(
+        replace(
+            day, amounts_micros=day.amounts_micros + totals_micros, energy_qwh=day.energy_qwh + energy_qwh
+        )
+    )
+    if is_day_end:
+        days.append(_create_period(interval + 1, np.zeros_like(totals_micros)))
+    clearing = replace(clearing, provisional_days=tuple(days))
     required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
     calls = advance_calls(
         parameters,
@@ -258,6 +315,12 @@ def book_bills(
     return replace(clearing, required_micros=required_micros, calls=calls)
 
 
+def reset_movements(clearing: Clearing) -> Clearing:
+    """Call it once bills have shown the payments and resettlements."""
+    zeros = np.zeros_like(clearing.payments_micros)
+    return replace(clearing, payments_micros=zeros, resettlements_micros=zeros)
+
+
 def list_accounts(clearing: Clearing) -> list[Account]:
     invoices = [
         [
@@ -269,7 +332,7 @@ def list_accounts(clearing: Clearing) -> list[Account]:
     return list(
         map(
             Account,
-            clearing.open_period.amounts_micros.tolist(),
+            _sum_uninvoiced(clearing).tolist(),
             zip(*invoices, strict=True) if invoices else [()] * len(clearing.deposits_micros),
             clearing.required_micros.tolist(),
             clearing.arrears_micros.tolist(),
@@ -285,11 +348,25 @@ def _create_period(first_interval: int, zeros: Int64Array) -> Period:
     return Period(first_interval, zeros, zeros, Exposure(zeros, {}))
 
 
+def _merge_periods(first: Period, second: Period) -> Period:
+    return replace(
+        second,
+        first_interval=first.first_interval,
+        amounts_micros=first.amounts_micros + second.amounts_micros,
+        energy_qwh=first.energy_qwh + second.energy_qwh,
+        exposure=merge_exposures(first.exposure, second.exposure),
+    )
+
+
 def _add_amounts(clearing: Clearing, amounts_micros: Int64Array) -> Clearing:
     period = clearing.open_period
     return replace(
         clearing, open_period=replace(period, amounts_micros=period.amounts_micros + amounts_micros)
     )
+
+
+def _sum_uninvoiced(clearing: Clearing) -> Int64Array:
+    return sum((day.amounts_micros for day in clearing.provisional_days), clearing.open_period.amounts_micros)
 
 
 def _sum_invoices(clearing: Clearing) -> Int64Array:
@@ -302,7 +379,8 @@ def _sum_invoices(clearing: Clearing) -> Int64Array:
 
 def compute_uncovered_debts(clearing: Clearing) -> Int64Array:
     """A gain from a site that has missed a call covers no debt, because its default would unwind that."""
-    periods, calls = (*clearing.closed_periods, clearing.open_period), clearing.calls
+    uninvoiced = reduce(_merge_periods, clearing.provisional_days, clearing.open_period)
+    periods, calls = (*clearing.closed_periods, uninvoiced), clearing.calls
     debts_micros = sum(period.amounts_micros for period in periods) + clearing.arrears_micros
     is_late = (
         calls.unpaid_micros if clearing.complete_until_ms >= calls.due_ms else calls.overdue_micros
@@ -351,14 +429,7 @@ def _close_period(topology: Topology, clearing: Clearing, end_interval: int, iss
     term_debts_micros = _compute_term_debts(topology, period, clearing.recurring_micros)
     periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:
-        periods, last = periods[:-1], periods[-1]
-        period = replace(
-            period,
-            first_interval=last.first_interval,
-            amounts_micros=last.amounts_micros + period.amounts_micros,
-            energy_qwh=last.energy_qwh + period.energy_qwh,
-            exposure=merge_exposures(last.exposure, period.exposure),
-        )
+        periods, period = periods[:-1], _merge_periods(periods[-1], period)
     return replace(
         clearing,
         term_debts_micros=term_debts_micros,

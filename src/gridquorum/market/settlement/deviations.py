@@ -1,20 +1,19 @@
 """What a deviation from a row costs: in its interval's bill, or in a later one if its readings are late."""
 
-from collections.abc import Iterator
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.tariffs import GridTerms
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import IntervalEnergy
-from gridquorum.market.metering.usage import METER, START_MS, Usage
+from gridquorum.market.metering.usage import METER, Usage
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import RentPayment, compute_rent_micros
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
+from gridquorum.market.settlement.prices import compute_premiums
+from gridquorum.protocol.units import QWH_PER_WH, Int64Array
 
 
 class Terms(NamedTuple):
@@ -33,6 +32,23 @@ class DeviationCosts(NamedTuple):
     energy_micros: Int64Array
     adder_micros: Int64Array
     missed_row_micros: Int64Array
+
+
+def create_terms(
+    position: Position, prices: Int64Array, has_row: Mask, adder: int, reference_prices: Sequence[int]
+) -> Terms:
+    """Return the terms by meter, as `prices` is. `has_row` is by site.
+
+    Without `has_row` a site has promised nothing, and so pays no adder and forfeits no premium. If unused
+    energy were refunded at any price, a phantom bid could set everyone's price at no cost.
+    """
+    padding = ((0, len(prices) - len(has_row)), (0, 0))
+    is_bound = np.pad(has_row[:, None], padding)
+    premiums = compute_premiums(prices, reference_prices, adder) * is_bound
+    is_cut = np.zeros(prices.shape, np.bool_)
+    for market, sites in enumerate(position.cut_sites):
+        is_cut[list(sites), market] = True
+    return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound, is_cut)
 
 
 def compute_deviation_costs(deviation_qwh: Int64Array, terms: Terms) -> DeviationCosts:
@@ -58,43 +74,6 @@ def compute_corrected_costs(corrections: estimates.Corrections) -> DeviationCost
     billed_qwh = rows[:, estimates.DEVIATION_QWH]
     corrected = compute_deviation_costs(billed_qwh + QWH_PER_WH * corrections.energy_wh, terms)
     return DeviationCosts(*np.subtract(corrected, compute_deviation_costs(billed_qwh, terms)))
-
-
-def compute_corrected_rents(corrections: estimates.Corrections, site_count: int) -> Int64Array:
-    """Return by site how late readings change the congestion rent that a grid connection has paid."""
-    changes_micros = np.zeros(site_count, np.int64)
-    for payment in iterate_corrected_rents(corrections):
-        changes_micros[payment.site] += payment.amount_micros
-    return changes_micros
-
-
-def iterate_corrected_rents(corrections: estimates.Corrections) -> Iterator[RentPayment]:
-    has_rent = corrections.estimates[:, estimates.RENT].any(1)
-    for row, energy_wh in zip(corrections.estimates[has_rent], corrections.energy_wh[has_rent], strict=True):
-        other_micros, *terms = row[estimates.RENT].tolist()
-        billed_w = int((row[estimates.ROW_W] + row[estimates.DEVIATION_QWH])[ELECTRICITY])
-        old, new = (
-            max(
-                other_micros
-                + compute_rent_micros(GridTerms(*terms), int(row[estimates.DISTRICT_PRICE]), power_w),
-                0,
-            )
-            for power_w in (billed_w, billed_w + QWH_PER_WH * int(energy_wh[ELECTRICITY]))
-        )
-        yield RentPayment(int(row[METER]), int(row[START_MS]) // INTERVAL_MS, GridTerms(*terms), new - old)
-
-
-def record_rents(usage: Usage, interval: int, position: Position) -> Usage:
-    """Keep the grid connections' rents of `interval` with its estimates."""
-    table, price = usage.estimates.copy(), position.prices_micros_per_kwh[ELECTRICITY]
-    is_newest = estimates.find_newest_rows(table, interval)
-    for site, rent in position.rents.items():
-        row_micros = compute_rent_micros(rent.terms, price, int(position.power_w[site, ELECTRICITY]))
-        table[is_newest & (table[:, METER] == site), estimates.RENT] = (
-            rent.amount_micros - row_micros,
-            *astuple(rent.terms),
-        )
-    return replace(usage, estimates=table)
 
 
 def record_terms(

@@ -4,15 +4,18 @@ Credit counts only the undelivered losses. A default unwinds several times as mu
 because a bid beyond its need has also moved the price of the energy that it did deliver.
 """
 
-from collections.abc import Sequence
-from typing import Final
+from collections.abc import Collection, Sequence
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.settlement.amounts import compute_values, sum_amounts
-from gridquorum.market.settlement.bills import Draft
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.settlement.amounts import compute_values, share_amount, sum_amounts
+from gridquorum.market.settlement.charges import GapValues, IntervalCharges
 from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.pools import sum_by_site
 from gridquorum.market.settlement.positions import (
     Position,
     TradingResults,
@@ -20,52 +23,77 @@ from gridquorum.market.settlement.positions import (
     compute_open_losses,
 )
 from gridquorum.market.settlement.prices import compute_premiums
-from gridquorum.market.settlement.rent import compute_utility_flow_w
+from gridquorum.market.settlement.rent import compute_rent_micros, compute_utility_flow_w
 from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_KWH, Int64Array
 
 # How much of a site's whole loss each unit of its undelivered loss exposes to an unwind.
 EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
 
 
-def record_trades(
-    topology: Topology,
-    clearing: Clearing,
-    interval: int,
-    position: Position,
-    metered_w: Int64Array,
-    draft: Draft,
-    reference_prices: Sequence[int],
-) -> Clearing:
-    """Move the interval's losses from the open positions to the billing period."""
-    is_unverified, district_prices = draft.is_unverified[:, None], np.array(position.prices_micros_per_kwh)
-    prices, delivered_w, period = draft.prices[0], metered_w * ~is_unverified, clearing.open_period
-    mean_qwh = period.energy_qwh // max(interval - period.first_interval, 1)
-    transfers_micros = draft.compute_rent_transfers(prices, district_prices.tolist(), mean_qwh)
-    results = assess_trades(position, draft.prices, delivered_w, transfers_micros)
-    withdrawal_micros = draft.sum_lines(LineKind.WITHDRAWN_SUPPLY)
-    undelivered_micros = results.undelivered_losses_micros + withdrawal_micros.clip(0)
-    results = _assess_overbids(
-        position, draft, prices, delivered_w, transfers_micros, -withdrawal_micros.clip(0)
+class MeteredTrades(NamedTuple):
+    """One interval's provisional run. The arrays are by site."""
+
+    position: Position
+    # A result of `Position.spread_prices`.
+    prices: Int64Array
+    reference_prices: Sequence[int]
+    metered_w: Int64Array
+    is_unverified: Mask
+    charges: IntervalCharges
+    withdrawals_micros: Int64Array
+    weights_qwh: Int64Array
+
+    def sum_lines(self, kind: LineKind, markets: Collection[int | None]) -> Int64Array:
+        postings = (item for item in self.charges.postings if item.market in markets)
+        return sum_by_site(postings, len(self.metered_w), kind)
+
+
+def find_unverified_sites(
+    network: MeterNetwork, is_estimated: Mask, gaps: GapValues, is_in_doubt: Mask
+) -> Mask:
+    """Return the members whose energy is estimated, or that may have invented some at a scarce price.
+
+    `is_estimated` is by site, and `is_in_doubt` by node. An estimate explains its own node's gap.
+    """
+    is_estimated = is_estimated & network.is_member
+    is_suspect = is_in_doubt & gaps.premiums_micros.any(1)
+    is_suspect[network.site_nodes[is_estimated]] = False
+    is_suspect[ROOT] = is_in_doubt[ROOT]
+    return np.asarray(is_estimated | is_suspect[network.site_nodes].any(1) & network.is_member)
+
+
+def record_trades(topology: Topology, clearing: Clearing, interval: int, trades: MeteredTrades) -> Clearing:
+    """Move the interval's losses from the open positions to its day."""
+    position, metered_w, is_unverified = trades.position, trades.metered_w, trades.is_unverified[:, None]
+    prices, district_prices = trades.prices[0], np.array(position.prices_micros_per_kwh)
+    delivered_w, withdrawal_micros = metered_w * ~is_unverified, trades.withdrawals_micros
+    periods = clearing.open_period, *clearing.provisional_days
+    mean_qwh = np.sum([item.energy_qwh for item in periods], 0) // max(
+        interval - periods[0].first_interval, 1
     )
-    refundable_micros = results.overpayments_micros
-    if draft.premiums.any():
+    transfers_micros = _compute_rent_transfers(trades, prices, district_prices, mean_qwh)
+    results = assess_trades(position, trades.prices, delivered_w, transfers_micros)
+    undelivered_micros = results.undelivered_losses_micros + withdrawal_micros.clip(0)
+    results = _assess_overbids(trades, prices, delivered_w, transfers_micros, -withdrawal_micros.clip(0))
+    refundable_micros, adder = results.overpayments_micros, topology.parameters.deviation_adder_micros_per_kwh
+    if (premiums := compute_premiums(prices, trades.reference_prices, adder)).any():
         # A phantom bid may have set the last prices, so the trades are also valued at the reference prices.
-        missed_micros = draft.sum_lines(LineKind.MISSED_ROW)
-        unverified_micros = compute_values(metered_w * is_unverified, draft.premiums).clip(0).sum(1)
+        missed_micros = trades.sum_lines(LineKind.MISSED_ROW, range(MARKET_COUNT))
+        unverified_micros = compute_values(metered_w * is_unverified, premiums).clip(0).sum(1)
         forfeited_micros = missed_micros + unverified_micros
         undelivered_micros = undelivered_micros + forfeited_micros
-        adder = topology.parameters.deviation_adder_micros_per_kwh
-        district_prices -= compute_premiums(district_prices, reference_prices, adder)
-        prices = prices - draft.premiums
-        transfers_micros = draft.compute_rent_transfers(
-            prices, district_prices.tolist(), mean_qwh, sum_amounts(forfeited_micros)
+        district_prices -= compute_premiums(district_prices, trades.reference_prices, adder)
+        prices = prices - premiums
+        transfers_micros = _compute_rent_transfers(
+            trades, prices, district_prices, mean_qwh, sum_amounts(forfeited_micros)
         )
-        own_micros = -missed_micros - compute_values(metered_w - position.power_w, draft.premiums).sum(1)
+        own_micros = -missed_micros - compute_values(metered_w - position.power_w, premiums).sum(1)
         results = _combine_results(
-            results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros, own_micros)
+            results, _assess_overbids(trades, prices, delivered_w, transfers_micros, own_micros)
         )
     results = results._replace(gains_micros=_deduct_import_costs(position, results.gains_micros))
     # A compensated supplier may be the partner of a site that will not pay, and so may a buyer. As an
@@ -75,12 +103,40 @@ def record_trades(
         gains_micros=results.gains_micros + compensations_micros,
         overpayments_micros=results.overpayments_micros + compensations_micros,
     )
+    *days, day = clearing.provisional_days
+    day = replace(day, exposure=record_results(day.exposure, results, refundable_micros))
     return replace(
         clearing,
-        open_period=replace(period, exposure=record_results(period.exposure, results, refundable_micros)),
+        provisional_days=(*days, day),
         settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
         open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
     )
+
+
+def _compute_rent_transfers(
+    trades: MeteredTrades,
+    prices: Int64Array,
+    district_prices: Int64Array,
+    mean_qwh: Int64Array,
+    premium_micros: int = 0,
+) -> Int64Array:
+    """Return what each site receives of the rents beyond those of trading all energy at these prices.
+
+    The members also share `premium_micros`, as far as it does not cover a feeder's negative rent. Rent
+    returns by the whole day's energy, so a site that the price has curtailed counts with its `mean_qwh`.
+    """
+    metered_w, rents_micros = trades.metered_w, trades.sum_lines(LineKind.RENT, (ELECTRICITY,))
+    for site, rent in trades.position.rents.items():
+        price, power_w = int(district_prices[ELECTRICITY]), int(metered_w[site, ELECTRICITY])
+        rents_micros[site] -= compute_rent_micros(rent.terms, price, power_w)
+    surplus_micros = premium_micros + trades.charges.feeder_surplus_micros
+    surplus_micros -= sum_amounts(compute_values(metered_w, prices - district_prices).sum(1))
+    # Rent that a feeder or the connection could have earned at the last price is no member's loss.
+    shares_micros = share_amount(
+        max(sum_amounts(rents_micros) + max(surplus_micros, 0), 0),
+        np.maximum(mean_qwh, trades.weights_qwh) * (trades.weights_qwh > 0),
+    )
+    return shares_micros - rents_micros - trades.sum_lines(LineKind.FEEDER_SHORTFALL, (None,))
 
 
 def _deduct_import_costs(position: Position, gains_micros: Int64Array) -> Int64Array:
@@ -94,8 +150,7 @@ def _deduct_import_costs(position: Position, gains_micros: Int64Array) -> Int64A
 
 
 def _assess_overbids(
-    position: Position,
-    draft: Draft,
+    trades: MeteredTrades,
     prices: Int64Array,
     delivered_w: Int64Array,
     shares_micros: Int64Array,
@@ -106,8 +161,8 @@ def _assess_overbids(
     Delivered energy counts as traded at the first price. At the highest, a load that was bought cheaply
     would hide the losses of later round trips.
     """
-    transfers_micros = shares_micros + own_micros
-    first_prices = np.clip(position.first_prices, *draft.prices[1:])
+    position, transfers_micros = trades.position, shares_micros + own_micros
+    first_prices = np.clip(position.first_prices, *trades.prices[1:])
     prices = np.stack((prices, first_prices, first_prices))
     gains_micros, _, overpayments_micros = assess_trades(position, prices, delivered_w, transfers_micros)
     _, losses_micros, _ = assess_trades(position, prices, np.zeros_like(delivered_w), transfers_micros)

@@ -21,7 +21,7 @@ from gridquorum.market.reconciliation.day_validation import (
     advance_validation,
     select_intervals,
 )
-from gridquorum.market.reconciliation.gap_checks import Finding
+from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import charge_interval, sum_residuals, value_gaps
 from gridquorum.market.settlement.interval_terms import IntervalTerms
@@ -71,9 +71,10 @@ class FinalOutput(NamedTuple):
 
     findings: Sequence[Finding] = ()
     bills: Sequence[FinalBill] = ()
-    # With the last bills: the day's summary, and all its lines.
+    # With the last bills: the day's summary, all its lines, and by site its weight in the pools.
     summary: DaySummary | None = None
     postings: Sequence[Posting] = ()
+    weights_qwh: Int64Array = np.zeros(0, np.int64)
 
 
 def start_run(validation: DayValidation, history: History, postings: Sequence[Posting]) -> FinalRun:
@@ -111,7 +112,8 @@ def advance_run(
     output = FinalOutput(bills=_write_bills(run, run.loss_weights_wh, sites))
     run = replace(run, billed_count=run.billed_count + len(sites))
     if run.billed_count == site_count:
-        output = output._replace(summary=run.summary, postings=run.postings)
+        weights_qwh = QWH_PER_WH * run.weights_wh.sum(1)
+        output = output._replace(summary=run.summary, postings=run.postings, weights_qwh=weights_qwh)
     return run, history, output
 
 
@@ -160,7 +162,9 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
     payments_micros = (run.suspense.balances_micros - history.suspense.get_balances(network.node_count)).sum(
         1
     )
-    surplus_micros = history.balancing_micros + sum_postings(run.postings) + sum_amounts(payments_micros)
+    # The default fund is the counterparty of the DEFAULT lines.
+    pooled_micros = sum_postings(item for item in run.postings if item.kind != LineKind.DEFAULT)
+    surplus_micros = history.balancing_micros + pooled_micros + sum_amounts(payments_micros)
     shares = share_pools(network, run.rent_micros, run.losses_micros, weights_wh, surplus_micros)
     summary = DaySummary(
         window.first_interval,

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import pack_array
 from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
+from gridquorum.market.credit.cases import Resolution, has_gap_account
 from gridquorum.market.credit.ranges import Redispatch
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.reconciliation.meter_inputs import PlannedInterval
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.uncertified_trades import Denial
-from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.topology.feeder_tree import FeederTree, get_node
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.units import ELECTRICITY, Int64Array
@@ -55,6 +56,14 @@ class IntervalTerms(Record, frozen=True):
         return replace(
             self.position, packed_power_w=pack_array(read_rows(self.plan.rows_w, np.arange(site_count)))
         )
+
+
+def list_gap_rulings(resolutions: Sequence[Resolution]) -> list[GapRuling]:
+    return [
+        GapRuling(get_node(item.flag.feeder), item.ruling.verdict, item.ruling.liable_site)
+        for item in resolutions
+        if has_gap_account(item.flag)
+    ]
 
 
 def freeze_terms(

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering import pages as page_rules
 from gridquorum.market.metering.installations import (
+    NEVER_MS,
     Installations,
     NewMeter,
     append_rows,
@@ -35,6 +36,7 @@ from gridquorum.market.settlement.final_run import (
 )
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
 
@@ -44,6 +46,9 @@ REPORTED_INTERVAL_COUNT: Final = MAX_GLITCH_INTERVAL_COUNT + 1
 MIN_DEADLINE_MS: Final = DAY_MS
 # Beyond the deadline's days: the day in progress, and the one whose run is about to start.
 _SPARE_DAY_COUNT: Final = 2
+# Limits the delay times the number of sites, so that the open days take at most 300 MB.
+MAX_DELAYED_SITE_DAY_COUNT: Final = 80_000
+_NO_GAPS: Final = np.zeros(0, np.int64)
 
 
 class OpenDay(Record, frozen=True):
@@ -54,6 +59,8 @@ class OpenDay(Record, frozen=True):
     # Of its last provisional run, and None until then.
     network: MeterNetwork | None = None
     provisional_ms: int = 0
+    # By node: the provisional value of its gap, beyond the expected losses.
+    gaps_micros: Int64Array = field(default_factory=_NO_GAPS.copy)
 
 
 class OpenDays(Record, frozen=True):
@@ -69,6 +76,8 @@ class OpenDays(Record, frozen=True):
     # By interval, including those of `run`.
     terms: dict[int, IntervalTerms] = field(default_factory=dict)
     run: FinalRun | None = None
+    # The `gaps_micros` of the day of `run`, until that run has added them to the suspense accounts.
+    run_gaps_micros: Int64Array = field(default_factory=_NO_GAPS.copy)
 
     @property
     def first_open_interval(self) -> int:
@@ -119,6 +128,17 @@ def raise_rating(old: OpenDays, installation: int, rating_w: Sequence[int]) -> O
     return replace(old, installations=replace(old.installations, ratings_w=ratings_w))
 
 
+def get_delay_day_count(topology: Topology) -> int:
+    delay_day_count = topology.members.parameters.billing.final_run_delay_day_count
+    return min(delay_day_count, max(MAX_DELAYED_SITE_DAY_COUNT // topology.site_count, 1))
+
+
+def sum_open_gaps(days: OpenDays, node_count: int) -> Int64Array:
+    """Return by node the value of the gap that is in its suspense account or not final yet."""
+    parts = days.history.suspense.balances_micros.sum(1), days.run_gaps_micros
+    return _sum_padded([*parts, *(day.gaps_micros for day in days.days)], node_count)
+
+
 def get_end_interval(days: OpenDays, delay_day_count: int) -> int:
     """Return the first interval that has no room yet. Its readings and its provisional run have to wait."""
     return days.first_open_interval + (delay_day_count + _SPARE_DAY_COUNT) * HORIZON
@@ -134,11 +154,20 @@ def add_readings(old: OpenDays, installations: Int64Array, readings: Int64Array)
 
 
 def record_interval(
-    old: OpenDays, network: MeterNetwork, terms: IntervalTerms, postings: Sequence[Posting], time_ms: int
+    old: OpenDays,
+    network: MeterNetwork,
+    terms: IntervalTerms,
+    postings: Sequence[Posting],
+    time_ms: int,
+    gaps_micros: Int64Array = _NO_GAPS,
 ) -> OpenDays:
     """Freeze `old.next_interval` at its provisional run. The final run keeps its `postings`."""
     *days, day = old.days
-    day = replace(day, postings=merge_postings((*day.postings, *postings), network.site_count))
+    day = replace(
+        day,
+        postings=merge_postings((*day.postings, *postings), network.site_count),
+        gaps_micros=_sum_padded((day.gaps_micros, gaps_micros), network.node_count),
+    )
     if (end_interval := old.next_interval + 1) == day.end_interval:
         days.append(replace(day, network=network, provisional_ms=time_ms))
         day = OpenDay(end_interval, end_interval + HORIZON)
@@ -147,21 +176,25 @@ def record_interval(
     )
 
 
-def is_run_due(days: OpenDays, time_ms: int, delay_day_count: int) -> bool:
-    """Whether `advance_days` has work."""
+def get_run_due_ms(days: OpenDays, delay_day_count: int) -> int:
+    """Return the time from which `advance_days` has work, unless further readings bring it forward."""
     if days.run is not None:
-        return True
+        return 0
     day, installations = days.days[0], days.installations
     if days.next_interval < day.end_interval + REPORTED_INTERVAL_COUNT:
-        return False
-    deadline_ms = day.end_interval * INTERVAL_MS + delay_day_count * DAY_MS
-    if time_ms >= max(deadline_ms, day.provisional_ms + MIN_DEADLINE_MS):
-        return True
+        return NEVER_MS
     end_ms = (day.end_interval + REPORTED_INTERVAL_COUNT) * INTERVAL_MS
     is_awaited = (installations.starts_ms < end_ms) & (
         installations.ends_ms > day.first_interval * INTERVAL_MS
     )
-    return not (is_awaited & (days.reported_until_ms < installations.ends_ms.clip(max=end_ms))).any()
+    if not (is_awaited & (days.reported_until_ms < installations.ends_ms.clip(max=end_ms))).any():
+        return 0
+    deadline_ms = day.end_interval * INTERVAL_MS + delay_day_count * DAY_MS
+    return max(deadline_ms, day.provisional_ms + MIN_DEADLINE_MS)
+
+
+def is_run_due(days: OpenDays, time_ms: int, delay_day_count: int) -> bool:
+    return time_ms >= get_run_due_ms(days, delay_day_count)
 
 
 def advance_days(
@@ -174,7 +207,8 @@ def advance_days(
     terms = [old.terms[window.first_interval + index] for index in window.indexes]
     run, history, output = advance_run(old.run, old.history, terms, meter_count)
     if output.summary is None:
-        return replace(old, run=run, history=history), output
+        gaps_micros = _NO_GAPS if run.summary else old.run_gaps_micros
+        return replace(old, run=run, history=history, run_gaps_micros=gaps_micros), output
     open_terms = {
         interval: item for interval, item in old.terms.items() if interval >= old.first_open_interval
     }
@@ -190,9 +224,8 @@ def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
     pages = {interval: page for interval, page in old.pages.items() if interval <= end_interval}
     validation = start_validation(_rewind_network(old, network, window), old.installations, window, pages)
     open_pages = {interval: page for interval, page in old.pages.items() if interval >= day.end_interval}
-    return replace(
-        old, days=old.days[1:], pages=open_pages, run=start_run(validation, old.history, day.postings)
-    )
+    run = start_run(validation, old.history, day.postings)
+    return replace(old, days=old.days[1:], pages=open_pages, run=run, run_gaps_micros=day.gaps_micros)
 
 
 def _rewind_network(days: OpenDays, network: MeterNetwork, window: Window) -> MeterNetwork:
@@ -206,6 +239,13 @@ def _rewind_network(days: OpenDays, network: MeterNetwork, window: Window) -> Me
         site_nodes=np.vstack((old.site_nodes, network.site_nodes[added])),
         connections_w=np.vstack((old.connections_w, network.connections_w[added])),
     )
+
+
+def _sum_padded(parts: Sequence[Int64Array], length: int) -> Int64Array:
+    sums = np.zeros(length, np.int64)
+    for part in parts:
+        sums[: len(part)] += part
+    return sums
 
 
 def _check_open_time(days: OpenDays, time_ms: int) -> None:

@@ -12,17 +12,22 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import Plan
+from gridquorum.market.credit.cases import Resolution
 from gridquorum.market.credit.credit import list_violators
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.positions import Position, find_price_zones
 from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Flag
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 # A violation's fee is this fraction of the collateral that the site's connection requires.
 FEES_PER_DEPOSIT: Final = 256
+# Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
+MIN_PENALTIES_PER_DEPOSIT: Final = 128
 
 
 class Penalties(Record, frozen=True):
@@ -38,6 +43,18 @@ class Penalties(Record, frozen=True):
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
     return topology.required_deposits_micros[site] // FEES_PER_DEPOSIT
+
+
+def post_penalties(topology: Topology, penalties: Penalties, resolutions: Sequence[Resolution]) -> Posting:
+    """Return those that are due, with those of the rulings."""
+    amounts_micros = np.zeros(topology.site_count, np.int64)
+    amounts_micros[list(penalties.due_micros)] = list(penalties.due_micros.values())
+    for ruling in (item.ruling for item in resolutions):
+        if (site := ruling.liable_site) is not None:
+            limit_micros = topology.required_deposits_micros[site]
+            least_micros = limit_micros // MIN_PENALTIES_PER_DEPOSIT
+            amounts_micros[site] += min(max(ruling.penalty_micros, least_micros), limit_micros)
+    return Posting(LineKind.PENALTY, None, amounts_micros)
 
 
 def charge_violations(topology: Topology, penalties: Penalties, flags: Sequence[Flag]) -> Penalties:

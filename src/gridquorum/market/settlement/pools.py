@@ -73,6 +73,15 @@ def sum_postings(postings: Iterable[Posting]) -> int:
     return sum(sum_amounts(posting.amounts_micros) for posting in postings)
 
 
+def sum_by_site(postings: Iterable[Posting], site_count: int, *kinds: LineKind) -> Int64Array:
+    """Sum the lines of `kinds`, or else all. A site that has joined since a posting has 0 in it."""
+    sums_micros = np.zeros(site_count, np.int64)
+    for kind, _, amounts_micros in postings:
+        if kind in kinds or not kinds:
+            sums_micros[: len(amounts_micros)] += amounts_micros
+    return sums_micros
+
+
 def merge_postings(postings: Iterable[Posting], site_count: int) -> tuple[Posting, ...]:
     """Return one posting for each line that is not 0, in a canonical order."""
     sums: dict[tuple[LineKind, int], Int64Array] = {}

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors
 from gridquorum.market.metering.network import MeterNetwork
@@ -17,17 +18,25 @@ from gridquorum.market.reconciliation.blackouts import count_interruptions, find
 from gridquorum.market.reconciliation.gap_monitors import Observation
 from gridquorum.market.reconciliation.meter_inputs import MeterInputs, measure_meters
 from gridquorum.market.reconciliation.residuals import create_sums
-from gridquorum.market.settlement.charges import compute_own_lines, create_site_terms
+from gridquorum.market.settlement.charges import OWN_KINDS, IntervalCharges, charge_interval
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.open_days import OpenDays
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.final_bills import Quality
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
 class ProvisionalRun(NamedTuple):
     # For `check_interval`. Its energy is the interval's.
     observation: Observation
-    # The sites' own lines, without the trades.
-    postings: list[Posting]
+    charges: IntervalCharges
+    # By site: whether readings are missing, and its draw plus supply if it shares the pools.
+    is_estimated: Mask
+    weights_qwh: Int64Array
+
+    @property
+    def postings(self) -> list[Posting]:
+        """The sites' own lines, without the trades."""
+        return [posting for posting in self.charges.postings if posting.kind in OWN_KINDS]
 
 
 def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerms) -> ProvisionalRun:
@@ -49,9 +58,7 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
             counts.append(count_interruptions(network, meters, measured.series, rows_wh[meters]))
     order = np.argsort(np.concatenate(network.meter_levels))
     energy = Series._make(np.concatenate(items)[order] for items in zip(*parts, strict=True))
-    is_blackout = np.asarray(
-        find_blackouts(network, np.sum(counts, 0))[network.site_nodes[:, ELECTRICITY]].any(1)
-    )
+    is_blackout = np.asarray(find_blackouts(network, np.sum(counts, 0)).any(1))
     is_serviced = days.installations.starts_ms // INTERVAL_MS == interval
     observation = Observation(
         # No later reading corrects these values.
@@ -65,9 +72,13 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
         terms.plan.ruled_nodes,
         days.installations.get_meters(network.site_count)[is_serviced].tolist(),
     )
-    net_wh = energy.net_wh[: network.site_count]
+    sites = Series._make(item[: network.site_count] for item in energy)
+    is_sharing = network.is_member & (sites.quality != Quality.ABSENT).any(1)
     return ProvisionalRun(
-        observation, compute_own_lines(create_site_terms(network, terms), net_wh, is_blackout)
+        observation,
+        charge_interval(network, terms, sites.net_wh, is_blackout),
+        np.asarray(sites.is_unmeasured.any(1)),
+        np.maximum(QWH_PER_WH * sites.gross_wh.sum(1), 1) * is_sharing,
     )
 
 

@@ -1,6 +1,6 @@
 """Congestion rent: what a grid connection at its limit earns between the district's price and its tariff."""
 
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -9,12 +9,10 @@ from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, QWH_PER_KWH
+from gridquorum.protocol.units import QWH_PER_KWH
 
 # A price within this fraction of the tariff differs from it only by the solve's accuracy.
 TARIFF_TOLERANCE_DIVISOR: Final = 64
-# A refund within the congested hours would cancel the price that relieves them.
-RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
 # A tariff that its relay drops is resent within seconds, in which few plans are published.
 MAX_REVISABLE_TRADE_COUNT: Final = 8
 
@@ -37,15 +35,6 @@ class Rent(Record, frozen=True):
     terms: GridTerms
     # The latest, which a late tariff can still revise.
     trades: tuple[RentTrade, ...] = ()
-
-
-class RentPayment(NamedTuple):
-    """What one bill charges a grid connection as the rent of `interval`, which may be an earlier one."""
-
-    site: int
-    interval: int
-    terms: GridTerms
-    amount_micros: int
 
 
 def apply_tariff(topology: Topology, tariffs: Tariffs, signer: PublicKey, tariff: Tariff) -> Tariffs | Reason:
@@ -75,16 +64,6 @@ def revise_rent(rent: Rent, terms: GridTerms, first_solve: int) -> Rent:
     for trade in trades:
         rent = trade_rent(rent, terms, trade.solve, trade.price_micros_per_kwh, trade.old_w, trade.new_w)
     return rent
-
-
-def compute_undue_rent(rents_micros: tuple[int, ...]) -> tuple[int, tuple[int, ...]]:
-    """Each interval's rent is paid out in equal installments. `rents_micros` begins with this interval's.
-
-    Return the sum of the later installments, and the rents that have any.
-    """
-    rents_micros = rents_micros[: RENT_PAYOUT_INTERVAL_COUNT - 1]
-    total = sum(rent * (RENT_PAYOUT_INTERVAL_COUNT - age) for age, rent in enumerate(rents_micros, 1))
-    return total // RENT_PAYOUT_INTERVAL_COUNT, rents_micros if any(rents_micros) else ()
 
 
 def compute_utility_flow_w(terms: GridTerms, power_w: int) -> int:

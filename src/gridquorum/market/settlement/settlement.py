@@ -4,24 +4,27 @@ Its dictionaries are never modified in place, and their order is the same on eve
 """
 
 from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
+from gridquorum.market.core.columns import SELF_ALIGNED
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.core.tariffs import Tariffs, get_import_prices
 from gridquorum.market.credit.cases import get_quarantined_sites
 from gridquorum.market.credit.claims import add_changes
 from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.settlement.bills import Funds, create_funds
+from gridquorum.market.metering.installations import NewMeter
 from gridquorum.market.settlement.clearing import (
     Clearing,
     compute_collateral,
     create_clearing,
     get_base_collateral,
 )
-from gridquorum.market.settlement.peak_charges import PeakCharges
+from gridquorum.market.settlement.open_days import OpenDays, create_open_days
+from gridquorum.market.settlement.peak_charges import MonthPeak
 from gridquorum.market.settlement.penalties import Penalties, charge_plan
 from gridquorum.market.settlement.positions import (
     Position,
@@ -39,17 +42,17 @@ from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record, encode
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 
 class Settlement(Record, frozen=True):
-    funds: Funds
+    days: Annotated[OpenDays, SELF_ALIGNED]
     clearing: Clearing
-    unsettled_interval: int
-    # When that interval is settled even if readings are missing; None until a block has seen its end.
+    # When the next interval is settled even if readings are missing; None until a block has seen its end.
     deadline_ms: int | None = None
     # By interval: those that a plan has covered and that are not settled.
     positions: dict[int, Position] = field(default_factory=dict)
@@ -59,13 +62,27 @@ class Settlement(Record, frozen=True):
     bills: BillsReference | None = None
     # From the signatures of private entries. It salts the bills.
     secret: bytes = b""
-    peak_charges: PeakCharges = field(default_factory=PeakCharges)
+    # By a month's first interval, from the provisional runs. A silent grid connection's offer reads them.
+    peaks: dict[int, MonthPeak] = field(default_factory=dict)
+
+    @property
+    def unsettled_interval(self) -> int:
+        """The first interval without a provisional run."""
+        return self.days.next_interval
+
+
+def describe_meter(topology: Topology, meter: int, card: MeterCard, start_ms: int) -> NewMeter:
+    site = topology.get_meter_site(meter)
+    return NewMeter(site, meter - topology.site_count if site is None else None, start_ms, card.rating_w)
 
 
 def create_settlement(topology: Topology) -> Settlement:
     interval = topology.genesis.first_interval
+    meters = [
+        describe_meter(topology, *item, interval * INTERVAL_MS) for item in enumerate(topology.meter_cards)
+    ]
     return Settlement(
-        create_funds(topology), create_clearing(get_base_collateral(topology), interval), interval
+        create_open_days(meters, interval), create_clearing(get_base_collateral(topology), interval)
     )
 
 

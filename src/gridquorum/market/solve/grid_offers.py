@@ -74,7 +74,7 @@ def _sort_steps(
 def _compute_paid_peaks(state: State, site: int, first_interval: int, terms: list[GridTerms]) -> Int64Array:
     """The rows before `first_interval` that are not settled yet count like metered imports."""
     month = terms[0].month_start_interval
-    peak, excess_w = state.settlement.peak_charges.peaks.get(month), 0
+    peak, excess_w = state.settlement.peaks.get(month), 0
     if peak is not None and peak.masked_base_peak_w == terms[0].masked_base_peak_w:
         excess_w = max(peak.excess_w, 0)
     for interval, position in state.settlement.positions.items():

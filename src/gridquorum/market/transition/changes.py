@@ -16,6 +16,7 @@ from gridquorum.market.metering.metering import Metering, replace_meters
 from gridquorum.market.state import State
 from gridquorum.market.transition.grid_replacement import transfer_connection
 from gridquorum.market.transition.growth import add_feeder, add_site
+from gridquorum.market.transition.installations import raise_rating, remove_departing_meter
 from gridquorum.protocol.changes import (
     AppliedChange,
     Change,
@@ -145,7 +146,9 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
             state = replace(state, membership=replace(state.membership, flagged_validators=flagged))
         case ConnectionIncrease() if (index := previous.members.find_site(change.card.site_id)) is not None:
             state = _replace_standing(
-                state, index, replace(state.membership.declarations[index], bounds=change.card.bounds)
+                raise_rating(state, index),
+                index,
+                replace(state.membership.declarations[index], bounds=change.card.bounds),
             )
         case KeyReplacement() if change.revoked_key in previous.bidding_keys:
             # The revoked key may have signed any bounds, fallback and tariff.
@@ -178,7 +181,7 @@ def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
 
 def _stop_trading(state: State, site: int) -> State:
     """The next solve holds the site at 0, and so sells any positions that it has."""
-    return _reset_standing(state, site, (Bounds(0, 0), Bounds(0, 0)))
+    return _reset_standing(remove_departing_meter(state, site), site, (Bounds(0, 0), Bounds(0, 0)))
 
 
 def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from functools import reduce
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import count_spans
@@ -14,10 +15,10 @@ from gridquorum.market.membership.membership import apply_proposal
 from gridquorum.market.metering.admission import UnknownReading, admit_readings, find_meter_row
 from gridquorum.market.metering.metering import is_reading_pending
 from gridquorum.market.metering.services import approve_service
-from gridquorum.market.reconciliation.gap_checks import record_ruling, record_service
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.settlement import record_tariff
 from gridquorum.market.state import State
+from gridquorum.market.transition.installations import exchange_meter, record_readings
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
@@ -78,6 +79,8 @@ def apply_block_readings(
         topology, state.credit.cases, admitted.unknown_readings, block.time_ms, block.height
     )
     state = replace(state, metering=metering, credit=replace(state.credit, cases=cases))
+    rejected_indexes = [rejection.entry_index for rejection in admitted.rejections]
+    state = record_readings(state, readings.select(~np.isin(readings.indexes, rejected_indexes)))
     balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.
     cases = reduce(case_rules.add_case, admitted.flags, cases)
@@ -117,32 +120,22 @@ def _apply_payments(
 def _apply_service(
     state: State, signer: PublicKey, service: MeterService, time_ms: int, height: int
 ) -> State | Reason:
-    topology, checks, interval = (
-        state.roster.topology,
-        state.reconciliation,
-        state.settlement.unsettled_interval,
-    )
-    metering = approve_service(topology, state.metering, interval, signer, service, time_ms, height)
+    topology, old, interval = state.roster.topology, state.metering, state.settlement.unsettled_interval
+    metering = approve_service(topology, old, interval, signer, service, time_ms, height)
     if isinstance(metering, Reason):
         return metering
-    if metering.service_count > state.metering.service_count:
-        checks = record_service(topology, checks, topology.members.get_meter_index(service.meter))
-    return replace(state, metering=metering, reconciliation=checks)
+    state = replace(state, metering=metering)
+    if metering.service_count == old.service_count:
+        return state
+    return exchange_meter(state, old, topology.members.get_meter_index(service.meter))
 
 
 def _apply_case_entry(
     state: State, signer: PublicKey, payload: Dispute | Ruling, time_ms: int
 ) -> State | Reason:
-    topology, checks = state.roster.topology, state.reconciliation
+    topology = state.roster.topology
     if isinstance(payload, Dispute):
         cases = case_rules.apply_dispute(topology, state.credit.cases, signer, payload)
     else:
         cases = case_rules.apply_ruling(topology, state.credit.cases, signer, payload, time_ms)
-    if isinstance(cases, Reason):
-        return cases
-    if payload.case not in cases.open_cases:
-        # The ruling has judged the feeder's evidence so far, including the interval in progress.
-        flag = cases.resolutions[-1].flag
-        includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
-        checks = record_ruling(checks, flag.feeder, includes_district)
-    return replace(state, credit=replace(state.credit, cases=cases), reconciliation=checks)
+    return cases if isinstance(cases, Reason) else replace(state, credit=replace(state.credit, cases=cases))

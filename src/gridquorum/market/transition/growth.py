@@ -7,6 +7,7 @@ from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.metering.metering import insert_meter
 from gridquorum.market.settlement.clearing import post_opening_collateral
 from gridquorum.market.state import State
+from gridquorum.market.transition.installations import install_meter
 from gridquorum.protocol.genesis import SiteCard
 
 
@@ -25,14 +26,12 @@ def add_site(state: State, card: SiteCard) -> State:
 
 def add_feeder(state: State, metering_start_ms: int) -> State:
     """`state.roster` has the feeder already."""
-    state, checks = add_rows(state, Axis.FEEDER), state.reconciliation
-    # The district stays one balance.
-    feeders, evidence = add_rows(checks.feeders, Axis.BALANCE), add_rows(checks.feeder_evidence, Axis.BALANCE)
-    state = replace(state, reconciliation=replace(checks, feeders=feeders, feeder_evidence=evidence))
-    return _insert_meter(state, len(state.metering.meters), metering_start_ms)
+    return _insert_meter(add_rows(state, Axis.FEEDER), len(state.metering.meters), metering_start_ms)
 
 
 def _insert_meter(state: State, index: int, start_ms: int) -> State:
     topology, interval = state.roster.topology, state.settlement.unsettled_interval
     metering = insert_meter(topology, state.metering, index, start_ms, interval)
-    return replace(state, metering=metering, reconciliation=add_rows(state.reconciliation, Axis.METER, index))
+    # A grid connection's successor has the last millisecond before its first interval.
+    is_successor = index in topology.members.takeover_intervals and index < topology.site_count
+    return install_meter(replace(state, metering=metering), index, start_ms + is_successor)

@@ -1,4 +1,4 @@
-"""Settles an interval once its readings are in: it measures it, checks it, opens cases, and bills it."""
+"""An interval's provisional run, once its readings are in: it checks the meters, opens cases, and bills."""
 
 from typing import Final
 
@@ -10,19 +10,22 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.membership.terms import rewind_parameters
-from gridquorum.market.metering.deliveries import IntervalEnergy
-from gridquorum.market.metering.metering import (
-    apply_transfers,
-    get_metered_rows_w,
-    has_all_readings,
-    measure_interval,
+from gridquorum.market.metering.installations import NEVER_MS
+from gridquorum.market.metering.metering import get_metered_rows_w, has_all_readings, measure_interval
+from gridquorum.market.metering.network import create_network
+from gridquorum.market.reconciliation.gap_monitors import check_interval, find_undecided_nodes, list_levels
+from gridquorum.market.settlement.billing import (
+    BillingInput,
+    bill_interval,
+    create_summary,
+    freeze_interval,
+    get_position,
+    write_bills,
 )
-from gridquorum.market.reconciliation.gap_checks import check_gaps
-from gridquorum.market.settlement.billing import bill_interval, get_position
-from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.settlement.clearing import reset_movements
+from gridquorum.market.settlement.open_days import get_delay_day_count, get_end_interval
+from gridquorum.market.settlement.provisional_run import run_provisionally
 from gridquorum.market.state import State
-from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.column_encoding import Encoded, hash_leaves
@@ -34,72 +37,84 @@ from gridquorum.protocol.units import INTERVAL_MS
 READING_TIMEOUT_MS: Final = 120_000
 
 
-def get_settlement_due_ms(settlement: Settlement) -> int:
-    return settlement.deadline_ms or (settlement.unsettled_interval + 1) * INTERVAL_MS
+def get_settlement_due_ms(state: State) -> int:
+    if _is_waiting_for_final_run(state):
+        return NEVER_MS
+    return state.settlement.deadline_ms or (state.settlement.unsettled_interval + 1) * INTERVAL_MS
 
 
 def settle_due_interval(state: State, block: BlockInput, findings: Findings) -> State:
     """Settle at most one interval, which bounds a block's work."""
     interval, time_ms = state.settlement.unsettled_interval, block.time_ms
-    if time_ms < (end_ms := (interval + 1) * INTERVAL_MS):
+    if time_ms < (end_ms := (interval + 1) * INTERVAL_MS) or _is_waiting_for_final_run(state):
         return state
     deadline_ms = state.settlement.deadline_ms or time_ms + READING_TIMEOUT_MS
     if time_ms < deadline_ms and not has_all_readings(state.roster.topology, state.metering, interval):
         return _set_deadline(state, deadline_ms)
-    position = get_position(state.roster.topology, state.settlement)
-    state, energy, undecided_feeders = _measure_interval(state, position, block.height)
-    state, document = _bill_interval(state, position, energy, undecided_feeders, block)
-    findings.documents.append(document)
+    inputs = _measure_interval(state, block.height)
+    state = _bill_interval(_check_interval(state, inputs, block.height), inputs, block, findings)
     # After a halt, the meters have had the same timeout for every interval that had ended when it began.
     is_shared = end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms
     return _set_deadline(state, deadline_ms if is_shared else None)
+
+
+def derive_bills_secret(state: State) -> bytes:
+    """A site may have signed nothing yet, so it comes from every entry that can make a bill private."""
+    return derive_salt(encode((state.settlement.secret, [meter.secret for meter in state.metering.meters])))
+
+
+def _is_waiting_for_final_run(state: State) -> bool:
+    days = state.settlement.days
+    return days.next_interval >= get_end_interval(days, get_delay_day_count(state.roster.topology))
 
 
 def _set_deadline(state: State, deadline_ms: int | None) -> State:
     return replace(state, settlement=replace(state.settlement, deadline_ms=deadline_ms))
 
 
-def _measure_interval(
-    state: State, position: Position, height: int
-) -> tuple[State, IntervalEnergy, set[int | None]]:
-    """Return the energy to bill, and the feeders whose gaps are undecided; None is the district."""
-    topology, interval = state.roster.topology, state.settlement.unsettled_interval
-    rows_w = get_metered_rows_w(topology, position, interval)
-    metering, energy = measure_interval(topology, state.metering, interval, rows_w)
-    checks, gaps, undecided_feeders = check_gaps(
-        topology, state.reconciliation, energy, compute_feeder_flows(topology, rows_w), metering.table, height
-    )
-    balancing = record_interval(state.balancing_input, position, energy)
-    cases = record_findings(topology, state.credit.cases, metering, gaps, energy.uncovered_ms, height)
-    metering, energy = apply_transfers(topology, metering, energy)
-    credit = replace(state.credit, cases=cases)
-    state = replace(state, metering=metering, reconciliation=checks, balancing=balancing, credit=credit)
-    return state, energy, undecided_feeders
-
-
-def _bill_interval(
-    state: State,
-    position: Position,
-    energy: IntervalEnergy,
-    undecided_feeders: set[int | None],
-    block: BlockInput,
-) -> tuple[State, Document]:
-    topology, interval = state.roster.topology, energy.interval
-    # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
-    secret = derive_salt(encode((state.settlement.secret, [meter.secret for meter in state.metering.meters])))
-    # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
-    salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
-    if (members := rewind_parameters(topology.members, interval)) is not topology.members:
+def _measure_interval(state: State, height: int) -> BillingInput:
+    topology, settlement = state.roster.topology, state.settlement
+    position = get_position(topology, settlement)
+    if (
+        members := rewind_parameters(topology.members, settlement.unsettled_interval)
+    ) is not topology.members:
         topology = Topology(members, topology.quorum)
-    parts = state.settlement, state.credit, state.metering
-    settlement, credit, metering, summary, bills = bill_interval(
-        topology, *parts, position, energy, undecided_feeders, salts, block.time_ms
+    network = create_network(topology)
+    terms = freeze_interval(topology, network, settlement, state.credit, position, height)
+    return BillingInput(
+        topology, network, position, terms, run_provisionally(settlement.days, network, terms)
+    )
+
+
+def _check_interval(state: State, inputs: BillingInput, height: int) -> State:
+    topology, interval, network = state.roster.topology, state.settlement.unsettled_interval, inputs.network
+    rows_w = get_metered_rows_w(topology, inputs.position, interval)
+    metering, energy = measure_interval(topology, state.metering, interval, rows_w)
+    balancing = record_interval(state.balancing_input, inputs.position, energy)
+    monitors, gaps = check_interval(
+        network, list_levels(network), state.reconciliation, inputs.run.observation
+    )
+    cases = record_findings(topology, state.credit.cases, metering, gaps, energy.uncovered_ms, height)
+    credit = replace(state.credit, cases=cases)
+    return replace(state, metering=metering, reconciliation=monitors, balancing=balancing, credit=credit)
+
+
+def _bill_interval(state: State, inputs: BillingInput, block: BlockInput, findings: Findings) -> State:
+    topology, interval = inputs.topology, state.settlement.unsettled_interval
+    is_undecided = find_undecided_nodes(state.reconciliation)
+    settlement, credit, postings = bill_interval(
+        inputs, state.settlement, state.credit, is_undecided, block.time_ms
     )
     overdue_sites = set(np.flatnonzero(settlement.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
     credit = replace(credit, cases=flag_overdue_calls(credit.cases, overdue_sites, block.height))
-    leaves = (encode(summary), *map(encode, bills))
+    # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
+    secret = derive_bills_secret(state)
+    salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
+    summary = create_summary(inputs, state.settlement, postings)
+    leaves = (encode(summary), *map(encode, write_bills(inputs, settlement, postings, salts)))
     document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
+    findings.documents.append(document)
     reference = BillsReference(interval, block.height, document.root)
-    settlement = replace(settlement, unsettled_interval=interval + 1, bills=reference)
-    return replace(state, settlement=settlement, credit=credit, metering=metering), document
+    settlement = replace(settlement, clearing=reset_movements(settlement.clearing), bills=reference)
+    return replace(state, settlement=settlement, credit=credit)

@@ -17,6 +17,7 @@ from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve.triggers import expedite_due_solve, start_due_solve
 from gridquorum.market.state import State
 from gridquorum.market.transition.changes import apply_changes, apply_recovery
+from gridquorum.market.transition.day_end import advance_final_run
 from gridquorum.market.transition.declaration_entries import apply_declarations
 from gridquorum.market.transition.entries import (
     ACCOUNT_PAYLOAD_TYPES,
@@ -55,10 +56,12 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     state = _record_bid_flags(state, block, findings)
     state = _record_verdicts(state, block, signed, findings)
     # Bills and changes of membership wait for a solve, whose rounds are the critical path.
-    if state.solve is None and findings.solve_end is None:
+    if is_between_solves := state.solve is None and findings.solve_end is None:
         state = settle_due_interval(state, block, findings)
         state = apply_changes(state, block, findings)
     state = _trigger_solve(state, block, findings)
+    if is_between_solves and not findings.documents:
+        state = advance_final_run(state, block, findings)
     state = _record_round_view(state, block)
     return seal_block(state, block, findings, parent_cases)
 

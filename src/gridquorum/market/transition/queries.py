@@ -10,6 +10,7 @@ from gridquorum.market.membership.verdicts import is_fresh
 from gridquorum.market.solve.triggers import get_next_solve
 from gridquorum.market.state import State
 from gridquorum.market.transition.changes import list_change_times_ms
+from gridquorum.market.transition.day_end import get_final_step_due_ms
 from gridquorum.market.transition.declaration_entries import is_declaration_pending
 from gridquorum.market.transition.entries import ACCOUNT_PAYLOAD_TYPES, is_account_entry_pending
 from gridquorum.market.transition.interval_end import get_settlement_due_ms
@@ -57,10 +58,10 @@ def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
         return state.time_ms
-    solve_ms, settlement_ms = get_next_solve(state, state.time_ms)[0], get_settlement_due_ms(state.settlement)
     return min(
-        solve_ms,
-        settlement_ms,
+        get_next_solve(state, state.time_ms)[0],
+        get_settlement_due_ms(state),
+        max(get_final_step_due_ms(state), state.time_ms),
         *list_change_times_ms(state),
         *list_check_times_ms(state.balancing, state.time_ms),
     )

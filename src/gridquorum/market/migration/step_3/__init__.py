@@ -4,6 +4,7 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_3 import balancing, credit, membership, metering, settlement, solve
+from gridquorum.market.reconciliation.gap_monitors import GapMonitors
 from gridquorum.market.state import State
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import decode
@@ -18,9 +19,9 @@ def migrate_state(genesis: Genesis, old: layout_3.State) -> State:
         roster=roster,
         membership=membership.migrate_membership(old),
         metering=metering.migrate_metering(old),
-        reconciliation=metering.migrate_gap_checks(old),
+        reconciliation=GapMonitors(),
         credit=credit.migrate_credit(old),
-        settlement=settlement.migrate_settlement(old),
+        settlement=settlement.migrate_settlement(roster.topology, old),
         balancing=balancing.migrate_balancing(old),
         **solve.migrate_state_fields(old),
     )

@@ -3,12 +3,7 @@
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_fields, copy_record
-from gridquorum.market.reconciliation.gap_checks import GapChecks
 
 
 def migrate_metering(old: layout_3.State) -> Metering:
     return copy_record(old.accounts.metering, Metering, **copy_fields(old.accounts, Metering, "services"))
-
-
-def migrate_gap_checks(old: layout_3.State) -> GapChecks:
-    return copy_record(old.accounts.metering.gap_checks, GapChecks)

@@ -2,21 +2,37 @@
 
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
-from gridquorum.market.settlement.bills import Funds
-from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.clearing import Clearing, create_clearing
+from gridquorum.market.settlement.open_days import create_open_days
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.settlement.settlement import Settlement, describe_meter
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 
-def migrate_settlement(old: layout_3.State) -> Settlement:
+def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
     accounts = old.accounts
+    interval, zeros = accounts.unsettled_interval, 0 * accounts.clearing.deposits_micros
+    meters = [
+        describe_meter(topology, *item, interval * INTERVAL_MS) for item in enumerate(topology.meter_cards)
+    ]
+    first_day_count = HORIZON - (interval - accounts.clearing.open_period.first_interval) % HORIZON
+    clearing = copy_record(
+        accounts.clearing,
+        Clearing,
+        resettlements_micros=zeros,
+        blocked_micros=zeros,
+        provisional_days=create_clearing(zeros, interval).provisional_days,
+        default_fund_micros=accounts.funds.default_fund_micros,
+    )
     return copy_record(
         accounts,
         Settlement,
         positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
         tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
-        funds=copy_record(accounts.funds, Funds),
-        clearing=copy_record(accounts.clearing, Clearing),
+        days=create_open_days(meters, interval, first_day_count),
+        clearing=clearing,
+        peaks={},
         deadline_ms=accounts.settlement_deadline_ms,
     )

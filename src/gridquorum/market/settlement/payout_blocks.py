@@ -1,0 +1,62 @@
+"""What an open case keeps a site from withdrawing. Amounts are in micros.
+
+A suspect may be honest, so a case asks it to pay nothing. It only blocks its payouts, up to the value of the
+gap. A ruling moves the money in the final run of its own day, so the liable site's block lasts until then.
+"""
+
+import numpy as np
+
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.credit.cases import (
+    RULE_OVERDUE_CALL,
+    Cases,
+    has_gap_account,
+    list_flags,
+    list_gap_nodes,
+)
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
+from gridquorum.market.topology.feeder_tree import get_node
+from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.cases import Verdict
+from gridquorum.protocol.outcome import Clearance
+from gridquorum.protocol.units import Int64Array
+
+
+def compute_payout_blocks(
+    network: MeterNetwork, days: OpenDays, cases: Cases, clearing: Clearing
+) -> Int64Array:
+    """Return by site the amount that it cannot withdraw. `days` has the rulings on the closed cases."""
+    gaps_micros = sum_open_gaps(days, network.node_count)
+    blocks_micros = np.zeros(network.site_count, np.int64)
+
+    def block_sites(sites: list[int], amounts_micros: Int64Array) -> None:
+        blocks_micros[sites] = np.maximum(blocks_micros[sites], amounts_micros)
+
+    for case in cases.open_cases.values():
+        flag = case.flag
+        named_sites = [] if flag.site is None else [flag.site]
+        if has_gap_account(flag):
+            block_sites([*named_sites, *case.suspects], gaps_micros[get_node(flag.feeder)])
+        # A site that may have lied is paid nothing. Silence and a debt are no lies.
+        if flag.clearance != Clearance.COMPLETE_READINGS and flag.rule != RULE_OVERDUE_CALL:
+            block_sites(named_sites, clearing.deposits_micros[named_sites])
+    for terms in days.terms.values():
+        for ruling in terms.rulings:
+            if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
+                block_sites([ruling.liable_site], gaps_micros[ruling.node])
+    return blocks_micros
+
+
+def find_released_sites(topology: Topology, days: OpenDays, cases: Cases, clearing: Clearing) -> Mask:
+    """Return the sites that have left, whose days are all final, and that no ruling can charge any more."""
+    has_left = np.zeros(topology.site_count, np.bool_)
+    has_left[list(topology.get_departed_sites(clearing.provisional_days[0].first_interval))] = True
+    if not has_left.any():
+        return has_left
+    ruled_nodes = (node for terms in days.terms.values() for node in terms.plan.ruled_nodes)
+    nodes = [*list_gap_nodes(cases), *ruled_nodes]
+    is_involved = np.asarray(np.isin(topology.tree.site_nodes, nodes).any(1))
+    is_involved[[flag.site for flag in list_flags(cases) if flag.site is not None]] = True
+    return np.asarray(has_left & (~is_involved | (clearing.required_micros == 0)))

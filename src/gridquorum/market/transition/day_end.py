@@ -1,0 +1,64 @@
+"""Advances the oldest day's final run by one step in a block that has no other work.
+
+The run's findings open cases, and its last step replaces the day's provisional amounts in clearing.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.credit.meter_cases import record_gaps
+from gridquorum.market.metering.network import create_network
+from gridquorum.market.reconciliation.findings import Finding
+from gridquorum.market.settlement.clearing import book_final_day
+from gridquorum.market.settlement.interval_terms import list_gap_rulings
+from gridquorum.market.settlement.open_days import (
+    advance_days,
+    get_delay_day_count,
+    get_end_interval,
+    get_run_due_ms,
+    is_run_due,
+)
+from gridquorum.market.state import State
+from gridquorum.market.topology.feeder_tree import get_node
+from gridquorum.protocol.units import HORIZON
+
+
+def get_final_step_due_ms(state: State) -> int:
+    return get_run_due_ms(state.settlement.days, get_delay_day_count(state.roster.topology))
+
+
+def advance_final_run(state: State, block: BlockInput, findings: Findings) -> State:
+    """A solve that this block has started goes first, unless solves have left the run no block for hours."""
+    topology, days = state.roster.topology, state.settlement.days
+    delay_day_count = get_delay_day_count(topology)
+    is_overdue = days.next_interval + HORIZON // 2 >= get_end_interval(days, delay_day_count)
+    if (state.solve is not None and not is_overdue) or not is_run_due(days, block.time_ms, delay_day_count):
+        return state
+    days, output = advance_days(days, create_network(topology))
+    state = replace(state, settlement=replace(state.settlement, days=days))
+    cases = record_gaps(state.credit.cases, _select_unjudged(state, output.findings))
+    state = replace(state, credit=replace(state.credit, cases=cases))
+    if output.summary is None:
+        return state
+    return state.replace_clearing(
+        book_final_day(
+            topology, state.settlement.clearing, output.postings, output.weights_qwh, block.time_ms
+        )
+    )
+
+
+def _select_unjudged(state: State, gaps: Sequence[Finding]) -> list[Finding]:
+    """A ruling has judged all of its node's earlier readings, although their final run comes after it."""
+    if not gaps:
+        return []
+    plans = [terms.plan for terms in state.settlement.days.terms.values()]
+    ruled_heights = {node: plan.height for plan in plans for node in plan.ruled_nodes}
+    pending_nodes = {ruling.node for ruling in list_gap_rulings(state.credit.cases.resolutions)}
+    return [
+        item
+        for item in gaps
+        if (node := get_node(item.flag.feeder)) not in pending_nodes
+        and ruled_heights.get(node, 0) < max(item.flag.heights or (0,))
+    ]

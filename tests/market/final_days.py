@@ -1,0 +1,82 @@
+"""The final bills of a district's settled intervals, without waiting for the end of their day."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from gridquorum.market.metering.network import create_network
+from gridquorum.market.settlement import open_days
+from gridquorum.market.settlement.billing import freeze_interval, get_position
+from gridquorum.protocol.final_bills import Quality
+
+
+class FinalDays:
+    """What final runs have published. `bills` is by day and then by site, in dictionaries."""
+
+    def __init__(self):
+        self.summaries, self.bills, self.findings = [], [], []
+        # The state's `History` after the last run.
+        self.history = None
+        self._day_bills = {}
+
+    def add_output(self, output):
+        self.findings += output.findings
+        self._day_bills |= {bill.site: bill for bill in output.bills}
+        if output.summary is not None:
+            self.summaries.append(output.summary)
+            self.bills.append(self._day_bills)
+            self._day_bills = {}
+
+    def copy(self):
+        other = FinalDays()
+        other.__dict__.update({name: value and value.copy() for name, value in vars(self).items()})
+        return other
+
+    def list_bills(self, site):
+        return [bills[site] for bills in self.bills if site in bills]
+
+    def sum_lines(self, site, *kinds):
+        lines = (line for bill in self.list_bills(site) for line in bill.lines)
+        return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds)
+
+    def sum_kinds(self, site):
+        sums = Counter()
+        for line in (line for bill in self.list_bills(site) for line in bill.lines):
+            sums[line.kind] += line.amount_micros
+        return sums
+
+    def list_energies_wh(self, site, market=0):
+        """By interval, without late energy."""
+        return [value for bill in self.list_bills(site) for value in bill.energies[market].metered_wh]
+
+    def list_qualities(self, site, market=0):
+        return [Quality(value) for bill in self.list_bills(site) for value in bill.energies[market].qualities]
+
+    def sum_energy_wh(self, site, market=0):
+        late_wh = sum(bill.energies[market].late_wh for bill in self.list_bills(site))
+        return sum(self.list_energies_wh(site, market)) + late_wh
+
+
+def finalize_days(state, published=None):
+    """Run every open day of a copy of `state`, as if the last one ended now and no further reading came.
+
+    The result begins with `published`, which has the outputs of the steps that `state` has done.
+    """
+    topology, settlement = state.roster.topology, state.settlement
+    network, days = create_network(topology), settlement.days
+    result = published.copy() if published else FinalDays()
+    *full_days, last = days.days
+    if days.next_interval > last.first_interval:
+        full_days.append(replace(last, end_interval=days.next_interval))
+    days = replace(days, days=(*full_days, open_days.OpenDay(days.next_interval, days.next_interval + 1000)))
+    for _ in range(open_days.REPORTED_INTERVAL_COUNT):
+        settlement = replace(settlement, days=days)
+        position, height = get_position(topology, settlement), state.checkpoint_height
+        credit = replace(state.credit, cases=replace(state.credit.cases, resolutions=()))
+        terms = freeze_interval(topology, network, settlement, credit, position, height)
+        days = open_days.record_interval(days, network, terms, (), state.time_ms)
+    while days.run is not None or len(days.days) > 1:
+        days, output = open_days.advance_days(days, network)
+        result.add_output(output)
+    result.history = days.history
+    return result
