@@ -44,3 +44,11 @@ The bound is the rating times the time since the arrival. A bound on the step si
 previous session's energy that is reported late, but one false 0 would then block the true values that follow. A counter
 that arrives before its session cannot be refused, since a vacant charger may show anything; the same bound discards it
 when the session arrives.
+
+## A second set of names
+
+A later trial of 52 new column names found 35 that state another unit and were read as written, among them `load_w`,
+`Load (%)`, `heat_GJ` and `gas EUR/m3`. The connection limit does not catch a load in watts: a 300 W
+column passes as 300 kW at a 500 kW site. These names are now refused. Converting `Load (%)` would have divided the load of
+a user who has put the 100 into `scale_kw`. Single letters count only in brackets or, for `w`, at the end, and a name with
+`kW` is always read as kW. A step of over 40 K catches the codes 85, 99.9 and 127, which are possible temperatures.

@@ -15,6 +15,7 @@ from tests.scenario.test_profiles import respell_times
 
 ROWS = build_rows()
 PV = {"type": "pv", "profile": "x", "peak_kw": 100}
+BOILER = {"type": "generator", "market": "heat", "max_kw": 9, "cost_per_kwh": "x"}
 CURTAILABLE_LOAD = build_load(100, profile="x") | {
     "type": "curtailable_load",
     "min_fraction": 0.5,
@@ -79,6 +80,74 @@ def test_other_temperature_names_are_read_as_written(tmp_path, name):
     assert read_column(tmp_path, FREEZER | {"ambient_c": name}, [10], name) == [10]
 
 
+@pytest.mark.parametrize(
+    ("device", "key", "name"),
+    [
+        *(
+            (build_load(1), "profile", name)
+            for name in (
+                *(
+                    "load_w",
+                    "Load W",
+                    "sensor.house_power_w",
+                    "powerW",
+                    "Leistung in W",
+                    "Load_GW",
+                    "load_MWe",
+                ),
+                *("load_mwth", "load kVA", "Q [kvar]", "Current (A)", "Heat (BTU/h)", "heat_mmbtu", "therms"),
+                *("Gas (m³)", "heat_GJ", "Wärme [MJ]", "Cooling (tons)", "Load (hp)", "load_MWe"),
+            )
+        ),
+        *((build_load(4), "profile", name) for name in ("Load (%)", "load_pct", "occupancyPercent")),
+        *(
+            (BOILER, "cost_per_kwh", name)
+            for name in (
+                *("gas EUR/m3", "gas $/therm", "$ per MMBtu", "gas €/GJ", "price €/Wh", "diesel €/l"),
+                *("price gr/kWh", "price (mills/kWh)"),
+            )
+        ),
+        *((FREEZER, "ambient_c", name) for name in ("TG (0.1 °C)", "T [1/10 °C]", "temp_tenths", "temp_x10")),
+    ],
+)
+def test_name_with_a_unit_that_is_not_converted_is_refused(tmp_path, device, key, name):
+    with pytest.raises(InputError, match="declare its `units`, or convert it"):
+        read_column(tmp_path, device | {key: name}, [8], name)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "hall_w_kw",
+        "W wing",
+        "Hall (A) kW",
+        "hp",
+        "flow",
+        "thermal",
+        "lamps",
+        "galley",
+        "P90 % (kW)",
+        "loadKW",
+    ],
+)
+def test_load_whose_name_only_resembles_a_unit_is_read_as_written(tmp_path, name):
+    assert read_column(tmp_path, build_load(1, profile=name), [80], name) == [80]
+
+
+@pytest.mark.parametrize(("cell", "declared_unit"), [("80%", None), (0.8, None), (80, "percent")])
+def test_percentage_that_is_certain_is_read_as_a_fraction(tmp_path, cell, declared_unit):
+    load = build_load(100, profile="Load (%)")
+    assert read_column(tmp_path, load, [cell], "Load (%)", declared_unit=declared_unit) == pytest.approx(
+        [0.8]
+    )
+
+
+@pytest.mark.parametrize("code", [85, 99.9, 127, -88.8])
+def test_error_code_between_ambient_temperatures_is_refused(tmp_path, code):
+    with pytest.raises(InputError, match=r"line 3, .* a sensor's error code"):
+        read_column(tmp_path, FREEZER | {"ambient_c": "x"}, [10, code])
+
+
 @pytest.mark.parametrize("value", [283.15, -999, -99.9])
 def test_impossible_ambient_temperature_is_refused(tmp_path, value):
     with pytest.raises(InputError, match=r"line 3, .* is not between -90 and 250 degrees Celsius"):
@@ -99,7 +168,7 @@ def test_impossible_ambient_temperature_is_refused(tmp_path, value):
         *((FREEZER | {"ambient_c": "x"}, unit, 10, 10) for unit in ("°C", "oC", "Grad C")),
         (FREEZER | {"ambient_c": "x"}, "F", 50, 10),
         (FREEZER | {"ambient_c": "x"}, "K", 283.15, 10),
-        ({"type": "generator", "market": "heat", "max_kw": 9, "cost_per_kwh": "x"}, "ct/kWh", 12, 0.12),
+        (BOILER, "ct/kWh", 12, 0.12),
     ],
 )
 def test_row_of_units_converts_its_columns(tmp_path, device, unit, cell, expected):

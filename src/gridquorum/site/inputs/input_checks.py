@@ -18,16 +18,24 @@ from gridquorum.site import specification as spec
 from gridquorum.site.devices.ev_charger import describe_unreachable_session
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_limits import find_limit_violation
-from gridquorum.site.inputs.profile_units import CONVERSIONS, Quantity, find_suggested_unit, names_celsius
+from gridquorum.site.inputs.profile_units import (
+    CONVERSIONS,
+    Quantity,
+    find_suggested_unit,
+    names_celsius,
+    names_percent,
+)
 from gridquorum.site.inputs.profiles import Profiles, format_interval
 
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
-MAX_PLAUSIBLE_PV_PROFILE = 1.5
+MAX_PLAUSIBLE_FRACTION = 1.5
 # Sensors and weather services report faults as values such as -999 or 3276.7.
 MIN_TEMPERATURE_C = -100.0
 MAX_TEMPERATURE_C = 250.0
 # Below the coldest weather on record, and above the codes -99 and -99.9.
 MIN_AMBIENT_C = -90.0
+# Above the fastest change of the weather on record, and below the step to a code such as 85, 99.9 or 127.
+MAX_AMBIENT_STEP_K = 40.0
 
 # The keys that are series. A profile times `scale_kw` or `peak_kw` is a power, so it may be either.
 _QUANTITIES_BY_KEY: Mapping[str, tuple[Quantity, ...]] = {
@@ -140,7 +148,7 @@ class SiteChecker:
                 self._check_non_negative("profile", device.profile)
             case spec.Pv():
                 self._check_non_negative("profile", device.profile)
-                if (index := self._find_excess(device.profile, MAX_PLAUSIBLE_PV_PROFILE)) is not None:
+                if (index := self._find_excess(device.profile, MAX_PLAUSIBLE_FRACTION)) is not None:
                     value = self._get_values(device.profile)[index]
                     problem = f"`profile` is {value:g}, but it is a fraction of `peak_kw`; is it in kW or %?"
                     # A `peak_kw` of up to 1 is the scale of a profile in kW, or of an irradiance.
@@ -180,6 +188,10 @@ class SiteChecker:
                 problem = (
                     f"the file states the unit `{column.unit}`, which the scale {scale_kw:g} may convert too"
                 )
+        elif not column.unit and "ratio" in quantities and names_percent(name):
+            # Cells with a percent sign are fractions by now.
+            if (highest := self._get_range(name)[1]) > MAX_PLAUSIBLE_FRACTION:
+                problem = f"the column's name suggests percent, but {highest:g} would be read as written"
         elif not column.unit and (unit := find_suggested_unit(name, quantities[0])):
             if unit.lower() == "kwh" and column.row_spacing * INTERVAL_HOURS == 1:
                 return
@@ -197,7 +209,7 @@ class SiteChecker:
             problem = f"line {column.fahrenheit_line_number} mentions Fahrenheit, but the column "
             problem += "would be read as degrees Celsius"
         if problem:
-            raise InputError(self._describe(f"{problem}; declare its `units`", name))
+            raise InputError(self._describe(f"{problem}; declare its `units`, or convert it", name))
 
     def _check_price(self, key: str, series: spec.Series) -> None:
         if abs(self._get_median(series)) > MAX_PLAUSIBLE_PRICE_PER_KWH:
@@ -256,6 +268,13 @@ class SiteChecker:
                         f"{MAX_TEMPERATURE_C:g} degrees Celsius"
                     )
                     raise InputError(self._describe(problem, ambient_c, index))
+            values_c = self._get_values(ambient_c)
+            for index in np.flatnonzero(np.abs(np.diff(values_c)) > MAX_AMBIENT_STEP_K)[:1].tolist():
+                problem = (
+                    f"`ambient_c` changes from {values_c[index]:g} to {values_c[index + 1]:g} in one row, by "
+                    f"over {MAX_AMBIENT_STEP_K:g} K; is one of them a sensor's error code?"
+                )
+                raise InputError(self._describe(problem, ambient_c, index + 1))
         if INTERVAL_HOURS * zone.conductance_kw_per_k > zone.capacitance_kwh_per_k:
             problem = (
                 "`capacitance_kwh_per_k` / `conductance_kw_per_k` is a time constant below one interval, "

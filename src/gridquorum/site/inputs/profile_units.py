@@ -91,18 +91,24 @@ _CELL_PATTERNS: Final = _compile_patterns(
         "percent": r"%|percent",
     }
 )
+# Units in which fuel and heat are metered and priced.
+_FUEL_UNITS: Final = r"(?:k|mm?)?btuh?|d?therms?|dth|[kmg]j|n?m[3³]|[cm]cf|gal(?:lons?)?|lit(?:re|er)s?"
 # These suggest a unit, but may mean something else, so the user must declare it.
 _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
     "power": re.compile(
         r"(?<![a-z/])wh(?![a-z])|(?<!/)[km]wh"
-        r"|(?<![a-z])watts?(?![a-z])|(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])|(?-i:(?<=[a-z])MW(?![a-z]))",
+        r"|(?<![a-z])watts?(?![a-z])|(?-i:(?<=[a-z])(?:MW(?![a-z])|W$))"
+        rf"|(?<![a-z/])(?:[mg]w(?:el?|th)?|gwh|[km]var?|amp(?:ere)?s|{_FUEL_UNITS})(?![a-z])"
+        # Elsewhere in a name, these letters may be a label, as in `W wing` or `hp` for a heat pump.
+        r"|(?<![a-z/])w$|(?<=[(\[])(?:w|va|var|a|l|kg|hp|tons?)(?=[)\]])",
         re.IGNORECASE,
     ),
     "price": re.compile(
         r"mwh|(?<![a-z])(c€|((euro?|usd?)?(ct|cents?)|pence|gbx|rappen|øre|öre|(?-i:GBp|USc))(?![a-z]))"
         r"|(?-i:(?<=[a-z])(Ct|Cents?|Pence)(?![a-z]))|¢"
+        rf"|(?:/ ?|(?<![a-z])per[\s_-]*)(?:{_FUEL_UNITS}|g?wh|l|kg|t|tonnes?)(?![a-z])|(?<![a-z])mills(?=/)"
         # Elsewhere in a name, these letters may be a label, as in `zone_c` or the quantile `p50`.
-        r"|(?<![a-z])(p|c|rp|ore)[\s_.-]*(per[\s_-]*)?kwh|(?<=[(\[])(?-i:p|c)(?=[)\]])",
+        r"|(?<![a-z])(p|c|rp|ore|gr)[\s_./-]*(per[\s_-]*)?kwh|(?<=[(\[])(?-i:p|c)(?=[)\]])",
         re.IGNORECASE,
     ),
     "temperature": re.compile(
@@ -110,6 +116,10 @@ _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
         re.IGNORECASE,
     ),
 }
+_PERCENT_NAME: Final = re.compile(r"%|(?<![a-z])(?:pct|per ?cent|prozent)|(?-i:Pct|Percent)", re.IGNORECASE)
+_KILOWATT_NAME: Final = re.compile(r"(?<![a-z])kw(?![a-z])|(?-i:(?<=[a-z])K[wW](?![a-z]))", re.IGNORECASE)
+# Weather services and controllers store temperatures as whole tenths.
+_TENTHS_NAME: Final = re.compile(r"tenths|(?<![\d.])(?:0[.,]1|1/10)(?!\d)|(?<![a-z])x10(?!\d)", re.IGNORECASE)
 _NO_UNIT: Final = ("", "-", "\N{EN DASH}", "1")
 
 
@@ -130,8 +140,17 @@ def names_celsius(column_name: str) -> bool:
     return _CELSIUS_NAME.search(column_name) is not None
 
 
+def names_percent(column_name: str) -> bool:
+    """A name such as `P90 % (kW)` states its unit, and the percentage is a label."""
+    return bool(_PERCENT_NAME.search(column_name)) and not _KILOWATT_NAME.search(column_name)
+
+
 def find_suggested_unit(column_name: str, quantity: Quantity) -> str | None:
     """Return the part of a name that suggests another unit of `quantity` than the product's own."""
+    if quantity == "temperature" and (match := _TENTHS_NAME.search(column_name)):
+        return match.group()
+    if quantity == "power" and _KILOWATT_NAME.search(column_name) and "kwh" not in column_name.lower():
+        return None
     if quantity == "temperature" and names_celsius(column_name):
         return find_fahrenheit(column_name)
     pattern = _SUGGESTIVE_NAME_PATTERNS.get(quantity)
