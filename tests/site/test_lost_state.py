@@ -155,3 +155,18 @@ def test_row_that_binds_an_interval_late_is_followed_where_the_store_allows(seed
     adopt_row(site, START + 1, START + 2, plan.power_w, plan)
     draw_w = site.controller.planner.compute_draw_w(START + 2)
     assert draw_w[:, :-1] == pytest.approx(plan.power_w[:, 1:], abs=20)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_energy_that_a_late_row_has_not_planned_moves_beyond_its_horizon(seed):
+    """The old row discharges the store in the interval that the late one has missed. Even shares are 1 kW."""
+    generator, old_w = np.random.default_rng(seed), np.zeros((2, HORIZON), np.int64)
+    site, prices = Site(BATTERY, prices=0.1), np.full(HORIZON, 0.2)
+    old_w[ELECTRICITY, 1:4] = -generator.integers(50_000, 150_000), 100_000, 100_000
+    adopt_row(site, START, START, old_w)
+    prices[generator.integers(20, 90)] = 0.5
+    plan = answer_prices(site.controller.planner.create_problem(START + 1), prices)
+    site.set_minute(15.01)
+    adopt_row(site, START + 1, START + 2, plan.power_w, plan)
+    draw_w = site.controller.planner.compute_draw_w(START + 2)
+    assert draw_w[:, :-1] == pytest.approx(plan.power_w[:, 1:], abs=200)
