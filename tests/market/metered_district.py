@@ -101,7 +101,7 @@ class MeteredDistrict:
         state = apply_block_readings(state, block, block.entries.read_readings(), findings)
         self.state = settle_due_interval(state, block, findings)
         self.flags += list_changes(cases, self.state.credit.cases)[0]
-        for document in findings.documents:
+        for document in findings.documents.values():
             self.summaries.append(decode(document.leaves[0], BillsSummary))
             self.bills.append([decode(leaf, Bill) for leaf in document.leaves[1:]])
         return [rejection.reason for rejection in findings.rejections]

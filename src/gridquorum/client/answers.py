@@ -9,6 +9,7 @@ from gridquorum.protocol.client_messages import ReadResult
 from gridquorum.protocol.encoding import PublicKey, decode
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.final_bills import FinalBill, FinalDay, FinalDayReference
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, get_leaf_index
@@ -48,6 +49,10 @@ def verify_bills_summary(header: Header, result: ReadResult) -> BillsSummary | N
     return _verify_summary(header.outcome.bills, result, BillsSummary)
 
 
+def verify_final_day(header: Header, result: ReadResult) -> FinalDay | None:
+    return _verify_summary(header.outcome.final_day, result, FinalDay)
+
+
 def verify_schedule_summary(header: Header, result: ReadResult) -> ScheduleSummary | None:
     return _verify_summary(header.outcome.schedule, result, ScheduleSummary)
 
@@ -81,6 +86,19 @@ def verify_own_bill(
     return _verify_own_leaves(header.outcome.bills, result, reader_key, members, BillsSummary, Bill)
 
 
+def verify_own_final_bill(
+    header: Header, result: ReadResult, reader_key: PublicKey, members: Members
+) -> tuple[FinalDay, FinalBill] | None:
+    """Return None before the first final day, and if the latest one precedes the site's join."""
+    if (site := find_own_site(reader_key, members)) is None:
+        raise VerificationError("the reader's key belongs to no site")
+    if (day := verify_final_day(header, result)) is None or (part := day.find_part(site)) is None:
+        return None
+    if len(result.own_leaves) != 2:
+        raise VerificationError("the answer lacks the final bill of the reader's site")
+    return day, result.own_leaves[1].verify_leaf(part.root, site - part.first_site, FinalBill)
+
+
 def verify_own_row(
     header: Header, result: ReadResult, reader_key: PublicKey, members: Members
 ) -> tuple[ScheduleSummary, ScheduleRow] | None:
@@ -89,7 +107,9 @@ def verify_own_row(
 
 
 def _verify_summary(
-    reference: BillsReference | ScheduleReference | None, result: ReadResult, summary_type: type[SummaryT]
+    reference: BillsReference | FinalDayReference | ScheduleReference | None,
+    result: ReadResult,
+    summary_type: type[SummaryT],
 ) -> SummaryT | None:
     if reference is None:
         return None

@@ -12,12 +12,14 @@ from gridquorum.client.answers import Schedule
 from gridquorum.client.links import create_validator_order
 from gridquorum.client.verifier import Verifier
 from gridquorum.network import HandshakeError
+from gridquorum.protocol.access import SITE_QUERIES
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Block, Header
 from gridquorum.protocol.client_messages import Query, ReadResult
 from gridquorum.protocol.encoding import PublicKey, decode_vector64
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.final_bills import FinalBill, FinalDay
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
@@ -25,7 +27,7 @@ from gridquorum.protocol.units import Int64Array
 
 T = TypeVar("T")
 
-_OWN_QUERIES: Final = (Query.OWN_ENTRIES, Query.OWN_BILL, Query.OWN_ROW)
+_OWN_QUERIES: Final = (Query.OWN_ENTRIES, *SITE_QUERIES)
 
 
 class ReadError(Exception):
@@ -121,6 +123,18 @@ class VerifyingReader(ABC):
     ) -> Verified[BillsSummary | None]:
         """Read the district's totals in the latest settled interval; None before the first."""
         return await self._read(Query.BILLS_SUMMARY, height, validator, answers.verify_bills_summary)
+
+    async def read_own_final_bill(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[tuple[FinalDay, FinalBill] | None]:
+        """Read the bill of the key's site for the latest final day; None before its first."""
+        return await self._read_own(Query.OWN_FINAL_BILL, height, validator, answers.verify_own_final_bill)
+
+    async def read_final_day(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[FinalDay | None]:
+        """Read the district's pools in the latest final day; None before the first."""
+        return await self._read(Query.FINAL_DAY, height, validator, answers.verify_final_day)
 
     async def read_own_row(
         self, height: int | None = None, validator: int | None = None

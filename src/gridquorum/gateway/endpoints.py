@@ -63,6 +63,8 @@ class ProofParameters(HeightParameters, kw_only=True):
         "schedule_summary",
         "bills_summary",
         "own_bill",
+        "own_final_bill",
+        "final_day",
         "own_row",
         "own_entries",
         "block",

@@ -1,15 +1,19 @@
 """Which member may read what. Validators enforce it, and clients check their answers by it."""
 
+from typing import Final
+
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
+
+SITE_QUERIES: Final = (Query.OWN_BILL, Query.OWN_ROW, Query.OWN_FINAL_BILL)
 
 
 def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> str | None:
     """Return None if the member may make this query."""
     if query is Query.BLOCK and not may_read_blocks(reader_key, members):
         return "only validators and auditors may read blocks"
-    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, members) is None:
+    if query in SITE_QUERIES and find_own_site(reader_key, members) is None:
         return "only a site's owner or bidding key may read its bill or its own row"
     return None
 

@@ -86,6 +86,12 @@ class Account(Record, frozen=True):
     # What is unpaid of the current collateral call, and when that is due.
     called_micros: int
     call_due_ms: Counter
+    # The part of `uninvoiced_micros` that provisional bills make up.
+    provisional_micros: int = 0
+    # Booked since the previous bill: the totals of final bills, less those of the bills that they replace.
+    resettlement_micros: int = 0
+    # What open cases keep the site from being paid out.
+    blocked_micros: int = 0
 
 
 class FeederPrices(Record, frozen=True):
@@ -115,6 +121,10 @@ class Bill(Record, frozen=True):
     feeder_prices: FeederPrices | None = None
     # If this bill shares a feeder's gap that was in doubt: the site's draw plus supply during that time.
     released_weight_qwh: int = 0
+    # The next two are terms of a provisional bill. Without a row, a deviation pays no adder or premium.
+    has_row: bool = False
+    # The markets in which the ledger has cut the row, so that power beyond it pays no adder.
+    cut_markets: tuple[Index, ...] = ()
 
     @property
     def total_micros(self) -> int:
@@ -169,6 +179,8 @@ class BillsSummary(Record, frozen=True):
     feeder_caps_micros_per_kwh: tuple[tuple[Index, tuple[int, ...]], ...] = ()
     # A halt may have hidden the rows from the sites, so no deviation pays an adder or forfeits a premium.
     is_fee_waived: bool = False
+    # From rules version 4 on. The day's FinalBill replaces such a bill. Those of earlier rules are final.
+    is_provisional: bool = False
 
 
 class BillsReference(Record, frozen=True):

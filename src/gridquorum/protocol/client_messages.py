@@ -71,6 +71,9 @@ class Query(IntEnum):
     ROSTER = 8
     # The summary of the schedule in force, which has its prices and totals.
     SCHEDULE_SUMMARY = 9
+    # The latest FinalDay, which has its pools; and that with the reader's own FinalBill.
+    FINAL_DAY = 10
+    OWN_FINAL_BILL = 11
 
 
 class Read(Record, frozen=True, tag=3):

@@ -3,7 +3,8 @@
 from enum import IntEnum
 
 from gridquorum.protocol.bills import Line
-from gridquorum.protocol.encoding import Counter, Index, Record
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+from gridquorum.protocol.merkle import Salt
 
 
 class Quality(IntEnum):
@@ -48,7 +49,39 @@ class FinalEnergy(Record, frozen=True):
     loss_pools: tuple[Pool, ...]
 
 
+class Anchor(Record, frozen=True):
+    """One market of a meter: the last valid reading of the earlier days, and what those have billed since."""
+
+    time_ms: int
+    # Drawn and supplied.
+    registers_wh: tuple[int, ...]
+    offsets_wh: tuple[int, ...]
+    billed_wh: int
+    adjusted_wh: int
+    is_estimated: bool
+    price_sum: int
+    price_count: int
+
+
+class BilledMeter(Record, frozen=True):
+    """A row of `market.metering.installations.Installations`, and its anchors at the day's start."""
+
+    installation: Index
+    key: bytes
+    start_ms: int
+    end_ms: int
+    # By market, as are the later tuples.
+    ratings_w: tuple[int, ...]
+    resolutions_wh: tuple[tuple[int, ...], ...]
+    max_sample_ages_ms: tuple[int, ...]
+    opening_registers_wh: tuple[tuple[int, ...], ...]
+    closing_registers_wh: tuple[tuple[int, ...], ...]
+    anchors: tuple[Anchor, ...]
+
+
 class FinalBill(Record, frozen=True):
+    """A leaf of a BillsPart. It has no `energies` if the site had neither a meter nor a line in the day."""
+
     site: Index
     first_interval: Counter
     # By market.
@@ -57,6 +90,9 @@ class FinalBill(Record, frozen=True):
     blackout_intervals: tuple[Counter, ...]
     # Those of amount 0 are left out.
     lines: tuple[Line, ...]
+    # With these, the day's readings and its rows, the site can recompute its energy.
+    meters: tuple[BilledMeter, ...] = ()
+    salt: Salt = b""
 
     @property
     def total_micros(self) -> int:
@@ -75,3 +111,44 @@ class DaySummary(Record, frozen=True):
     suspense_payments_micros: tuple[tuple[Index | None, int], ...]
     # The balancing account pays out what it had, and keeps what the rounding of the shares leaves.
     balancing_payment_micros: int
+    # What the default fund pays for the day's DEFAULT lines.
+    default_fund_payment_micros: int = 0
+
+
+class BillsPart(Record, frozen=True):
+    """A document of the block at this height, whose leaves are the FinalBills of consecutive sites."""
+
+    first_site: Index
+    site_count: Index
+    height: Counter
+    root: Digest
+
+
+class FinalDay(Record, frozen=True):
+    """The only leaf of the document that makes a day final."""
+
+    summary: DaySummary
+    # Of the previous day's document; 0 for the first.
+    previous_height: Counter
+    # The block in which the run has started. It has used the readings of this and all earlier ones.
+    cutoff_height: Counter
+    parts: tuple[BillsPart, ...]
+
+    @property
+    def intervals(self) -> range:
+        return range(self.summary.first_interval, self.summary.first_interval + self.summary.interval_count)
+
+    def find_part(self, site: int) -> BillsPart | None:
+        """Return None for a site that has joined after the day."""
+        return next((part for part in self.parts if 0 <= site - part.first_site < part.site_count), None)
+
+
+class FinalDayReference(Record, frozen=True):
+    """The latest FinalDay: a document of the block at this height."""
+
+    # The first interval whose bills are still provisional.
+    end_interval: Counter
+    height: Counter
+    root: Digest
+    # Its parts are in the blocks from this height to `height`.
+    first_part_height: Counter

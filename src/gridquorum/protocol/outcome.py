@@ -16,6 +16,7 @@ from gridquorum.protocol.encoding import (
     decode_vector64,
     encode_vector64,
 )
+from gridquorum.protocol.final_bills import FinalDayReference
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.index_sets import IndexSet, list_indexes
 from gridquorum.protocol.merkle import Salt
@@ -147,6 +148,9 @@ class DocumentKind(IntEnum):
     ROSTER = 2
     # The encoded state after the first block of new rules, from which those rules can be audited.
     STATE = 3
+    # A BillsPart, and the FinalDay that lists the parts.
+    FINAL_BILLS = 4
+    FINAL_DAY = 5
 
 
 class OpenSolve(Record, frozen=True):
@@ -268,6 +272,15 @@ class Outcome(Record, frozen=True):
     # In the block after a publishing one, which trades that schedule. The first block of rules version 3
     # has those of all unsettled intervals; see `select_horizon`.
     capped_prices: tuple[CappedPrice, ...] = ()
+    final_day: FinalDayReference | None = None
+
+    @property
+    def document_heights(self) -> tuple[range, ...]:
+        """The heights with the schedule in force, the latest interval's bills and the latest final day's."""
+        heights = [range(item.height, item.height + 1) for item in (self.schedule, self.bills) if item]
+        if self.final_day is not None:
+            heights.append(range(self.final_day.first_part_height, self.final_day.height + 1))
+        return tuple(heights)
 
     @property
     def rejections(self) -> tuple[Rejection, ...]:

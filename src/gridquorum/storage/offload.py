@@ -5,6 +5,7 @@ A segment that cannot be copied does not keep the others from being copied. Its 
 
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import chain
 from typing import Final
 
 from gridquorum.protocol.encoding import Digest
@@ -163,12 +164,14 @@ def _is_needed_for_reads(history: History, heights: range) -> bool:
     """Every answer carries all handovers, and the tip refers to the documents that are in force."""
     if (tip := history.read_header(history.height)) is None:
         return True
-    references = (tip.outcome.schedule, tip.outcome.bills, tip.outcome.roster)
+    needed_heights = chain(
+        [tip.outcome.roster.height] if tip.outcome.roster else (), *tip.outcome.document_heights
+    )
     # After a lost disk, a segment may hold little but a handover.
     first = next(filter(None, map(history.read_header, heights)), None)
     last = next(filter(None, map(history.read_header, reversed(heights))), None)
     has_handover = first and last and (first.context.epoch != last.context.epoch or last.outcome.handover)
-    return bool(has_handover) or any(reference and reference.height in heights for reference in references)
+    return bool(has_handover) or any(height in heights for height in needed_heights)
 
 
 def _copy_segment(source: Disk, destination: Disk, fingerprint: Digest, heights: range) -> None:

@@ -1,6 +1,7 @@
 """The finalized tip, and the tree of unfinalized blocks above it, each with its market state."""
 
 from collections.abc import Collection, Sequence
+from itertools import chain
 from typing import Final
 
 from gridquorum.consensus.simplex import BlockId
@@ -98,9 +99,7 @@ class Chain:
         """Return a missing height that clients need: that of a handover, or of a document in force."""
         if self.height == 0 or self._store.get_gap() is None:
             return None
-        outcome = self.tip.header.outcome
-        references = (outcome.schedule, outcome.bills)
-        heights = (*self.epochs.handover_heights, *(item.height for item in references if item))
+        heights = chain(self.epochs.handover_heights, *self.tip.header.outcome.document_heights)
         return next(filter(self._store.get_gap, heights), None)
 
     def get_unfinalized_block(self, digest: Digest) -> Block | None:

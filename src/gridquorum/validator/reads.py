@@ -1,18 +1,20 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
 from collections.abc import Collection
+from operator import attrgetter
 from typing import Final, Protocol
 
 from msgspec import structs
 
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.market import Roster
-from gridquorum.protocol.access import find_denial_cause, find_own_site, get_own_keys
+from gridquorum.protocol.access import SITE_QUERIES, find_denial_cause, find_own_site, get_own_keys
 from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
-from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.encoding import Digest, PublicKey, decode
 from gridquorum.protocol.entries import SIGNATURE_OFFSET
 from gridquorum.protocol.epochs import Epochs, expand_handover
+from gridquorum.protocol.final_bills import FinalDay, FinalDayReference
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.chunks import Documents, Inclusions
@@ -21,6 +23,11 @@ from gridquorum.storage.chunks import Documents, Inclusions
 DocumentCache = BoundedMap[Digest, Document]
 # The schedule and the bills in force, and one of each for a reader of the past.
 CACHED_DOCUMENT_COUNT: Final = 4
+_REFERENCE_GETTERS: Final = {
+    **dict.fromkeys((Query.OWN_ROW, Query.SCHEDULE_SUMMARY), attrgetter("schedule")),
+    **dict.fromkeys((Query.OWN_BILL, Query.BILLS_SUMMARY), attrgetter("bills")),
+    **dict.fromkeys((Query.OWN_FINAL_BILL, Query.FINAL_DAY), attrgetter("final_day")),
+}
 
 
 class Ledger(Protocol):
@@ -86,18 +93,16 @@ def _read(
         return ReadResult(read.request_id, proof)
     if read.query is Query.HEADERS:
         return _read_header_page(read, proof, store)
-    if read.query in (Query.OWN_BILL, Query.OWN_ROW):
-        if (site := find_own_site(reader_key, roster.members)) is None:
-            return None
-        return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store, cache)
-    if read.query in (Query.BILLS_SUMMARY, Query.SCHEDULE_SUMMARY):
-        return _read_leaves(read, proof, (SUMMARY_INDEX,), store, cache)
+    if read.query in _REFERENCE_GETTERS:
+        site = find_own_site(reader_key, roster.members) if read.query in SITE_QUERIES else None
+        leaves = _read_leaves(read.query, proof.header, site, store, cache)
+        return None if leaves is None else ReadResult(read.request_id, proof, own_leaves=leaves)
     if read.query is Query.ROSTER:
         reference = proof.header.outcome.roster
         if roster.members.is_outdated(reference):
             return None
-        leaves = tuple(roster.members.document.leaves[: reference.change_count if reference else 0])
-        return ReadResult(read.request_id, proof, roster_leaves=leaves)
+        changes = tuple(roster.members.document.leaves[: reference.change_count if reference else 0])
+        return ReadResult(read.request_id, proof, roster_leaves=changes)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:
             return ReadResult(read.request_id, proof)
@@ -133,21 +138,35 @@ def _read_header_page(read: Read, proof: Proof, store: Ledger) -> ReadResult | N
 
 
 def _read_leaves(
-    read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledger, cache: DocumentCache
-) -> ReadResult | None:
-    outcome, is_bill = proof.header.outcome, read.query in (Query.OWN_BILL, Query.BILLS_SUMMARY)
-    if (reference := outcome.bills if is_bill else outcome.schedule) is None:
-        return ReadResult(read.request_id, proof)
-    if (document := cache.get(reference.root)) is None:
-        if (header := store.read_header(reference.height)) is None:
+    query: Query, header: Header, site: int | None, store: Ledger, cache: DocumentCache
+) -> Inclusions:
+    """Return a document's summary, and the leaf of `site` if it has one."""
+    if (reference := _REFERENCE_GETTERS[query](header.outcome)) is None:
+        return ()
+    if not isinstance(reference, FinalDayReference):
+        indexes = (SUMMARY_INDEX,) if site is None else (SUMMARY_INDEX, get_leaf_index(site))
+        return _prove_leaves(reference.height, reference.root, indexes, store, cache)
+    # These documents are small, and a day's parts would evict the large ones from `cache`.
+    cache = DocumentCache(0)
+    day = _prove_leaves(reference.height, reference.root, (SUMMARY_INDEX,), store, cache)
+    if day is None or site is None or (part := decode(day[0].leaf, FinalDay).find_part(site)) is None:
+        return day
+    bill = _prove_leaves(part.height, part.root, (site - part.first_site,), store, cache)
+    return bill and day + bill
+
+
+def _prove_leaves(
+    height: int, root: Digest, indexes: tuple[int, ...], store: Ledger, cache: DocumentCache
+) -> Inclusions:
+    if (document := cache.get(root)) is None:
+        if (header := store.read_header(height)) is None:
             return None
-        document_index = header.document_roots.index(reference.root)
-        if (inclusions := store.prove_leaves(reference.height, document_index, indexes)) is not None:
-            return ReadResult(read.request_id, proof, own_leaves=inclusions)
-        if not (documents := store.read_documents(reference.height)):
+        document_index = header.document_roots.index(root)
+        if (inclusions := store.prove_leaves(height, document_index, indexes)) is not None:
+            return inclusions
+        if not (documents := store.read_documents(height)):
             return None
         document = Document(documents[document_index])
         cache.put(document.root, document)
     # A document from before a site joined has no leaf for it.
-    inclusions = tuple(document.get_inclusion(index) for index in indexes if index < len(document.leaves))
-    return ReadResult(read.request_id, proof, own_leaves=inclusions)
+    return tuple(document.get_inclusion(index) for index in indexes if index < len(document.leaves))

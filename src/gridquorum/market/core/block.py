@@ -12,7 +12,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import CappedPrice, Flag, Reason, Rejection, SolveEnd
+from gridquorum.protocol.outcome import CappedPrice, DocumentKind, Flag, Reason, Rejection, SolveEnd
 from gridquorum.protocol.payments import PaymentRecord
 
 # For one reason in one block. Each takes 10 to 18 bytes of the header.
@@ -43,7 +43,7 @@ class Findings:
     flags: list[Flag] = field(default_factory=list)
     solve_end: SolveEnd | None = None
     handover: Handover | None = None
-    documents: list[Document] = field(default_factory=list)
+    documents: dict[DocumentKind, Document] = field(default_factory=dict)
     applied_payment_records: list[PaymentRecord] = field(default_factory=list)
     capped_prices: tuple[CappedPrice, ...] = ()
 

@@ -12,11 +12,12 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.protocol.encoding import MAX_COUNTER, Record
+from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.registers import limit_resolution_wh
 from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT, Int64Array
 
 NO_INDEX: Final = -1
+KEY_SIZE: Final = 32
 UNKNOWN_REGISTER_WH: Final = -1
 NEVER_MS: Final = MAX_COUNTER
 MAX_SAMPLE_AGE_MS: Final = HOUR_MS
@@ -26,7 +27,7 @@ RecordT = TypeVar("RecordT", bound=Record)
 
 
 class NewMeter(NamedTuple):
-    """A site's meter has `site`, and a check meter `feeder`. The last three are by register."""
+    """A site's meter has `site`, and a check meter `feeder`. The later sequences are by register."""
 
     site: int | None
     feeder: int | None
@@ -35,6 +36,8 @@ class NewMeter(NamedTuple):
     resolutions_wh: Sequence[int] = (1, 1, 1, 1)
     max_sample_ages_ms: Sequence[int] = (1000, 1000, 1000, 1000)
     opening_registers_wh: Sequence[int] | None = None
+    # The one that signs its readings.
+    key: PublicKey = bytes(KEY_SIZE)
 
 
 class Installations(Record, frozen=True):
@@ -51,6 +54,11 @@ class Installations(Record, frozen=True):
     max_sample_ages_ms: Int64Array
     opening_registers_wh: Int64Array
     closing_registers_wh: Int64Array
+    # Each in little-endian words.
+    keys: Int64Array
+
+    def get_key(self, installation: int) -> PublicKey:
+        return bytes(self.keys[installation].astype("<i8"))
 
     def get_meters(self, site_count: int) -> Int64Array:
         """Return the meter indexes in a district of `site_count` sites, whose check meters follow them."""
@@ -72,6 +80,10 @@ class Anchors(Record, frozen=True):
     # Of the intervals of that estimate.
     price_sums: Int64Array
     price_counts: Int64Array
+
+
+def decode_keys(keys: Sequence[bytes]) -> Int64Array:
+    return np.frombuffer(b"".join(keys), "<i8").astype(np.int64).reshape(len(keys), KEY_SIZE // 8)
 
 
 def create_installations(meters: Sequence[NewMeter]) -> tuple[Installations, Anchors]:
@@ -101,6 +113,7 @@ def create_installations(meters: Sequence[NewMeter]) -> tuple[Installations, Anc
         ages_ms,
         stack_values(opening_wh, *_REGISTER_SHAPE),
         unknown_wh,
+        decode_keys([item.key for item in meters]),
     )
     opening = starts_ms[:, None] + zeros, installations.opening_registers_wh, 0 * unknown_wh
     return installations, Anchors(*opening, zeros, zeros, zeros > 0, zeros, zeros)

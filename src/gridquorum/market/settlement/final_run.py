@@ -13,6 +13,8 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.metering.billed_meters import describe_meters
+from gridquorum.market.metering.installations import Anchors
 from gridquorum.market.metering.series import gather_series
 from gridquorum.market.reconciliation.day_validation import (
     DayValidation,
@@ -49,6 +51,8 @@ class History(Record, frozen=True):
 
 class FinalRun(Record, frozen=True):
     validation: DayValidation
+    # As they were at its start. The bills show them.
+    opening_anchors: Anchors
     # The day's lines so far.
     postings: tuple[Posting, ...]
     rent_micros: int
@@ -70,6 +74,9 @@ class FinalOutput(NamedTuple):
     """What one step publishes."""
 
     findings: Sequence[Finding] = ()
+    # The sites whose bills this step has written. Those without a meter or a line have none.
+    sites: range = range(0)
+    first_interval: int = 0
     bills: Sequence[FinalBill] = ()
     # With the last bills: the day's summary, and all its lines.
     summary: DaySummary | None = None
@@ -82,6 +89,7 @@ def start_run(validation: DayValidation, history: History, postings: Sequence[Po
     weights_wh = np.zeros((network.site_count, MARKET_COUNT), np.int64)
     return FinalRun(
         validation,
+        history.meters.anchors,
         merge_postings(postings, network.site_count),
         rent_micros=0,
         losses_micros=np.zeros((network.node_count, MARKET_COUNT), np.int64),
@@ -107,8 +115,9 @@ def advance_run(
     if run.loss_weights_wh is None:
         return *_share_pools(run, history), FinalOutput()
     site_count = run.validation.network.site_count
-    sites = np.arange(run.billed_count, min(run.billed_count + meter_count, site_count))
-    output = FinalOutput(bills=_write_bills(run, run.loss_weights_wh, sites))
+    sites = range(run.billed_count, min(run.billed_count + meter_count, site_count))
+    bills = _write_bills(run, run.loss_weights_wh, np.array(sites))
+    output = FinalOutput((), sites, run.validation.window.first_interval, bills)
     run = replace(run, billed_count=run.billed_count + len(sites))
     if run.billed_count == site_count:
         output = output._replace(summary=run.summary, postings=run.postings)
@@ -187,6 +196,7 @@ def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) 
     day, first_interval = run.validation, run.validation.window.first_interval
     series, bills = gather_series(day.chunks, sites, range(day.window.billed_count)), []
     metered_wh, qualities = series.net_wh.tolist(), series.quality.astype(np.uint8)
+    meters = describe_meters(day.installations, run.opening_anchors, day.window, sites)
     for row, site in enumerate(sites.tolist()):
         lines = tuple(
             Line(kind, market, amount_micros)
@@ -212,5 +222,9 @@ def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) 
         blackout_intervals = first_interval + np.flatnonzero(
             day.is_blackout[day.network.site_nodes[site, ELECTRICITY]]
         )
-        bills.append(FinalBill(site, first_interval, energies, tuple(blackout_intervals.tolist()), lines))
+        bills.append(
+            FinalBill(
+                site, first_interval, energies, tuple(blackout_intervals.tolist()), lines, tuple(meters[site])
+            )
+        )
     return bills

@@ -17,7 +17,7 @@ from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
-from gridquorum.protocol.outcome import Revision, SolveFailure
+from gridquorum.protocol.outcome import DocumentKind, Revision, SolveFailure
 from gridquorum.protocol.units import HORIZON
 
 
@@ -38,7 +38,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
     if plan.correction is None:
         state = _record_extensions(state, solve)
     schedule, document = publish_plan(plan, height, state.roster.topology)
-    findings.documents.insert(0, document)
+    findings.documents[DocumentKind.SCHEDULE] = document
     return replace(state, schedule=schedule), max_imbalance_w
 
 

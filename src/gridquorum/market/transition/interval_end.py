@@ -24,10 +24,11 @@ from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.state import State
 from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.bills import BillsReference
-from gridquorum.protocol.column_encoding import Encoded, hash_leaves
-from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.merkle import Document, derive_salt
+from gridquorum.market.transition.bill_documents import (
+    derive_bill_salts,
+    derive_bill_secret,
+    publish_interval,
+)
 from gridquorum.protocol.units import INTERVAL_MS
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
@@ -48,8 +49,7 @@ def settle_due_interval(state: State, block: BlockInput, findings: Findings) -> 
         return _set_deadline(state, deadline_ms)
     position = get_position(state.roster.topology, state.settlement)
     state, energy, undecided_feeders = _measure_interval(state, position, block.height)
-    state, document = _bill_interval(state, position, energy, undecided_feeders, block)
-    findings.documents.append(document)
+    state = _bill_interval(state, position, energy, undecided_feeders, block, findings)
     # After a halt, the meters have had the same timeout for every interval that had ended when it began.
     is_shared = end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms
     return _set_deadline(state, deadline_ms if is_shared else None)
@@ -83,12 +83,10 @@ def _bill_interval(
     energy: IntervalEnergy,
     undecided_feeders: set[int | None],
     block: BlockInput,
-) -> tuple[State, Document]:
+    findings: Findings,
+) -> State:
     topology, interval = state.roster.topology, energy.interval
-    # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
-    secret = derive_salt(encode((state.settlement.secret, [meter.secret for meter in state.metering.meters])))
-    # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
-    salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
+    salts = derive_bill_salts(derive_bill_secret(state), range(topology.site_count), interval)
     if (members := rewind_parameters(topology.members, interval)) is not topology.members:
         topology = Topology(members, topology.quorum)
     parts = state.settlement, state.credit, state.metering
@@ -98,8 +96,6 @@ def _bill_interval(
     overdue_sites = set(np.flatnonzero(settlement.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
     credit = replace(credit, cases=flag_overdue_calls(credit.cases, overdue_sites, block.height))
-    leaves = (encode(summary), *map(encode, bills))
-    document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
-    reference = BillsReference(interval, block.height, document.root)
+    reference = publish_interval(summary, bills, block.height, findings)
     settlement = replace(settlement, unsettled_interval=interval + 1, bills=reference)
-    return replace(state, settlement=settlement, credit=credit, metering=metering), document
+    return replace(state, settlement=settlement, credit=credit, metering=metering)

@@ -45,7 +45,7 @@ def seal_block(state: State, block: BlockInput, findings: Findings, parent_cases
         and findings.solve_end is None
         and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
     )
-    documents, parts = tuple(findings.documents), None
+    documents, parts = tuple(findings.documents[kind] for kind in sorted(findings.documents)), None
     if is_checkpoint:
         state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
         parts = list_snapshot_parts(state)
@@ -71,9 +71,7 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
     case_flags, closed_cases = list_changes(parent_cases, state.credit.cases)
     flags = (*findings.flags, *case_flags)
     listed_rejections, packed_rejections = findings.pack_rejections(flags, height)
-    # A block that ends a solve settles nothing, so `findings` has at most one document.
-    document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
-    kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
+    kinds, roster = tuple(sorted(findings.documents)), state.roster.members.reference
     if state.is_migrated:
         kinds += (DocumentKind.STATE,)
     if roster is not None and roster.height == height:
