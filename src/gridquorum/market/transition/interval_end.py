@@ -31,6 +31,7 @@ from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.column_encoding import Encoded, hash_leaves
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.merkle import Document, derive_salt
+from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.units import INTERVAL_MS
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
@@ -114,7 +115,7 @@ def _bill_interval(state: State, inputs: BillingInput, block: BlockInput, findin
     summary = create_summary(inputs, state.settlement, postings)
     leaves = (encode(summary), *map(encode, write_bills(inputs, settlement, postings, salts)))
     document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
-    findings.documents.append(document)
+    findings.documents[DocumentKind.BILLS] = document
     reference = BillsReference(interval, block.height, document.root)
     settlement = replace(settlement, clearing=reset_movements(settlement.clearing), bills=reference)
     return replace(state, settlement=settlement, credit=credit)
