@@ -7,6 +7,7 @@ from enum import IntEnum
 
 from msgspec import structs
 
+from gridquorum.protocol.billed_meters import BilledMeter
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record
 from gridquorum.protocol.merkle import Salt
 from gridquorum.protocol.units import QWH_PER_KWH
@@ -121,10 +122,14 @@ class Bill(Record, frozen=True):
     feeder_prices: FeederPrices | None = None
     # If this bill shares a feeder's gap that was in doubt: the site's draw plus supply during that time.
     released_weight_qwh: int = 0
-    # The next two are terms of a provisional bill. Without a row, a deviation pays no adder or premium.
+    # The rest is only in provisional bills. Without a row, a deviation pays no adder or premium.
     has_row: bool = False
     # The markets in which the ledger has cut the row, so that power beyond it pays no adder.
     cut_markets: tuple[Index, ...] = ()
+    # A blackout waives the adder.
+    is_blackout: bool = False
+    # In the site's first bill, in one a day, and after each change. Otherwise None: the last ones still hold.
+    meters: tuple[BilledMeter, ...] | None = None
 
     @property
     def total_micros(self) -> int:

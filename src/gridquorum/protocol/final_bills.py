@@ -2,6 +2,7 @@
 
 from enum import IntEnum
 
+from gridquorum.protocol.billed_meters import BilledMeter
 from gridquorum.protocol.bills import Line
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record
 from gridquorum.protocol.merkle import Salt
@@ -47,36 +48,6 @@ class FinalEnergy(Record, frozen=True):
     weight_wh: Counter
     # Of each feeder above the site, from its own upwards. Other sites do not learn these.
     loss_pools: tuple[Pool, ...]
-
-
-class Anchor(Record, frozen=True):
-    """One market of a meter: the last valid reading of the earlier days, and what those have billed since."""
-
-    time_ms: int
-    # Drawn and supplied.
-    registers_wh: tuple[int, ...]
-    offsets_wh: tuple[int, ...]
-    billed_wh: int
-    adjusted_wh: int
-    is_estimated: bool
-    price_sum: int
-    price_count: int
-
-
-class BilledMeter(Record, frozen=True):
-    """A row of `market.metering.installations.Installations`, and its anchors at the day's start."""
-
-    installation: Index
-    key: bytes
-    start_ms: int
-    end_ms: int
-    # By market, as are the later tuples.
-    ratings_w: tuple[int, ...]
-    resolutions_wh: tuple[tuple[int, ...], ...]
-    max_sample_ages_ms: tuple[int, ...]
-    opening_registers_wh: tuple[tuple[int, ...], ...]
-    closing_registers_wh: tuple[tuple[int, ...], ...]
-    anchors: tuple[Anchor, ...]
 
 
 class FinalBill(Record, frozen=True):

@@ -1,4 +1,4 @@
-"""Converts between installations with their anchors and the records in which a final bill shows them."""
+"""Converts between installations with their anchors and the records in which a bill shows them."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -14,17 +14,16 @@ from gridquorum.market.metering.installations import (
     decode_keys,
     select_rows,
 )
-from gridquorum.market.metering.window import Window
-from gridquorum.protocol.final_bills import Anchor, BilledMeter
+from gridquorum.protocol.billed_meters import Anchor, BilledMeter
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 
 def describe_meters(
-    installations: Installations, anchors: Anchors, window: Window, sites: Int64Array
+    installations: Installations, anchors: Anchors, start_ms: int, sites: Int64Array
 ) -> defaultdict[int, list[BilledMeter]]:
-    """Return by item of `sites` its installations that have energy in `window`, or may have late energy."""
-    is_billed = (installations.ends_ms > window.start_ms) | anchors.is_estimated.any(1)
-    is_billed &= np.isin(installations.sites, sites) & (installations.starts_ms < window.end_ms)
+    """Return by item of `sites` its installations that end after `start_ms`, or may have late energy."""
+    is_billed = (installations.ends_ms > start_ms) | anchors.is_estimated.any(1)
+    is_billed &= np.isin(installations.sites, sites)
     indexes, meters = np.flatnonzero(is_billed), defaultdict[int, list[BilledMeter]](list)
     billed = select_rows(installations, indexes)
     # Without the sites, the feeders and the keys, the columns are in the order of BilledMeter's fields.

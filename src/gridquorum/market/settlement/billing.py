@@ -1,7 +1,5 @@
 """Bills one interval provisionally, in the order in which its money moves, and updates each site's credit."""
 
-from collections.abc import Sequence
-from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
@@ -23,15 +21,15 @@ from gridquorum.market.settlement.open_days import record_interval
 from gridquorum.market.settlement.payout_blocks import compute_payout_blocks, find_released_sites
 from gridquorum.market.settlement.peak_charges import record_peaks
 from gridquorum.market.settlement.penalties import post_penalties
-from gridquorum.market.settlement.pools import merge_postings, sum_by_site, sum_postings
+from gridquorum.market.settlement.pools import merge_postings, sum_by_site
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
 from gridquorum.market.settlement.settlement import Settlement, update_collateral
 from gridquorum.market.settlement.withdrawn_supply import compute_withdrawal_lines
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, Line, LineKind
-from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_WH
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import QWH_PER_WH
 
 
 class BillingInput(NamedTuple):
@@ -153,74 +151,3 @@ def bill_interval(
     )
     credit = update_collateral(replace(credit, ranges=ranges, cases=cases, claims=claims), clearing)
     return settlement, credit, merge_postings((*fixed_postings, *run.postings), site_count)
-
-
-def create_summary(inputs: BillingInput, old: Settlement, postings: Sequence[Posting]) -> BillsSummary:
-    """`old` precedes `bill_interval`, which has returned `postings`."""
-    topology, _, position, terms, run = inputs
-    interval, cap = old.unsettled_interval, topology.members.parameters.billing.price_cap_micros_per_kwh
-    return BillsSummary(
-        interval,
-        old.bills.height if old.bills else 0,
-        position.prices_micros_per_kwh,
-        feeder_payments_micros=(),
-        escrow_payment_micros=0,
-        balancing_payment_micros=-sum_postings(postings),
-        scheduled_draw_w=position.draw_w,
-        metered_draw_wh=tuple(run.observation.energy.net_wh[topology.member_sites].clip(0).sum(0).tolist()),
-        shift_w=position.shift_w,
-        loss_rates_micros_per_kwh=(),
-        balancing_rate_micros_per_kwh=0,
-        shadow_prices_micros_per_kwh=position.shadow_prices,
-        price_caps_micros_per_kwh=tuple(item or cap for item in position.price_caps),
-        is_unplanned=interval not in old.positions,
-        payment_batch_number=old.clearing.batch_number,
-        reference_prices_micros_per_kwh=terms.reference_prices,
-        feeder_caps_micros_per_kwh=tuple(
-            (feeder, item.price_caps) for feeder, item in position.feeders.items() if any(item.price_caps)
-        ),
-        is_fee_waived=position.is_fee_waived,
-    )
-
-
-def write_bills(
-    inputs: BillingInput, settlement: Settlement, postings: Sequence[Posting], salts: Sequence[bytes]
-) -> list[Bill]:
-    """`settlement` and `postings` are results of `bill_interval`."""
-    topology, _, position, _, run = inputs
-    site_count, clearing = topology.site_count, settlement.clearing
-    feeder_prices: dict[int | None, FeederPrices] = {
-        feeder: FeederPrices(item.prices_micros_per_kwh, item.shadow_prices)
-        for feeder, item in position.feeders.items()
-        if item.shadow_prices != position.shadow_prices
-    }
-    bills = map(
-        Bill,
-        range(site_count),
-        repeat(settlement.unsettled_interval - 1),
-        map(tuple, position.power_w.tolist()),
-        map(tuple, run.observation.energy.net_wh[:site_count].tolist()),
-        repeat((0,) * MARKET_COUNT),
-        run.is_estimated.tolist(),
-        _list_lines(postings, site_count),
-        repeat(0),
-        clearing.deposits_micros.tolist(),
-        salts,
-        clearing_rules.list_accounts(clearing),
-        map(feeder_prices.get, topology.site_feeders),
-    )
-    return list(bills)
-
-
-def _list_lines(postings: Sequence[Posting], site_count: int) -> list[tuple[Line, ...]]:
-    """Return each site's lines, without those of amount 0."""
-    if not postings:
-        return [()] * site_count
-    amounts_micros = np.stack([posting.amounts_micros for posting in postings], 1)
-    is_billed = amounts_micros != 0
-    kinds, markets = np.array([posting[:2] for posting in postings], object)[
-        is_billed.nonzero()[1]
-    ].T.tolist()
-    lines = tuple(map(Line, kinds, markets, amounts_micros[is_billed].tolist()))
-    ends = is_billed.sum(1).cumsum().tolist()
-    return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]

@@ -22,6 +22,7 @@ from gridquorum.market.settlement.interval_terms import (
     get_last_prices,
     sum_zones,
 )
+from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.market.settlement.uncertified_trades import charge_denials
@@ -52,13 +53,15 @@ class GapValues(NamedTuple):
     premiums_micros: Int64Array
 
 
+def find_bound_sites(network: MeterNetwork, position: Position) -> Mask:
+    """Return by site whether it has promised a row."""
+    is_planned = np.arange(network.site_count) < position.row_count
+    return np.asarray(network.is_member & is_planned & (not position.is_fee_waived))
+
+
 def create_site_terms(network: MeterNetwork, terms: IntervalTerms) -> Terms:
     position = terms.load_position(network.site_count)
-    has_row = (
-        network.is_member
-        & (np.arange(network.site_count) < position.row_count)
-        & (not position.is_fee_waived)
-    )
+    has_row = find_bound_sites(network, position)
     prices = network.tree.spread_to_sites(get_last_prices(position, network.tree))
     adder = terms.plan.parameters.deviation_adder_micros_per_kwh
     return create_terms(position, prices, has_row, adder, terms.reference_prices)

@@ -340,6 +340,9 @@ def list_accounts(clearing: Clearing) -> list[Account]:
             compute_payable(clearing).tolist(),
             clearing.calls.called_micros.tolist(),
             repeat(clearing.calls.due_ms),
+            (_sum_uninvoiced(clearing) - clearing.open_period.amounts_micros).tolist(),
+            clearing.resettlements_micros.tolist(),
+            clearing.blocked_micros.tolist(),
         )
     )
 

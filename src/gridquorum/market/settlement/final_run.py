@@ -185,6 +185,7 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
             for node in np.flatnonzero(payments_micros).tolist()
         ),
         history.balancing_micros - shares.remainder_micros,
+        pooled_micros - sum_postings(run.postings),
     )
     return replace(
         run,
@@ -200,7 +201,7 @@ def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) 
     day, first_interval = run.validation, run.validation.window.first_interval
     series, bills = gather_series(day.chunks, sites, range(day.window.billed_count)), []
     metered_wh, qualities = series.net_wh.tolist(), series.quality.astype(np.uint8)
-    meters = describe_meters(day.installations, run.opening_anchors, day.window, sites)
+    meters = describe_meters(day.installations, run.opening_anchors, day.window.start_ms, sites)
     for row, site in enumerate(sites.tolist()):
         lines = tuple(
             Line(kind, market, amount_micros)

@@ -78,6 +78,8 @@ class OpenDays(Record, frozen=True):
     run: FinalRun | None = None
     # The `gaps_micros` of the day of `run`, until that run has added them to the suspense accounts.
     run_gaps_micros: Int64Array = field(default_factory=_NO_GAPS.copy)
+    # The installations that have changed since the last provisional run, whose bills then show them.
+    changed_installations: tuple[int, ...] = ()
 
     @property
     def first_open_interval(self) -> int:
@@ -103,7 +105,7 @@ def install_meter(old: OpenDays, meter: NewMeter) -> OpenDays:
     installations, anchors = create_installations([meter])
     meters = replace(old.history.meters, anchors=append_rows(old.history.meters.anchors, anchors))
     return replace(
-        old,
+        _record_change(old, len(old.reported_until_ms)),
         installations=append_rows(old.installations, installations),
         reported_until_ms=np.append(old.reported_until_ms, 0),
         history=replace(old.history, meters=meters),
@@ -117,7 +119,8 @@ def remove_meter(
     # Some open time has to take what the closing registers have beyond the final days.
     end_ms = max(end_ms, old.first_open_interval * INTERVAL_MS + 1)
     return replace(
-        old, installations=end_installation(old.installations, installation, end_ms, closing_registers_wh)
+        _record_change(old, installation),
+        installations=end_installation(old.installations, installation, end_ms, closing_registers_wh),
     )
 
 
@@ -125,7 +128,9 @@ def raise_rating(old: OpenDays, installation: int, rating_w: Sequence[int]) -> O
     """`rating_w` is by market. It applies to all days whose run has not started."""
     ratings_w = old.installations.ratings_w.copy()
     ratings_w[installation] = np.maximum(ratings_w[installation], rating_w)
-    return replace(old, installations=replace(old.installations, ratings_w=ratings_w))
+    return replace(
+        _record_change(old, installation), installations=replace(old.installations, ratings_w=ratings_w)
+    )
 
 
 def get_delay_day_count(topology: Topology) -> int:
@@ -172,7 +177,11 @@ def record_interval(
         days.append(replace(day, network=network, provisional_ms=time_ms))
         day = OpenDay(end_interval, end_interval + HORIZON)
     return replace(
-        old, days=(*days, day), terms=old.terms | {old.next_interval: terms}, next_interval=end_interval
+        old,
+        days=(*days, day),
+        terms=old.terms | {old.next_interval: terms},
+        next_interval=end_interval,
+        changed_installations=(),
     )
 
 
@@ -246,6 +255,10 @@ def _sum_padded(parts: Sequence[Int64Array], length: int) -> Int64Array:
     for part in parts:
         sums[: len(part)] += part
     return sums
+
+
+def _record_change(days: OpenDays, installation: int) -> OpenDays:
+    return replace(days, changed_installations=tuple(sorted({*days.changed_installations, installation})))
 
 
 def _check_open_time(days: OpenDays, time_ms: int) -> None:

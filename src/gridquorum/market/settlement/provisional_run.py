@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors
+from gridquorum.market.metering.installations import UNKNOWN_REGISTER_WH, Anchors, Installations
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.window import Window
@@ -22,14 +22,15 @@ from gridquorum.market.settlement.charges import OWN_KINDS, IntervalCharges, cha
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.protocol.final_bills import Quality
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
 class ProvisionalRun(NamedTuple):
     # For `check_interval`. Its energy is the interval's.
     observation: Observation
     charges: IntervalCharges
-    # By site: whether readings are missing, and its draw plus supply if it shares the pools.
+    # By site: whether it has a blackout or missing readings, and its draw plus supply if it shares the pools.
+    is_blackout: Mask
     is_estimated: Mask
     weights_qwh: Int64Array
 
@@ -42,9 +43,9 @@ class ProvisionalRun(NamedTuple):
 def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerms) -> ProvisionalRun:
     """`terms` are those of `days.next_interval`."""
     interval = days.next_interval
-    # The previous interval has the reading before a boundary that has none.
-    window, plans = Window(interval - 1, 2, 0), (days.terms.get(interval - 1, terms).plan, terms.plan)
-    inputs, anchors = MeterInputs(network, days.installations, window, plans), _create_anchors(days, window)
+    window, plans = get_window(interval), (days.terms.get(interval - 1, terms).plan, terms.plan)
+    inputs = MeterInputs(network, days.installations, window, plans)
+    anchors = reset_anchors(days.installations, days.history.meters.anchors, window)
     sums, counts, parts = create_sums(network.node_count, len(plans)), [], []
     rows_wh, rounding_wh = (
         inputs.load_rows_wh(np.arange(network.meter_count)),
@@ -77,18 +78,23 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
     return ProvisionalRun(
         observation,
         charge_interval(network, terms, sites.net_wh, is_blackout),
+        is_blackout[network.site_nodes[:, ELECTRICITY]],
         np.asarray(sites.is_unmeasured.any(1)),
         np.maximum(QWH_PER_WH * sites.gross_wh.sum(1), 1) * is_sharing,
     )
 
 
-def _create_anchors(days: OpenDays, window: Window) -> Anchors:
+def get_window(interval: int) -> Window:
+    """The previous interval has the reading before a boundary that has none."""
+    return Window(interval - 1, 2, 0)
+
+
+def reset_anchors(installations: Installations, anchors: Anchors, window: Window) -> Anchors:
     """Only an installation that starts within `window` keeps its anchor, which is then its opening record."""
-    anchors = days.history.meters.anchors
-    is_new = (days.installations.starts_ms >= window.start_ms)[:, None, None]
+    is_new = (installations.starts_ms >= window.start_ms)[:, None, None]
     return replace(
         anchors,
-        times_ms=days.installations.starts_ms[:, None].repeat(MARKET_COUNT, 1),
+        times_ms=installations.starts_ms[:, None].repeat(MARKET_COUNT, 1),
         registers_wh=np.where(is_new, anchors.registers_wh, UNKNOWN_REGISTER_WH),
         billed_wh=0 * anchors.billed_wh,
         is_estimated=np.zeros_like(anchors.is_estimated),

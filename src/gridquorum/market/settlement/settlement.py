@@ -23,6 +23,7 @@ from gridquorum.market.settlement.clearing import (
     create_clearing,
     get_base_collateral,
 )
+from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.open_days import OpenDays, create_open_days
 from gridquorum.market.settlement.peak_charges import MonthPeak
 from gridquorum.market.settlement.penalties import Penalties, charge_plan
@@ -64,6 +65,7 @@ class Settlement(Record, frozen=True):
     secret: bytes = b""
     # By a month's first interval, from the provisional runs. A silent grid connection's offer reads them.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
+    final_bills: FinalBillsLog = FinalBillsLog()
 
     @property
     def unsettled_interval(self) -> int:
@@ -73,7 +75,9 @@ class Settlement(Record, frozen=True):
 
 def describe_meter(topology: Topology, meter: int, card: MeterCard, start_ms: int) -> NewMeter:
     site = topology.get_meter_site(meter)
-    return NewMeter(site, meter - topology.site_count if site is None else None, start_ms, card.rating_w)
+    return NewMeter(
+        site, meter - topology.site_count if site is None else None, start_ms, card.rating_w, key=card.key
+    )
 
 
 def create_settlement(topology: Topology) -> Settlement:

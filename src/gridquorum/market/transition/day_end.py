@@ -22,6 +22,7 @@ from gridquorum.market.settlement.open_days import (
 )
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_tree import get_node
+from gridquorum.market.transition.bill_documents import derive_bill_secret, publish_final_step
 from gridquorum.protocol.units import HORIZON
 
 
@@ -37,7 +38,10 @@ def advance_final_run(state: State, block: BlockInput, findings: Findings) -> St
     if (state.solve is not None and not is_overdue) or not is_run_due(days, block.time_ms, delay_day_count):
         return state
     days, output = advance_days(days, create_network(topology))
-    state = replace(state, settlement=replace(state.settlement, days=days))
+    log = publish_final_step(
+        state.settlement.final_bills, output, derive_bill_secret(state), block.height, findings
+    )
+    state = replace(state, settlement=replace(state.settlement, days=days, final_bills=log))
     cases = record_gaps(state.credit.cases, _select_unjudged(state, output.findings))
     state = replace(state, credit=replace(state.credit, cases=cases))
     if output.summary is None:

@@ -17,21 +17,20 @@ from gridquorum.market.reconciliation.gap_monitors import check_interval, find_u
 from gridquorum.market.settlement.billing import (
     BillingInput,
     bill_interval,
-    create_summary,
     freeze_interval,
     get_position,
-    write_bills,
 )
 from gridquorum.market.settlement.clearing import reset_movements
 from gridquorum.market.settlement.open_days import get_delay_day_count, get_end_interval
+from gridquorum.market.settlement.provisional_bills import create_summary, write_bills
 from gridquorum.market.settlement.provisional_run import run_provisionally
 from gridquorum.market.state import State
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.bills import BillsReference
-from gridquorum.protocol.column_encoding import Encoded, hash_leaves
-from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.merkle import Document, derive_salt
-from gridquorum.protocol.outcome import DocumentKind
+from gridquorum.market.transition.bill_documents import (
+    derive_bill_salts,
+    derive_bill_secret,
+    publish_interval,
+)
 from gridquorum.protocol.units import INTERVAL_MS
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
@@ -57,11 +56,6 @@ def settle_due_interval(state: State, block: BlockInput, findings: Findings) -> 
     # After a halt, the meters have had the same timeout for every interval that had ended when it began.
     is_shared = end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms
     return _set_deadline(state, deadline_ms if is_shared else None)
-
-
-def derive_bills_secret(state: State) -> bytes:
-    """A site may have signed nothing yet, so it comes from every entry that can make a bill private."""
-    return derive_salt(encode((state.settlement.secret, [meter.secret for meter in state.metering.meters])))
 
 
 def _is_waiting_for_final_run(state: State) -> bool:
@@ -109,13 +103,10 @@ def _bill_interval(state: State, inputs: BillingInput, block: BlockInput, findin
     overdue_sites = set(np.flatnonzero(settlement.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
     credit = replace(credit, cases=flag_overdue_calls(credit.cases, overdue_sites, block.height))
-    # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
-    secret = derive_bills_secret(state)
-    salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
-    summary = create_summary(inputs, state.settlement, postings)
-    leaves = (encode(summary), *map(encode, write_bills(inputs, settlement, postings, salts)))
-    document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
-    findings.documents[DocumentKind.BILLS] = document
-    reference = BillsReference(interval, block.height, document.root)
+    salts = derive_bill_salts(derive_bill_secret(state), range(topology.site_count), interval)
+    bills = write_bills(inputs, state.settlement, settlement, postings, salts)
+    reference = publish_interval(
+        create_summary(inputs, state.settlement, postings), bills, block.height, findings
+    )
     settlement = replace(settlement, clearing=reset_movements(settlement.clearing), bills=reference)
     return replace(state, settlement=settlement, credit=credit)

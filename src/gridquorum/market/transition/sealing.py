@@ -98,4 +98,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         missed_solve=state.missed_solve,
         open_case_count=len(state.credit.cases.open_cases),
         capped_prices=findings.capped_prices,
+        final_day=state.settlement.final_bills.reference,
     )
