@@ -48,6 +48,7 @@ MAX_DEPOSIT_MICROS: Final = 1 << 60
 MAX_ARREARS_MICROS: Final = 1 << 61
 # They do not change the collateral that a site needs for its further draw.
 NONRECURRING_KINDS: Final = (
+    LineKind.HELD,
     LineKind.PENALTY,
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,

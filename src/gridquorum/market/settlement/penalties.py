@@ -49,7 +49,8 @@ def post_penalties(topology: Topology, penalties: Penalties, resolutions: Sequen
     """Return those that are due, with those of the rulings."""
     amounts_micros = np.zeros(topology.site_count, np.int64)
     amounts_micros[list(penalties.due_micros)] = list(penalties.due_micros.values())
-    for ruling in (item.ruling for item in resolutions):
+    # An upgrade repeats a ruling without its case's number, and that one's penalty is paid.
+    for ruling in (item.ruling for item in resolutions if item.ruling.case):
         if (site := ruling.liable_site) is not None:
             limit_micros = topology.required_deposits_micros[site]
             least_micros = limit_micros // MIN_PENALTIES_PER_DEPOSIT

@@ -6,6 +6,7 @@ invoice, its peak charge replaces the advances of its period. The holder also re
 has earned it beyond the invoiced one, since that was congestion rent.
 """
 
+from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.core.tariffs import GridTerms
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.reconciliation.residuals import get_band_ppm
@@ -66,10 +68,9 @@ def record_imports(
         if energy.quality[site, ELECTRICITY] == Quality.ABSENT:
             continue
         import_w = QWH_PER_WH * _confirm_import_wh(network, site, energy, rounding_wh)
-        if (month := open_month(peaks, interval, rent.terms)) is not None:
-            old_peak, peaks[month] = peaks[month], record_import(peaks[month], rent.terms, import_w)
-            micros_per_kw = min(rent.terms.peak_price_micros_per_kw, terms.approved_peak_micros_per_kw)
-            advances_micros[site] = (peaks[month].billed_w - old_peak.billed_w) * micros_per_kw // _W_PER_KW
+        advances_micros[site] = advance_peak_charge(
+            peaks, interval, rent.terms, import_w, terms.approved_peak_micros_per_kw
+        )
         energy_qwh = compute_utility_flow_w(
             rent.terms, min(QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY]), 0)
         )
@@ -78,6 +79,25 @@ def record_imports(
     is_kept = old.imports[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     imports, peaks = np.vstack((old.imports[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, imports=imports, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
+
+
+def advance_peak_charge(
+    peaks: dict[int, MonthPeak], interval: int, terms: GridTerms, import_w: int, approved_micros_per_kw: int
+) -> int:
+    """Add `import_w` to `peaks` in place, and return the advance for its rise."""
+    if (month := open_month(peaks, interval, terms)) is None:
+        return 0
+    old_peak, peaks[month] = peaks[month], record_import(peaks[month], terms, import_w)
+    micros_per_kw = min(terms.peak_price_micros_per_kw, approved_micros_per_kw)
+    return (peaks[month].billed_w - old_peak.billed_w) * micros_per_kw // _W_PER_KW
+
+
+def add_advances(old: UtilityAccounts, advances: Iterable[tuple[int, int, int]]) -> UtilityAccounts:
+    """Add a site, an interval and an amount for each advance that no final run has made."""
+    rows = [
+        (site, interval, 0, 0, amount_micros) for site, interval, amount_micros in advances if amount_micros
+    ]
+    return replace(old, imports=np.vstack((old.imports, *rows)))
 
 
 def check_invoice(

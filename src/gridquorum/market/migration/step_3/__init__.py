@@ -4,7 +4,6 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_3 import balancing, credit, membership, metering, settlement, solve
-from gridquorum.market.reconciliation.gap_monitors import GapMonitors
 from gridquorum.market.state import State
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import decode
@@ -13,15 +12,16 @@ from gridquorum.protocol.genesis import Genesis
 
 def migrate_state(genesis: Genesis, old: layout_3.State) -> State:
     roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
+    money = settlement.migrate_settlement(roster.topology, old)
     return copy_record(
         old,
         State,
         roster=roster,
         membership=membership.migrate_membership(old),
         metering=metering.migrate_metering(old),
-        reconciliation=GapMonitors(),
+        reconciliation=money.days.history.meters.monitors,
         credit=credit.migrate_credit(old),
-        settlement=settlement.migrate_settlement(roster.topology, old),
+        settlement=money,
         balancing=balancing.migrate_balancing(old),
         **solve.migrate_state_fields(old),
     )

@@ -1,10 +1,42 @@
 """Bid ranges, cases and claims."""
 
+from msgspec.structs import replace
+
+from gridquorum.market.credit.cases import Cases, Resolution, list_flags
 from gridquorum.market.credit.credit import CreditState
 from gridquorum.market.credit.ranges import Credit
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.reconciliation.findings import RULE_DISTRICT_GAP, RULE_FALSE_METER, RULE_FEEDER_GAP
+from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.outcome import Flag
 
 
 def migrate_credit(old: layout_3.State) -> CreditState:
-    return copy_record(old.accounts, CreditState, ranges=copy_record(old.accounts.credit, Credit))
+    accounts = old.accounts
+    return copy_record(
+        accounts, CreditState, ranges=copy_record(accounts.credit, Credit), cases=_migrate_cases(accounts)
+    )
+
+
+def _migrate_cases(accounts: layout_3.Accounts) -> Cases:
+    """A ruling that awaited late readings also applies to the first open interval, which has their energy.
+
+    A balance with a new gap case is left to that case's ruling, since its gap may have another cause.
+    """
+    cases = copy_record(accounts.cases, Cases)
+    flags = (*list_flags(cases), *(item.flag for item in cases.resolutions))
+    feeders = {
+        flag.feeder for flag in flags if flag.rule in (RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER)
+    }
+    repeated = (
+        _repeat_ruling(item) for item in accounts.funds.provisional_rulings if item.feeder not in feeders
+    )
+    return replace(cases, resolutions=(*repeated, *cases.resolutions))
+
+
+def _repeat_ruling(old: layout_3.ProvisionalRuling) -> Resolution:
+    """Without a case's number, it has no penalty."""
+    flag = Flag(None, RULE_DISTRICT_GAP if old.feeder is None else RULE_FEEDER_GAP, feeder=old.feeder)
+    verdict = Verdict.CHECK_METER_FALSE if old.liable_site is None else Verdict.SITE_LIABLE
+    return Resolution(flag, Ruling(0, 0, verdict, old.liable_site))

@@ -2,22 +2,19 @@
 
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.step_3.open_days import migrate_open_days
 from gridquorum.market.settlement.clearing import Clearing, create_clearing
-from gridquorum.market.settlement.open_days import create_open_days
+from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.settlement import Settlement, describe_meter
+from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 
 def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
     accounts = old.accounts
     interval, zeros = accounts.unsettled_interval, 0 * accounts.clearing.deposits_micros
-    meters = [
-        describe_meter(topology, *item, interval * INTERVAL_MS) for item in enumerate(topology.meter_cards)
-    ]
-    first_day_count = HORIZON - (interval - accounts.clearing.open_period.first_interval) % HORIZON
+    days = migrate_open_days(topology, accounts)
     clearing = copy_record(
         accounts.clearing,
         Clearing,
@@ -31,8 +28,9 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         Settlement,
         positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
         tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
-        days=create_open_days(meters, interval, first_day_count),
+        days=days,
+        final_bills=FinalBillsLog(),
         clearing=clearing,
-        peaks={},
+        peaks=days.history.utility.peaks,
         deadline_ms=accounts.settlement_deadline_ms,
     )
