@@ -68,9 +68,9 @@ def test_excess_in_a_long_span_is_drift():
     district = ExactDistrict(0, deviating_sites=())
     district.true_wh[0, :4] += 15_000
     run_minutes(district, range(1, 59), lambda minute: [0] * (5 < minute < 58))
-    # 1 kWh per minute. The intervals from minute 5 to 45 were settled as scheduled.
+    # 1 kWh per minute, also in the intervals that were settled as scheduled.
     drift_qwh = district.state.balancing.drift.accounts[0].drift_qwh
-    assert drift_qwh == pytest.approx(QWH_PER_WH * 18_000, abs=ROUNDING_QWH)
+    assert drift_qwh == pytest.approx(QWH_PER_WH * 58_000, abs=ROUNDING_QWH)
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -106,6 +106,8 @@ class State(Record, frozen=True):
             self.settlement.tariffs,
             self.restrictions,
             self.rolled_interval,
+            self.settlement.days.first_open_interval,
+            self.settlement.days.read_rows,
         )
 
     def replace_clearing(self, clearing: Clearing) -> "State":

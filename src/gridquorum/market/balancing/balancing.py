@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gridquorum.market.balancing import drift as drift_rules
 from gridquorum.market.balancing.drift import Drift
 from gridquorum.market.balancing.flow_errors import FlowErrors, create_flow_errors, record_flow_errors
-from gridquorum.market.balancing.span_shifts import divide_long_spans
+from gridquorum.market.balancing.span_parts import RowReader, SpanParts, divide_spans
 from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.schedule import Correction
 from gridquorum.market.core.scheduled_interval import Positions, ScheduledInterval
@@ -17,14 +17,15 @@ from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.core.tariffs import Tariffs
 from gridquorum.market.credit.cases import get_flagged_sites
 from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.metering.metering import Metering, get_metered_rows_w
-from gridquorum.market.metering.usage import METER, list_spans
+from gridquorum.market.metering.series import Series
+from gridquorum.market.metering.usage import END_MS, METER, list_spans
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
 class Balancing(Record, frozen=True):
@@ -51,6 +52,28 @@ class BalancingInput(NamedTuple):
     restrictions: Restrictions
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
+    # The sites' rows in the settled intervals that are not final yet.
+    first_open_interval: int
+    read_settled_rows: RowReader
+
+    def read_rows(self, interval: int, meters: Int64Array) -> Int64Array | None:
+        """It is a `RowReader`. A check meter's row is the sum of its sites', with the losses."""
+        has_feeders = meters.max() >= self.topology.site_count
+        sites = np.arange(self.topology.site_count) if has_feeders else meters
+        if position := self.positions.get(interval):
+            rows_w = position.power_w[sites].astype(np.int64)
+        elif (settled_w := self.read_settled_rows(interval, sites)) is not None:
+            rows_w = settled_w
+        else:
+            return None
+        return compute_feeder_flows(self.topology, rows_w)[meters] if has_feeders else rows_w
+
+    def list_parts(self, meters: list[int], interval: int) -> SpanParts:
+        """Return the parts in the unsettled `interval` of all spans of `meters`."""
+        spans = list_spans(self.metering.usage, meters)
+        spans = spans[spans[:, END_MS] > interval * INTERVAL_MS]
+        parts = divide_spans(spans, self.first_open_interval, self.read_rows)
+        return parts.select(parts.intervals == interval)
 
 
 def create_balancing(topology: Topology) -> Balancing:
@@ -85,10 +108,13 @@ def count_spans(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Bala
     topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
     if not len(spans := spans[topology.is_member_meter[spans[:, METER]]]):
         return inputs.balancing
-    shifts_wh = divide_long_spans(topology, metering, spans, positions, inputs.unsettled_interval)
+    parts = divide_spans(spans, inputs.first_open_interval, inputs.read_rows)
     flagged_sites, drift = get_flagged_sites(inputs.credit.cases), inputs.balancing.drift
+    if (is_late := parts.intervals < inputs.unsettled_interval).any():
+        drift = drift_rules.count_late_drift(topology, drift, parts.select(is_late), positions, flagged_sites)
+        parts = parts.select(~is_late)
     drift = drift_rules.count_drift(
-        topology, drift, metering.table, spans, shifts_wh, positions, flagged_sites, time_ms
+        topology, drift, metering.table, spans, parts, positions, flagged_sites, time_ms
     )
     return replace(inputs.balancing, drift=drift)
 
@@ -98,27 +124,25 @@ def record_correction(
 ) -> Balancing:
     """The trade of `correction` has replaced `old_position`, which is the current interval's."""
     topology, drift = inputs.topology, inputs.balancing.drift
-    spans = list_spans(inputs.metering.usage, topology.member_sites)
-    old_positions = {**inputs.positions, drift.interval: old_position}
-    shifts_wh = divide_long_spans(topology, inputs.metering, spans, old_positions, inputs.unsettled_interval)
+    old_inputs = inputs._replace(positions={**inputs.positions, drift.interval: old_position})
+    parts = old_inputs.list_parts(topology.member_sites, drift.interval)
     flagged_sites = get_flagged_sites(inputs.credit.cases)
     drift = drift_rules.record_correction(
-        topology, drift, spans, shifts_wh, old_position, inputs.positions, correction, flagged_sites, time_ms
+        topology, drift, parts, old_position, inputs.positions, correction, flagged_sites, time_ms
     )
     return replace(inputs.balancing, drift=replace(drift, published_accounts=drift.accounts))
 
 
-def record_interval(inputs: BalancingInput, position: ScheduledInterval, energy: IntervalEnergy) -> Balancing:
-    """Compare the oldest unsettled interval's `energy` with its `position`."""
-    topology, errors_w, interval = inputs.topology, inputs.balancing.flow_errors_w, energy.interval
+def record_interval(inputs: BalancingInput, position: ScheduledInterval, energy: Series) -> Balancing:
+    """Compare the oldest unsettled interval's provisional `energy` with its `position`."""
+    topology, errors_w, interval = inputs.topology, inputs.balancing.flow_errors_w, inputs.unsettled_interval
+    meter_w = QWH_PER_WH * energy.net_wh
+    is_unknown = np.asarray((energy.is_unmeasured | (energy.offset_wh != 0)).any(1))
     if any(position.draw_w):  # An interval without a plan has no forecast.
-        errors_w = record_flow_errors(
-            topology, errors_w, get_metered_rows_w(topology, position, interval), energy
-        )
-    drift = drift_rules.record_repayment(topology, inputs.balancing.drift, position, energy.net_wh)
+        scheduled_w = get_metered_rows_w(topology, position, interval)
+        errors_w = record_flow_errors(topology, errors_w, scheduled_w, meter_w, is_unknown)
+    drift = drift_rules.record_repayment(topology, inputs.balancing.drift, position, meter_w)
     drift = drift_rules.restore_confirmed_drift(
-        topology, drift, interval, position.power_w.astype(np.int64), energy
+        topology, drift, interval, position.power_w.astype(np.int64), meter_w, is_unknown
     )
-    flagged_sites = get_flagged_sites(inputs.credit.cases)
-    drift = drift_rules.count_late_drift(topology, drift, energy.corrections, inputs.positions, flagged_sites)
     return replace(inputs.balancing, drift=drift, flow_errors_w=errors_w)

@@ -67,13 +67,11 @@ class CorrectedRows(Record, frozen=True):
 
     def compute_offsets_qwh(
         self, interval: int, sites: Int64Array, from_ms: Int64Array, to_ms: Int64Array
-    ) -> Int64Array | int:
+    ) -> Int64Array:
         """Return what is due beyond the row between two times, which count from the start of `interval`.
 
         The first span is due the whole offset, which the later ones make up for.
         """
-        if interval not in self.offsets_w:
-            return 0
         offsets_w = self.offsets_w[interval][sites]
         before_qwh, after_qwh = (
             (time_ms > 0) * (offsets_w * (INTERVAL_MS - time_ms) // INTERVAL_MS)

@@ -24,14 +24,12 @@ from gridquorum.market.balancing.coarse_power import (
 from gridquorum.market.balancing.confirmed_drift import confirm_drift
 from gridquorum.market.balancing.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.balancing.drift_trigger import DriftTrigger, SiteArray
-from gridquorum.market.balancing.span_shifts import SpanShifts
+from gridquorum.market.balancing.span_parts import SpanParts
 from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
-from gridquorum.market.core.arrays import sum_rows
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.schedule import Correction
 from gridquorum.market.core.scheduled_interval import Positions, ScheduledInterval
-from gridquorum.market.metering import estimates
-from gridquorum.market.metering.deliveries import IntervalEnergy
-from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh
+from gridquorum.market.metering.usage import END_MS, METER, START_MS
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
@@ -121,16 +119,21 @@ def count_drift(
     drift: Drift,
     meter_table: Int64Array,
     spans: Int64Array,
-    shifts_wh: SpanShifts,
+    parts: SpanParts,
     positions: Positions,
     flagged_sites: Collection[int],
     time_ms: int,
 ) -> Drift:
-    """Add member sites' spans, in order of time. Drift of a flagged site or past a cap is written off."""
+    """Add member sites' spans, in order of time, and their unsettled `parts`.
+
+    Drift of a flagged site or past a cap is written off.
+    """
     start_ms, end_ms = drift.interval * INTERVAL_MS, (drift.interval + 1) * INTERVAL_MS
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
-    deviations_qwh, remainders_wms = _compute_deviations(drift, spans, shifts_wh, positions)
+    deviations_qwh, remainders_wms = (
+        sum_rows(item, parts.span_indexes, len(spans)) for item in _compute_deviations(drift, parts)
+    )
     last_spans = spans[last_indexes]
     is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
@@ -161,41 +164,36 @@ def count_drift(
     return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
 
 
-def sum_deviations_qwh(
-    drift: Drift, spans: Int64Array, shifts_wh: SpanShifts, position: ScheduledInterval
-) -> Int64Array:
-    """Return each site's deviation so far in the current interval, which has `position`."""
-    if not len(spans):
-        return np.zeros_like(drift.counted_qwh)
-    deviations_qwh, _ = _compute_deviations(drift, spans, shifts_wh, {drift.interval: position})
-    return sum_rows(deviations_qwh, spans[:, METER], len(drift.counted_qwh))
+def sum_deviations_qwh(drift: Drift, parts: SpanParts) -> Int64Array:
+    """Return each site's deviation in `parts`."""
+    return sum_rows(_compute_deviations(drift, parts)[0], parts.meters, len(drift.counted_qwh))
 
 
 def record_correction(
     topology: Topology,
     drift: Drift,
-    spans: Int64Array,
-    shifts_wh: SpanShifts,
+    parts: SpanParts,
     old_position: ScheduledInterval,
     positions: Positions,
     correction: Correction,
     flagged_sites: Collection[int],
     time_ms: int,
 ) -> Drift:
-    """Count the member sites' `spans` against the corrected rows. What was traded is no longer drift."""
+    """Count the current interval's `parts` against the corrected rows. What was traded is no longer drift."""
     interval, position = drift.interval, positions[drift.interval]
     old_row_w, row_w = old_position.power_w.astype(np.int64), position.power_w.astype(np.int64)
     rest_ms = (interval + 1) * INTERVAL_MS - correction.start_ms
     changes_w = correction.compute_changes_w(row_w)
     traded_power_w = correction.power_w - drift.corrected_rows.get_rest_power_w(interval, old_row_w)
-    old_qwh = sum_deviations_qwh(drift, spans, shifts_wh, old_position)
+    old_qwh = sum_deviations_qwh(drift, parts)
     offsets_w, change = row_w - correction.power_w - changes_w, SetPointChange(time_ms, changes_w)
     added_shift_w = np.subtract(position.shift_w, old_position.shift_w)
     corrected_rows = drift.corrected_rows.add_correction(
         interval, offsets_w, change, added_shift_w, correction.set_points_w + changes_w
     )
     drift = replace(drift, corrected_rows=corrected_rows)
-    new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position), drift.counted_qwh
+    new_qwh = sum_deviations_qwh(drift, parts._replace(rows_w=row_w[parts.meters]))
+    counted_qwh = drift.counted_qwh
     is_traded = correction.expected_w != old_row_w
     # A part of the old deviation may have been written off.
     removed_qwh = np.where(is_traded, old_qwh.clip(counted_qwh.clip(max=0), counted_qwh.clip(0)), old_qwh)
@@ -250,7 +248,7 @@ def record_shifts(drift: Drift, positions: Positions, shift_w: Int64Array) -> Dr
 
 
 def restore_confirmed_drift(
-    topology: Topology, drift: Drift, interval: int, row_w: Int64Array, deliveries: IntervalEnergy
+    topology: Topology, drift: Drift, interval: int, row_w: Int64Array, meter_w: Int64Array, is_unknown: Mask
 ) -> Drift:
     """Carry what the caps have written off, as far as other meters confirm it in the settled `interval`.
 
@@ -260,7 +258,7 @@ def restore_confirmed_drift(
         return drift
     items_qwh = np.stack(list(drift.capped_qwh.values()))
     capped_qwh, later_qwh = items_qwh.sum(0), items_qwh[np.array(list(drift.capped_qwh)) > interval].sum(0)
-    checked_qwh, confirmed_qwh = confirm_drift(topology, capped_qwh, row_w, deliveries)
+    checked_qwh, confirmed_qwh = confirm_drift(topology, capped_qwh, row_w, meter_w, is_unknown)
     rest_qwh = (capped_qwh - checked_qwh).clip(later_qwh.clip(max=0), later_qwh.clip(0))
     accounts = tuple(map(_write_off, drift.accounts, (-confirmed_qwh).tolist()))
     return replace(
@@ -272,30 +270,20 @@ def restore_confirmed_drift(
 
 
 def count_late_drift(
-    topology: Topology,
-    drift: Drift,
-    corrections: estimates.Corrections,
-    positions: Positions,
-    flagged_sites: Collection[int],
+    topology: Topology, drift: Drift, parts: SpanParts, positions: Positions, flagged_sites: Collection[int]
 ) -> Drift:
-    """Add what late readings change in the settled intervals that had a plan. The next solve spreads it."""
-    rows, meters = corrections.estimates, corrections.estimates[:, METER]
-    is_planned = rows[:, estimates.ROW_W].any(1) | (rows[:, estimates.ADDER] > 0)
-    is_new = is_planned & topology.is_member_meter[meters] & (rows[:, estimates.IS_DRIFT_COUNTED] == 0)
-    energy_wh = corrections.energy_wh * is_new[:, None]
-    late_qwh = QWH_PER_WH * corrections.sum_meters(energy_wh, len(topology.is_member_meter))
-    if not len(sites := np.flatnonzero(late_qwh.any(1))):
-        return drift
+    """Add the drift of `parts` in settled intervals. It starts no solve, and the next one spreads it."""
+    sites, late_qwh = np.unique(parts.meters), sum_deviations_qwh(drift, parts)
     believed_qwh = late_qwh[sites] * ~np.isin(sites, list(flagged_sites))[:, None]
     counted = _add_drift(topology, drift, positions, sites, believed_qwh, late_qwh.sum(0))
     # The other meters of a later interval cannot confirm what the caps write off.
-    return replace(counted, published_accounts=counted.accounts, capped_qwh=drift.capped_qwh)
+    return replace(counted, capped_qwh=drift.capped_qwh)
 
 
 def record_repayment(
-    topology: Topology, drift: Drift, position: ScheduledInterval, metered_wh: Int64Array
+    topology: Topology, drift: Drift, position: ScheduledInterval, meter_w: Int64Array
 ) -> Drift:
-    """Account for a settled interval; `metered_wh` is by meter and market.
+    """Account for a settled interval; `meter_w` has the mean powers by meter.
 
     The grid's meter shows a repayment as less import than the last unshifted plan had. The interval's own
     new drift, and the losses as the previous interval showed them, are taken out first.
@@ -306,7 +294,7 @@ def record_repayment(
         )
         for account, shift_w in zip(drift.accounts, position.shift_w, strict=True)
     ]
-    members, metered_qwh = topology.member_sites, QWH_PER_WH * metered_wh[: topology.site_count, ELECTRICITY]
+    members, metered_qwh = topology.member_sites, meter_w[: topology.site_count, ELECTRICITY]
     if topology.grid_sites and position.shift_w[ELECTRICITY]:
         new_drift_qwh = int((metered_qwh[members] - position.power_w[members, ELECTRICITY]).sum())
         saved_import_qwh = int(metered_qwh[topology.grid_sites].sum()) - position.unshifted_grid_w
@@ -393,27 +381,17 @@ def _compute_limits_qwh(
     return (REPAYMENT_INTERVAL_COUNT * np.array(caps_w, np.int64) - drift.used_qwh[sites]).clip(0)
 
 
-def _compute_deviations(
-    drift: Drift, spans: Int64Array, shifts_wh: SpanShifts, positions: Positions
-) -> tuple[Int64Array, Int64Array]:
-    """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled.
+def _compute_deviations(drift: Drift, parts: SpanParts) -> tuple[Int64Array, Int64Array]:
+    """Return each part's metered minus scheduled energy.
 
     The second array has the scheduled energy, in W ms, that rounding to quarter Wh has left out.
     """
-    deviations_qwh, remainders_wms = np.zeros((2, len(spans), MARKET_COUNT), np.int64)
-    first_ms, last_ms = int(spans[:, START_MS].min()), int(spans[:, END_MS].max())
-    for interval, position in positions.items():
-        if first_ms - INTERVAL_MS < (start_ms := interval * INTERVAL_MS) < last_ms:
-            power_w = position.power_w[spans[:, METER]].astype(np.int64)
-            from_ms, to_ms = (
-                (spans[:, [column]] - start_ms).clip(0, INTERVAL_MS) for column in (START_MS, END_MS)
-            )
-            deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
-            deviations_qwh += QWH_PER_WH * shifts_wh.get(interval, 0)
-            scheduled_qwh = power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
-            deviations_qwh -= scheduled_qwh
-            remainders_wms += power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS
-            deviations_qwh -= drift.corrected_rows.compute_offsets_qwh(
-                interval, spans[:, METER], from_ms, to_ms
-            )
-    return deviations_qwh, remainders_wms
+    power_w, from_ms, to_ms = parts.rows_w, parts.from_ms[:, None], parts.to_ms[:, None]
+    scheduled_qwh = power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
+    deviations_qwh = QWH_PER_WH * parts.net_wh - scheduled_qwh
+    for interval in drift.corrected_rows.offsets_w:
+        rows = parts.intervals == interval
+        deviations_qwh[rows] -= drift.corrected_rows.compute_offsets_qwh(
+            interval, parts.meters[rows], from_ms[rows], to_ms[rows]
+        )
+    return deviations_qwh, power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS

@@ -4,8 +4,8 @@ from typing import Annotated, Final
 
 import numpy as np
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_FEEDER
-from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.topology.limit_flows import (
     confirm_flows,
     get_own_flows,
@@ -14,7 +14,7 @@ from gridquorum.market.topology.limit_flows import (
     sum_by_limit,
 )
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # A margin is the ERROR_RANK-th largest of this many errors, so a few load steps do not change it.
 ERROR_INTERVAL_COUNT: Final = 32
@@ -28,10 +28,9 @@ def create_flow_errors(topology: Topology) -> FlowErrors:
 
 
 def record_flow_errors(
-    topology: Topology, errors_w: FlowErrors, scheduled_w: Int64Array, deliveries: IntervalEnergy
+    topology: Topology, errors_w: FlowErrors, scheduled_w: Int64Array, meter_w: Int64Array, is_unknown: Mask
 ) -> FlowErrors:
-    """Add a settled interval. `scheduled_w` is by site."""
-    meter_w, is_unknown = QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated
+    """Add a settled interval. `scheduled_w` is by site, and the others are by meter."""
     own, sites = list_limit_meters(topology), slice(topology.site_count)
     own_w = split_directions(get_own_flows(topology, meter_w[own]))
     flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], is_unknown[sites])

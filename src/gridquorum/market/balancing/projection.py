@@ -10,7 +10,6 @@ import numpy as np
 from gridquorum.market.balancing.balancing import BalancingInput
 from gridquorum.market.balancing.coarse_power import compute_coarse_rounding_wh, select_power_w
 from gridquorum.market.balancing.drift import sum_deviations_qwh
-from gridquorum.market.balancing.span_shifts import divide_long_spans
 from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.credit.cases import get_flagged_sites
 from gridquorum.market.metering.metering import NEVER_MS
@@ -19,12 +18,9 @@ from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
-    METER,
     START_MS,
     STEPS_WH,
-    cut_spans,
     get_net_wh,
-    list_spans,
 )
 from gridquorum.market.topology.limit_flows import (
     get_own_flows,
@@ -61,12 +57,9 @@ def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
     )
     last = list_last_spans(metering.table, np.array(meters, np.int64))
     is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
-    spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
-    shifts_wh = divide_long_spans(topology, metering, spans, positions, inputs.unsettled_interval)
-    parts_wh = get_net_wh(cut_spans(spans, start_ms, end_ms)) + shifts_wh.get(interval, 0)
-    energy_wh = sum_rows(parts_wh, spans[:, METER], meter_count)
-    overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
-    rest_ms = INTERVAL_MS - sum_rows(overlaps_ms, spans[:, METER], meter_count)[meters]
+    parts, meter_count = inputs.list_parts(meters, interval), len(metering.meters)
+    energy_wh = sum_rows(parts.net_wh, parts.meters, meter_count)
+    rest_ms = INTERVAL_MS - sum_rows(parts.to_ms - parts.from_ms, parts.meters, meter_count)[meters]
     lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
     power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
     if (rounding_wh := compute_coarse_rounding_wh(metering.table[meters]) * is_known[:, None]).any():
@@ -93,7 +86,7 @@ def project_site_deviations(inputs: BalancingInput, time_ms: int) -> tuple[Int64
 
     Both are 0 for the grid connection, where they are unknown, and for a departed site without readings.
     """
-    topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
+    topology, metering = inputs.topology, inputs.metering
     drift, until_ms = inputs.balancing.drift, metering.reported_until_ms[: topology.site_count]
     is_unknown = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
     is_unknown[list(get_flagged_sites(inputs.credit.cases))] = True
@@ -101,10 +94,8 @@ def project_site_deviations(inputs: BalancingInput, time_ms: int) -> tuple[Int64
     is_zero = is_unknown.copy()
     # After its final bill a site can buy no flow, so it must not explain one that a limit's meter invents.
     is_unknown[list(topology.get_departed_sites(time_ms // INTERVAL_MS))] = False
-    spans = list_spans(metering.usage, topology.member_sites)
-    shifts_wh = divide_long_spans(topology, metering, spans, positions, inputs.unsettled_interval)
-    position = positions[time_ms // INTERVAL_MS]
-    deviations_qwh = sum_deviations_qwh(drift, spans, shifts_wh, position) + drift.projected_qwh
+    parts = inputs.list_parts(topology.member_sites, time_ms // INTERVAL_MS)
+    deviations_qwh = sum_deviations_qwh(drift, parts) + drift.projected_qwh
     # These assume the corrected power from the latest reading on, or the row if the interval has no reading.
     read_ms = np.where(until_ms > time_ms // INTERVAL_MS * INTERVAL_MS, until_ms, time_ms)
     read_ms[topology.grid_sites] = time_ms

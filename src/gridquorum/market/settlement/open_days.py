@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
+from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering import pages as page_rules
 from gridquorum.market.metering.installations import (
@@ -84,6 +85,11 @@ class OpenDays(Record, frozen=True):
     @property
     def first_open_interval(self) -> int:
         return self.days[0].first_interval
+
+    def read_rows(self, interval: int, sites: Int64Array) -> Int64Array | None:
+        """Return the scheduled power of `sites`; None unless `interval` is settled, open and planned."""
+        terms = self.terms.get(interval)
+        return read_rows(terms.plan.rows_w, sites) if terms and terms.plan.rows_w.row_count else None
 
 
 def create_open_days(

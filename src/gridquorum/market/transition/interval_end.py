@@ -85,7 +85,7 @@ def _check_interval(state: State, inputs: BillingInput, height: int) -> State:
     topology, interval, network = state.roster.topology, state.settlement.unsettled_interval, inputs.network
     rows_w = get_metered_rows_w(topology, inputs.position, interval)
     metering, energy = measure_interval(topology, state.metering, interval, rows_w)
-    balancing = record_interval(state.balancing_input, inputs.position, energy)
+    balancing = record_interval(state.balancing_input, inputs.position, inputs.run.observation.energy)
     monitors, gaps = check_interval(
         network, list_levels(network), state.reconciliation, inputs.run.observation
     )
