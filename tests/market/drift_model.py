@@ -90,7 +90,7 @@ class DriftModel:
         values_wh = (self._registers_wh + rates * self._phases_ms).astype(np.int64).tolist()
         for site, time_ms in enumerate((self.time_ms + self._phases_ms).tolist()):
             for sample in self._policies[site].add_sample(Sample(time_ms, (values_wh[site], 0, 0, 0))):
-                self._entries.append((time_ms + SUBMISSION_MS, self._meters[site].sign_reading(*sample)))
+                self._entries.append((time_ms + SUBMISSION_MS, self._meters[site].sign_reading(*sample[:2])))
                 self.reading_count += 1
         self._registers_wh += 1000 * stride_s * rates
 

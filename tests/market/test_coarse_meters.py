@@ -27,7 +27,8 @@ def set_resolution(monkeypatch, resolution_wh, exact_policies=()):
     def add_rounded_sample(policy, sample):
         if policy in exact_policies:
             return add_sample(policy, sample)
-        policy._resolution_wh = resolution_wh
+        if policy.is_exact and resolution_wh > 1:
+            policy._trackers = SigningPolicy(resolutions_wh=(resolution_wh,) * 4)._trackers
         registers_wh = tuple(value - value % resolution_wh for value in sample.registers_wh)
         return add_sample(policy, Sample(sample.time_ms, registers_wh))
 

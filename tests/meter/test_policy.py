@@ -12,7 +12,7 @@ START_MS = 2_000_000 * INTERVAL_MS
 
 def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=NARROW_REGISTER_MODULUS - 5_000, **options):
     """Sample a load with one power per second. Return the signed samples, and when each was selected."""
-    policy, signed = SigningPolicy(30_000, resolution_wh=resolution_wh, **options), []
+    policy, signed = SigningPolicy(30_000, resolutions_wh=(resolution_wh,) * 4, **options), []
     for second, energy_wh in enumerate(np.cumsum([0, *power_w]) / 3600):
         register_wh = (first_wh + int(energy_wh) // resolution_wh * resolution_wh) % NARROW_REGISTER_MODULUS
         time_ms = START_MS + phase_ms + 1000 * second
@@ -26,11 +26,17 @@ def get_reported_power_w(signed, second):
     return step_wh * 3_600_000 / (later.time_ms - earlier.time_ms)
 
 
-@pytest.mark.parametrize("resolution_wh", [1, 100])
 @pytest.mark.parametrize("power_w", [0, 7_321, 161_803, 31_415_926])
-def test_constant_load_is_signed_once_per_period_and_twice_per_boundary(power_w, resolution_wh):
-    signed = sign_load([power_w] * 899, resolution_wh=resolution_wh)
+def test_constant_load_is_signed_once_per_period_and_twice_per_boundary(power_w):
+    signed = sign_load([power_w] * 899)
     assert [second for _, second in signed] == [0, 4, *range(30, 900, 60)]
+
+
+@pytest.mark.parametrize("power_w", [0, 7_321, 161_803, 31_415_926])
+def test_coarse_register_adds_readings_only_while_its_bounds_narrow(power_w):
+    seconds = [second for _, second in sign_load([power_w] * 899, resolution_wh=100)]
+    assert seconds[:2] == [0, 4] and len(seconds) <= 21
+    assert [second for second in seconds if second >= 210] == [*range(210, 900, 60)]
 
 
 def test_boundary_between_two_samples_is_interpolated():
@@ -75,3 +81,16 @@ def test_interpolated_boundary_keeps_a_resolution_that_is_not_configured():
         register_wh = 5_000_000 + 1_000 * (second // 100)
         signed += policy.add_sample(Sample(START_MS + 250 + 1000 * second, (register_wh, 0, 0, 0)))
     assert Sample(START_MS + INTERVAL_MS, (5_008_000, 0, 0, 0)) in signed
+
+
+def test_offset_is_no_step_and_is_interpolated_with_its_register():
+    policy, signed = SigningPolicy(30_000), []
+    for second in range(910):
+        offset_wh = 40_000 * (500 <= second < 502 or second >= 900)
+        registers_wh = (5_000_000 + 100 * second + second % 2 + offset_wh, 0, 0, 0)
+        signed += policy.add_sample(
+            Sample(START_MS + 250 + 1000 * second, registers_wh, (offset_wh, 0, 0, 0))
+        )
+    assert not any(START_MS + 455_000 < sample.time_ms < START_MS + 510_000 for sample in signed)
+    (boundary,) = (sample for sample in signed if sample.time_ms == START_MS + INTERVAL_MS)
+    assert boundary.registers_wh[0] - boundary.offsets_wh[0] == pytest.approx(5_089_975, abs=1)

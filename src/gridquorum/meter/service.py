@@ -77,7 +77,7 @@ class MeterService:
         sample = Sample(time_ms, tuple([value % REGISTER_MODULUS for value in registers_wh]))
         for selected in self._policy.add_sample(sample):
             self._signed_ms = self._clock.get_monotonic_ms()
-            entry = self._chain.sign_reading(*selected)
+            entry = self._chain.sign_reading(*selected[:2])
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
 
@@ -123,7 +123,7 @@ class MeterService:
         offset_ms = int.from_bytes(key[:4]) % READING_PERIOD_MS
         # The role of a meter that was installed after the founding is unknown here.
         guards_limit = all(card.is_grid_connection or card.meter.key != key for card in genesis.sites)
-        return SigningPolicy(offset_ms, resolution_wh=self._resolution_wh, guards_limit=guards_limit)
+        return SigningPolicy(offset_ms, resolutions_wh=(self._resolution_wh,) * 4, guards_limit=guards_limit)
 
     def _record_sample_time(self, time_ms: int, now_ms: int) -> None:
         last_ms = time_ms if self._last_sample_ms is None else self._last_sample_ms

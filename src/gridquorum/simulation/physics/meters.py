@@ -156,7 +156,7 @@ class MeterFleet:
                 values_wh = [math.floor(wh + rate * elapsed_ms) % REGISTER_MODULUS for wh, rate in lines]
                 for sample in policy.add_sample(Sample(time_ms, tuple(values_wh))):
                     readings.append(
-                        DueReading(sample.time_ms, meter, self.meters[meter].sign_reading(*sample))
+                        DueReading(sample.time_ms, meter, self.meters[meter].sign_reading(*sample[:2]))
                     )
                 is_idle = self._is_sparse and not time_ms % INTERVAL_MS
                 due_ms = time_ms + INTERVAL_MS if is_idle else max(policy.due_ms, time_ms + 1)
