@@ -28,5 +28,9 @@ credit, or eight times after missed rows; [withdrawing it](bug-phantom-supply-pa
 So every solve now widens a range to the part of the current row that a reading of this interval projects (`market/repaired_ranges.py`). A site that is delivering 90% of a row of at least a tenth of its connection also gets its range doubled at
 an unusual price. Such a site can so regain eight times its range before its misses have expired. The tests are `test_range_does_not_set_the_price_after_missed_rows` and `test_site_that_still_misses_its_rows_keeps_its_range`.
 
-**Still open.** A plant that is repaired after its row was cut can show no more than that row. If the row is under a tenth of its connection, the range sets the price until a larger one is delivered, and nothing replans before the next roll. Its entries are those of a
-plant that has only that small output. The last case of the first test is expected to fail.
+**A small row.** A plant that is repaired after its row was cut can show no more than that row, and a row under a tenth of the connection did not count. The first plan was to let its agent deliver twice its row for two minutes.
+That injects power which nobody has ordered, and needs a meter that reports within those minutes. It turned out to be unnecessary: a cut row is the shown power plus a quarter plus 1% of the connection, so the margin already is that test.
+A plant that is limited to what it has shown delivers under 80% of a cut row. One that delivers 90% is now treated like any trusted site in a release, which also removed the separate doubling for repaired sites.
+To pass again, a weak plant must show an eighth more each time. The first test has five more cases, with repairs at minutes 55 to 100.
+
+The plan of the next roll has the right price. Nothing replans before it, so a repair can go unused for one more interval.

@@ -4,12 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.credit.ranges import compute_bid_ranges, record_deliveries, suspend_credit
+from gridquorum.market.core.schedule import Plan
+from gridquorum.market.credit.ranges import DRAW, compute_bid_ranges, record_deliveries, suspend_credit
+from gridquorum.market.settlement.settlement import book_plan
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback
-from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.records import replace_nested
 
@@ -82,6 +85,62 @@ def test_losses_limit_the_supply_only_of_a_site_without_equipment(
     planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
     ranges = compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
     assert ranges.allowed_w[SITE, 0].tolist() == [expected_supply_w, draw_w * 5 // 4 + 10_000]
+
+
+@pytest.mark.parametrize(("shown_supply_w", "expected_draw_w"), [(0, 510_000), (150_000, 660_000)])
+def test_losses_do_not_keep_a_site_from_replacing_the_supply_that_its_meter_has_shown(
+    shown_supply_w, expected_draw_w
+):
+    state = District().state
+    topology, credit = state.roster.topology, state.credit.ranges
+    ones = np.ones((topology.site_count, 2), np.int64)
+    for power_w in [400_000, -shown_supply_w] * HORIZON:
+        credit = record_deliveries(topology, credit, power_w * ones, power_w * ones, ones[:, 0] > 0)
+    credit = replace(credit, available_micros=-ones[:, 0])
+    planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
+    ranges = compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
+    assert ranges.allowed_w[SITE, 0, DRAW] == expected_draw_w
+
+
+def trade_rows(state, trades):
+    """Book a plan for each of `trades`, which has SITE's row and the price of every interval."""
+    settlement, credit, topology = state.settlement, state.credit, state.roster.topology
+    for number, (row_w, price) in enumerate(trades, 1):
+        power_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
+        power_w[SITE, 0], power_w[2, 0] = row_w, -row_w
+        prices = np.full(VECTOR_SHAPE, round(price * PRICE_SCALE))
+        plan = Plan(number, FIRST_INTERVAL, prices, 0 * prices, power_w, np.ones(len(power_w), np.int64))
+        settlement, credit = book_plan(topology, settlement, credit, plan, FIRST_INTERVAL)
+    return credit.ranges
+
+
+@pytest.mark.parametrize(
+    ("trades", "expected_losses", "expected_buyback_losses"),
+    [
+        ([(-100_000, 0.25), (0, 0.75)], 1200, 1200),
+        ([(100_000, 0.75), (0, 0.25)], 1200, 0),
+        ([(-100_000, 0.25), (50_000, 0.75), (0, 0.25)], 1800, 1200),
+        # The round trip at 0.75 loses nothing, so it cannot excuse the loss of the purchase.
+        ([(0, 0.25), (-100_000, 0.75), (100_000, 0.75), (0, 0.25)], 1200, 0),
+    ],
+    ids=["supply", "draw", "both", "lossless buy-back"],
+)
+def test_losses_have_a_direction(trades, expected_losses, expected_buyback_losses):
+    credit = trade_rows(District().state, trades)
+    assert credit.losses_micros[SITE] == expected_losses * MICROS_PER_CURRENCY
+    assert credit.buyback_losses_micros[SITE] == expected_buyback_losses * MICROS_PER_CURRENCY
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_losses_on_purchases_always_limit_the_draw(seed):
+    random, state = np.random.default_rng(seed), District().state
+    trades = [(10_000 * int(random.integers(-9, 10)), random.integers(1, 8) / 8) for _ in range(6)]
+    credit = trade_rows(state, trades)
+    purchases = trade_rows(state, [(max(row_w, 0), price) for row_w, price in trades])
+    sales = trade_rows(state, [(min(row_w, 0), price) for row_w, price in trades])
+    assert 0 <= credit.buyback_losses_micros[SITE] <= credit.losses_micros[SITE]
+    assert purchases.buyback_losses_micros[SITE] == 0
+    assert credit.buyback_losses_micros[SITE] <= sales.losses_micros[SITE] or not credit.losses_micros[SITE]
 
 
 def test_new_district_needs_no_notice():

@@ -6,6 +6,7 @@ from itertools import groupby, product
 import numpy as np
 import pytest
 
+from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE
@@ -449,12 +450,7 @@ def run_shortfall(repair_minute, end_minute, shortfall_kw=800, **keys):
 
 @pytest.mark.parametrize(
     ("repair_minute", "end_minute"),
-    [
-        (40, 46),
-        (45, 46),
-        (55, 76),
-        pytest.param(55, 61, marks=mark_known_bug("a meter can show no more than the site's small row")),
-    ],
+    [(40, 46), (45, 46), (55, 61), (55, 76), (62, 76), (70, 76), (88, 91), (100, 106)],
 )
 def test_range_does_not_set_the_price_after_missed_rows(repair_minute, end_minute):
     district = run_shortfall(repair_minute, end_minute, reading_period_ms=300_000)
@@ -469,3 +465,26 @@ def test_site_that_still_misses_its_rows_keeps_its_range(
 ):
     district = run_shortfall(90, end_minute, shortfall_kw=shortfall_kw, reading_period_ms=reading_period_ms)
     assert -district.state.schedule.plan.power_w[2, HEAT].min() <= max_supply_w
+
+
+@pytest.mark.parametrize(("value_per_kwh", "expected_kw"), [(3, 800), (0.25, 800), (0.15, 0)])
+def test_agent_serves_a_load_beyond_its_range_if_that_is_worth_the_price(value_per_kwh, expected_kw):
+    """The load begins in interval 4. The adder is so high that the collateral covers only 2% of it."""
+    line = CurtailableLoad("electricity", "line", 800, min_fraction=0, cost_per_kwh=value_per_kwh)
+    sites = create_grid_site(2000, 0), create_site("works", create_load(100), line, electricity=(1000, 0))
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=3_000_000))
+    district = start_district(sites, columns={"line": np.zeros(HORIZON)}, parameters=parameters)
+    district.run_until(20)
+    forecast = copy.deepcopy(district.agents[1].planner.forecast)
+    forecast.columns["line"][district.time_ms // INTERVAL_MS - forecast.first_interval + 3 :] = 1
+    district.agents[1].controller.set_forecast(forecast, is_material=True)
+    district.run_until(77)
+    bill = district.bills[4][1][1]
+    assert bill.scheduled_w[ELECTRICITY] < 300_000
+    assert 4 * bill.metered_wh[ELECTRICITY] == pytest.approx(1000 * (100 + expected_kw), rel=0.05)
+    if expected_kw:
+        assert [line for line in bill.lines if line.kind == LineKind.DEVIATION_ADDER] == []
+    district.run_until(106)
+    assert district.state.schedule.plan.power_w[1, ELECTRICITY, 8] == pytest.approx(
+        1000 * (100 + expected_kw), rel=0.01
+    )

@@ -7,7 +7,6 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
-from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
@@ -138,9 +137,9 @@ def test_search_with_slow_rounds_meets_the_bounds(seed, solve_count, round_ms, m
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("a real draw beyond the metered range needs credit, as a phantom one does")
-def test_losses_do_not_cut_a_real_draw():
-    assert [verdict for verdict in run_district(7020, 6, 40) if verdict.list_violations()] == []
+@pytest.mark.parametrize(("seed", "solve_count"), [(7020, 6), (140036, 8), (140064, 12)])
+def test_losses_do_not_cut_a_real_draw(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
 def test_comparison_detects_a_harmless_shift_that_is_dropped(monkeypatch):

@@ -202,8 +202,19 @@ class SitePlanner:
                 self.adopt_row(first_interval + 1, rotate_profile(power_w, 1), max(row_length - 1, 1))
         elif np.array_equal(plan.power_w, power_w):
             self.adopt_plan(first_interval, plan)
+            self._serve_cut_loads(plan)
         else:
             self.adopt_row(first_interval, power_w, row_length, fraction)
+
+    def _serve_cut_loads(self, plan: LocalPlan) -> None:
+        """A trading range limits bids, not set-points. Draw beyond a cut row pays the price, but no fee."""
+        is_cut = plan.problem.find_cut_draw(plan.power_w)
+        if plan.prices is None or self.has_grid or not is_cut.any():
+            return
+        # The set-points of `plan` are in force already, and stay if this fails.
+        with contextlib.suppress(ArithmeticError, ForecastError):
+            problem = self._build_problem(plan.problem.first_interval)
+            self._set_controls(problem.exceed_row(plan.power_w, is_cut, plan.prices))
 
     def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
         """Base later fallbacks on a published row and its prices."""

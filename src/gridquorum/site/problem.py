@@ -43,6 +43,7 @@ PROJECTION_STEPS_W = np.linspace(1e2, 1e6, HORIZON)
 UNBOUND_STEP_W = 1e9
 # By attempt. In the first, costs above 0.001 per kWh outweigh the smoothing.
 SELF_SCHEDULE_STEPS_PER_WIDTH = (1024.0, 32.0, 1.0)
+CUT_STEP_PER_WIDTH = 128  # A load that is worth 0.01 per kWh more than the price is served in full.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
 # By default, repaying excess draw may raise the price by this share of the import price.
 DEMAND_RESPONSE_COST_PER_TARIFF = 0.6
@@ -142,6 +143,8 @@ class LocalProblem:
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
+        # By market: the largest draw, where the trading range allows less than the connection.
+        self._cut_draw_w = np.where(limits_w[:, 1:] < connection_w[:, 1:], limits_w[:, 1:], np.inf)
         bounds_w = expand_limits(limits_w, connection_w, remainder)
         lower_kw, upper_kw = bounds_w / W_PER_KW
         upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0].clip(0)).clip(0)
@@ -237,6 +240,14 @@ class LocalProblem:
         uniform_step_w = np.full(step_w.shape, PROJECTION_STEPS_W[-1])
         projection = self._solve_until_feasible(reference_w, [step_w, uniform_step_w], Costs.NONE)
         return self.find_nearest_plan(projection.power_w)
+
+    def find_cut_draw(self, power_w: Int64Array) -> NDArray[np.bool_]:
+        """Return by market and interval whether `power_w` draws all that the trading range allows."""
+        return np.greater_equal(power_w, self._cut_draw_w)
+
+    def exceed_row(self, power_w: Int64Array, is_cut: NDArray[np.bool_], prices: Int64Array) -> LocalPlan:
+        """Return the best plan at `prices` that differs from `power_w` only where `is_cut`."""
+        return self._solve_proximal(power_w, np.where(is_cut, self.width_w * CUT_STEP_PER_WIDTH, 1), prices)
 
     def find_self_schedule(self) -> LocalPlan:
         """Return a smooth plan that serves the site's own loads and earns nothing from the markets."""

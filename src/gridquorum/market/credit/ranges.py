@@ -71,8 +71,14 @@ class Credit(Record, frozen=True):
     delivered_w: Annotated[Int64Array, BY_SITE]
     miss_scores: Annotated[Int64Array, BY_SITE]
     suspension_end_intervals: Annotated[Int64Array, BY_SITE]
+    # The part of the losses that came from buying back supply, which does not limit the draw.
+    buyback_losses_micros: Annotated[Int64Array, BY_SITE]
     # By unsettled interval.
     redispatches: dict[int, Redispatch] = field(default_factory=dict)
+
+    @property
+    def losses_micros(self) -> Int64Array:
+        return self.collateral_micros - self.available_micros
 
 
 class BidRanges(Struct, frozen=True):
@@ -109,7 +115,32 @@ def create_credit(collateral_micros: Int64Array) -> Credit:
     by_site = np.zeros_like(collateral_micros)
     by_direction = np.zeros((len(by_site), MARKET_COUNT, 2), np.int64)
     return Credit(
-        collateral_micros, collateral_micros, by_direction, by_site, by_direction, by_direction, by_site
+        collateral_micros,
+        collateral_micros,
+        by_direction,
+        by_site,
+        by_direction,
+        by_direction,
+        by_site,
+        by_site,
+    )
+
+
+def record_losses(
+    credit: Credit, collateral_micros: Int64Array, losses_micros: Int64Array, resale_micros: Int64Array | None
+) -> Credit:
+    """`resale_micros` is the most that a plan's resold purchases can have lost; None without a plan.
+
+    The rest of what that plan adds to the losses came from buying back supply. Any fall of the losses reduces
+    that part first, so it can never cover later purchases.
+    """
+    rise_micros = losses_micros - credit.losses_micros
+    added_micros = 0 if resale_micros is None else (rise_micros - resale_micros).clip(0)
+    return replace(
+        credit,
+        collateral_micros=collateral_micros,
+        available_micros=collateral_micros - losses_micros,
+        buyback_losses_micros=(credit.buyback_losses_micros + rise_micros.clip(max=0)).clip(0) + added_micros,
     )
 
 
@@ -245,14 +276,23 @@ def _find_equipped_sites(topology: Topology, credit: Credit) -> Mask:
 
 
 def _compute_excess(topology: Topology, credit: Credit) -> Int64Array:
-    """Outages and shortages use up credit just when standby plant is needed. So losses limit the supply only
-    of a site without equipment, and the draw only of one whose meter has not shown mainly supply."""
-    connections_w, is_equipped = topology.connections_w.max(2), _find_equipped_sites(topology, credit)
-    is_plant = is_equipped & (credit.envelope_w[..., SUPPLY].max(1) > credit.envelope_w[..., DRAW].max(1))
-    is_exempt = np.stack((is_equipped, is_plant), -1)
-    credit_micros = np.where(is_exempt, credit.collateral_micros[:, None], credit.available_micros[:, None])
+    """Outages and shortages use up credit just when standby plant must run, or a failed one be replaced.
+
+    So losses limit the supply only of a site without equipment. They limit only the draw beyond the supply
+    that the meter has shown, and not if they came from buying back supply.
+    """
+    covered_w = _compute_covered_power(topology, credit.collateral_micros)
+    supply_w = _compute_covered_power(topology, credit.available_micros)
+    draw_w = _compute_covered_power(topology, credit.available_micros + credit.buyback_losses_micros)
+    is_equipped = _find_equipped_sites(topology, credit)[:, None, None]
+    shown_w = credit.envelope_w[..., SUPPLY].max(1)[:, None, None] * is_equipped
+    supply_w, draw_w = np.where(is_equipped, covered_w, supply_w), shown_w.clip(draw_w, covered_w)
+    return np.stack((supply_w[..., SUPPLY], draw_w[..., DRAW]), -1)
+
+
+def _compute_covered_power(topology: Topology, credit_micros: Int64Array) -> Int64Array:
+    """Return the share of each connection whose deviation adder `credit_micros` could pay for a plan."""
     micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
-    covered_w = credit_micros // micros_per_w
-    total_w = connections_w.sum(1, keepdims=True).clip(1)
-    covered_ppm = covered_w.clip(0, total_w) * PPM // total_w
-    return np.asarray(topology.connections_w * covered_ppm[:, None] // PPM)
+    total_w = topology.connections_w.max(2).sum(1).clip(1)
+    covered_ppm = (credit_micros // micros_per_w).clip(0, total_w) * PPM // total_w
+    return np.asarray(topology.connections_w * covered_ppm[:, None, None] // PPM)

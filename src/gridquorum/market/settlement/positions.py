@@ -8,7 +8,7 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
-from gridquorum.market.core.arrays import sum_rows
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.columns import PackedBySite
 from gridquorum.market.core.schedule import Plan, compute_draw_w
 from gridquorum.market.core.tariffs import GridTerms, Tariffs, get_terms
@@ -327,6 +327,21 @@ def compute_open_losses(topology: Topology, positions: Sequence[Position]) -> In
         else:
             prices = np.stack([item.get_node_prices(topology.tree)[:, [ROOT]] for item in batch], 1)
         losses_micros += _assess_positions(batch, prices, None, 0).undelivered_losses_micros
+    return losses_micros
+
+
+def compute_resale_losses(
+    topology: Topology, old: Mapping[int, Position], new: Mapping[int, Position], is_selected: Mask
+) -> Int64Array:
+    """Return for the selected sites the most that the purchases which `new` has sold back can have lost."""
+    sites, losses_micros = np.flatnonzero(is_selected), np.zeros(topology.site_count, np.int64)
+    nodes, markets = topology.tree.site_nodes[sites], np.arange(MARKET_COUNT)
+    for interval, position in new.items() if len(sites) else ():
+        if old.get(interval, position) is not position:
+            sold_w = old[interval].power_w[sites].clip(0) - position.power_w[sites].clip(0)
+            prices, _, highest_prices = position.get_node_prices(topology.tree)
+            falls = (highest_prices - prices)[nodes, markets]
+            losses_micros[sites] += compute_values(sold_w.clip(0), falls).sum(1)
     return losses_micros
 
 

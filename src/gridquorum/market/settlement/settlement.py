@@ -14,6 +14,7 @@ from gridquorum.market.core.tariffs import Tariffs, get_import_prices
 from gridquorum.market.credit.cases import get_quarantined_sites
 from gridquorum.market.credit.claims import add_changes
 from gridquorum.market.credit.credit import CreditState
+from gridquorum.market.credit.ranges import record_losses
 from gridquorum.market.settlement.bills import Funds, create_funds
 from gridquorum.market.settlement.clearing import (
     Clearing,
@@ -27,6 +28,7 @@ from gridquorum.market.settlement.positions import (
     Position,
     compute_billed_prices,
     compute_open_losses,
+    compute_resale_losses,
     compute_shadow_prices,
     revise_rents,
     stack_caps,
@@ -42,7 +44,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, Int64Array
 
 
 class Settlement(Record, frozen=True):
@@ -104,20 +106,23 @@ def book_plan(
         compute_billed_prices(topology.tree, plan, caps),
     )
     losses_micros = compute_open_losses(topology, list(positions.values()))
+    has_risen = losses_micros > settlement.clearing.open_losses_micros
+    resale_micros = compute_resale_losses(topology, old_positions, positions, has_risen)
     clearing = replace(settlement.clearing, open_losses_micros=losses_micros)
     penalties = charge_plan(
         topology, settlement.penalties, quarantined_sites, old_positions, plan, prices, is_traded
     )
     return replace(
         settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
-    ), update_collateral(replace(credit, corrected_w=corrected_w), clearing)
+    ), update_collateral(replace(credit, corrected_w=corrected_w), clearing, resale_micros)
 
 
-def update_collateral(credit: CreditState, clearing: Clearing) -> CreditState:
-    """Call it whenever `clearing` has changed."""
-    collateral_micros = compute_collateral(clearing)
-    available_micros = collateral_micros - clearing.settled_losses_micros - clearing.open_losses_micros
-    ranges = replace(credit.ranges, collateral_micros=collateral_micros, available_micros=available_micros)
+def update_collateral(
+    credit: CreditState, clearing: Clearing, resale_micros: Int64Array | None = None
+) -> CreditState:
+    """Call it whenever `clearing` has changed. `resale_micros` is as in `record_losses`."""
+    losses_micros = clearing.settled_losses_micros + clearing.open_losses_micros
+    ranges = record_losses(credit.ranges, compute_collateral(clearing), losses_micros, resale_micros)
     return replace(credit, ranges=ranges)
 
 

@@ -60,17 +60,12 @@ def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> In
 
 
 def plan_scarcity_extension(
-    solve: Solve,
-    is_trusted: Mask,
-    is_failing: Mask,
-    is_repaired: Mask,
-    usual_prices: Int64Array,
-    scarcity_price: int,
+    solve: Solve, is_trusted: Mask, is_failing: Mask, usual_prices: Int64Array, scarcity_price: int
 ) -> Int64Array | None:
     """Return the extension for a balanced solve, if ranges bind at unusual prices.
 
     No imbalance shows what is needed, so each release multiplies those ranges. A site that `is_failing` has
-    missed its rows, so its ranges only double, and unless it `is_repaired` only above `scarcity_price`.
+    missed its rows, so its ranges only double, and only above `scarcity_price`.
     """
     prices = solve.search.prices
     if prices is None:
@@ -80,9 +75,7 @@ def plan_scarcity_extension(
         return None
     spread, is_failing = solve.exchange.zones.spread, is_failing[:, None, None]
     is_high = np.where(
-        is_failing & ~is_repaired[:, None, None],
-        np.abs(spread(prices)) > scarcity_price,
-        spread(is_unusual.astype(np.int64)),
+        is_failing, np.abs(spread(prices)) > scarcity_price, spread(is_unusual.astype(np.int64))
     )
     signs = np.sign(spread(prices)) * is_high
     needed_w = solve.bids.limits.allowed_w * np.where(is_failing, 1, RANGE_GROWTH_FACTOR - 1)

@@ -120,10 +120,8 @@ def _extend_ranges(state: State, solve: Solve) -> Task | None:
     else:
         prices = compute_highest_usual_prices(parameters, state.settlement.price_history, task.first_interval)
         scarcity_price, _ = compute_price_thresholds(state.roster.topology)
-        is_repaired = find_repaired_sites(state, solve.time_ms)
-        extension_w = plan_scarcity_extension(
-            solve, is_eligible, is_failing, is_repaired, prices, scarcity_price
-        )
+        is_failing = is_failing & ~find_repaired_sites(state, solve.time_ms)
+        extension_w = plan_scarcity_extension(solve, is_eligible, is_failing, prices, scarcity_price)
     if extension_w is None:
         return None
     return replace(task, range_extensions_w=(*task.range_extensions_w, extension_w))

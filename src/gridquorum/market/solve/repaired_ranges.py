@@ -34,12 +34,18 @@ def project_repaired_ranges(state: State, time_ms: int, is_corrected: bool) -> I
 
 
 def find_repaired_sites(state: State, time_ms: int) -> Mask:
-    """Return the sites that are delivering a row of a tested size in each of their failing ranges."""
+    """Return the sites that are delivering a cut row, or one of a tested size, in each failing range.
+
+    A cut row includes the range's margin, so a plant that is limited to what it has shown cannot deliver it.
+    """
     topology, is_failing = state.roster.topology, find_failing_ranges(state.credit.ranges)
     if (position := state.settlement.positions.get(time_ms // INTERVAL_MS)) is None or not is_failing.any():
         return np.zeros(len(is_failing), np.bool_)
     row_w = measure_range(position.power_w[..., None].astype(np.int64))
     required_w = add_margin(topology, row_w * MIN_DELIVERED_PERCENT // 100)
     is_delivered = project_repaired_ranges(state, time_ms, is_corrected=False) >= required_w
-    is_delivered &= 100 * row_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w
+    is_tested = 100 * row_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w
+    for market, sites in enumerate(position.cut_sites):
+        is_tested[list(sites), market] |= row_w[list(sites), market] > 0
+    is_delivered &= is_tested
     return np.asarray((is_delivered | ~is_failing).all((1, 2)) & is_failing.any((1, 2)))

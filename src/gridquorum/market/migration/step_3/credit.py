@@ -7,4 +7,10 @@ from gridquorum.market.migration.copying import copy_record
 
 
 def migrate_credit(old: layout_3.State) -> CreditState:
-    return copy_record(old.accounts, CreditState, ranges=copy_record(old.accounts.credit, Credit))
+    # Existing losses count in both directions.
+    ranges = old.accounts.credit
+    return copy_record(
+        old.accounts,
+        CreditState,
+        ranges=copy_record(ranges, Credit, buyback_losses_micros=0 * ranges.available_micros),
+    )
