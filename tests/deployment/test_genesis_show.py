@@ -19,7 +19,7 @@ def set_zero_limits(root, genesis):
 
 def lower_check_meter_rating(root, genesis):
     (card,) = genesis.feeders
-    card = replace(card, check_meter=replace(card.check_meter, rating_w=(899_000, 0)))
+    card = replace(card, check_meter=card.check_meter.replace_rating((899_000, 0)))
     return replace(genesis, feeders=(sign_card(card, read_key_file(root / "feeder" / "owner.key")),))
 
 

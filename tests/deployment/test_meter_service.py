@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
+from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import read_client_config
 from gridquorum.meter.gateway import accept_registers, run_meter
 from gridquorum.meter.service import MeterService
@@ -118,7 +119,8 @@ class ManualClock:
 def service(root):
     credentials = load_credentials(root / "M-cold-store/meter.toml")
     clock = ManualClock()
-    return MeterService(credentials, root / "M-cold-store/meter.key", clock), clock
+    card = read_meter_card(root / "M-cold-store/M-cold-store.meter.card")
+    return MeterService(credentials, root / "M-cold-store/meter.key", clock, card), clock
 
 
 @pytest.mark.parametrize(

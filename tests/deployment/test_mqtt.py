@@ -14,7 +14,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from gridquorum.client.meter import sign_reading
+from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import format_reading
 from gridquorum.config.client_config import read_client_config
 from tests.deployment import founders
@@ -45,7 +45,9 @@ def create_readings(directory):
     credentials = read_client_config(directory / "meter.toml").load_credentials(directory / "meter.toml")
     start_ms = int(time.time() - BACKLOG_COUNT) * 1000
     return [
-        format_reading(sign_reading(credentials, directory / "meter.key", start_ms + 1000 * n, [n, 0, 0, 0]))
+        format_reading(
+            ReadingChain(credentials, directory / "meter.key").sign_reading(start_ms + 1000 * n, [n, 0, 0, 0])
+        )
         for n in range(BACKLOG_COUNT)
     ]
 

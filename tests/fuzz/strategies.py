@@ -10,6 +10,9 @@ from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 from msgspec import inspect
 
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.registers import MAX_RESOLUTION_WH, MAX_SAMPLE_AGE_MS
+
 _EXAMPLE_COUNT = int(os.environ.get("GRIDQUORUM_FUZZ_EXAMPLES", 0))
 MIN_INTEGER, MAX_INTEGER = -(1 << 63), (1 << 64) - 1
 EDGE_INTEGERS = [MIN_INTEGER, -1, (1 << 31) - 1, 1 << 31, 1 << 32, (1 << 60) - 1, (1 << 63) - 1, MAX_INTEGER]
@@ -31,6 +34,9 @@ ANY_VALUE = st.recursive(
         st.lists(children, max_size=4) | st.dictionaries(st.integers(0, 3), children, max_size=2)
     ),
     max_leaves=4,
+)
+REGISTER_FACTS = st.just(()) | st.tuples(
+    *[st.sampled_from([1, 278, MAX_RESOLUTION_WH])] * 4, *[st.sampled_from([0, 1000, MAX_SAMPLE_AGE_MS])] * 4
 )
 
 
@@ -62,6 +68,9 @@ def _build(info, extra):
                 else _prefer(extra[field.name], field, extra)
                 for field in info.fields
             ]
+            if info.cls is MeterCard:
+                ratings_w = st.tuples(*[_build(info.fields[-1].type.item_type, extra)] * 2)
+                fields[-1] = st.builds(tuple.__add__, ratings_w, REGISTER_FACTS)
             return st.tuples(*fields).map(
                 lambda values: info.cls(**dict(zip(info.cls.__struct_fields__, values, strict=True)))
             )

@@ -18,20 +18,31 @@ from gridquorum.protocol.payloads import (
     Payload,
     Reading,
     ReadingAfterGap,
+    SampledReading,
     SolveRequest,
+    get_offsets_wh,
+    get_power_bounds_w,
 )
 from gridquorum.protocol.units import VECTOR_SHAPE
 from tests.fuzz.strategies import build_values, create_settings, mutate, mutate_bytes
 
 DISTRICT, KEY = bytes(32), SigningKey(bytes(32))
 WIDE_VECTOR = encode_power_vector(np.full(VECTOR_SHAPE, -(1 << 35)))
-PAYLOADS = build_values(Bid, power_w=st.just(WIDE_VECTOR)) | build_values(Bid) | build_values(Reading)
+PAYLOADS = (
+    build_values(Bid, power_w=st.just(WIDE_VECTOR))
+    | build_values(Bid)
+    | build_values(Reading)
+    | build_values(SampledReading)
+)
 ENTRIES = (PAYLOADS | build_values(Payload)).map(lambda payload: sign_entry(payload, KEY, DISTRICT).data)
 SAMPLES = [
     sign_entry(payload, KEY, DISTRICT).data
     for payload in (
         Bid(300, 1 << 40, 200, bytes(range(256)) * 3, True, 1 << 44),
         Reading(7, 1 << 41, (0, 255, 1 << 16, (1 << 60) - 1), bytes(range(32))),
+        SampledReading(
+            7, 8, (1, 2, 3, 4), bytes(32), (-1, -33, -(1 << 20), 1 - (1 << 60)), (-129, 5, -(1 << 40), 300)
+        ),
         SolveRequest(1, 2),
     )
 ]
@@ -60,7 +71,11 @@ def check_table(entry_bytes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])
         fields, step_ms = (*numbers, bytes(readings.previous_digests[row])), readings.clock_steps_ms[row]
         expected = Reading(*fields) if step_ms == UNKNOWN_CLOCK_STEP_MS else ReadingAfterGap(*fields, step_ms)
-        assert entries[index].payload == expected
+        payload, sampled = entries[index].payload, (readings.offsets_wh[row], readings.power_bounds_w[row])
+        assert (get_offsets_wh(payload), get_power_bounds_w(payload)) == tuple(map(tuple, sampled))
+        assert payload == (
+            SampledReading(*fields, *map(tuple, sampled)) if type(payload) is SampledReading else expected
+        )
         assert entries[index].digest == bytes(readings.digests[row])
     for columns in (bids, readings):
         for index, key in zip(columns.indexes, columns.public_keys, strict=True):
@@ -93,7 +108,7 @@ def test_mutated_payload(entry, data):
     check_table([SAMPLES[0], entry[:PAYLOAD_OFFSET] + data.draw(mutate(entry[PAYLOAD_OFFSET:]))])
 
 
-@pytest.mark.parametrize("entry", SAMPLES, ids=["bid", "reading", "other"])
+@pytest.mark.parametrize("entry", SAMPLES, ids=["bid", "reading", "sampled reading", "other"])
 def test_every_truncation_and_every_changed_type_byte(entry):
     for size in range(len(entry)):
         check_table([entry[:size]])

@@ -14,6 +14,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from gridquorum.config.cards import read_meter_card
 from gridquorum.local_io.messages import decode_message
 from gridquorum.meter.gateway import accept_registers
 from gridquorum.meter.service import MeterService
@@ -158,12 +159,13 @@ def test_agent_survives_any_input_and_restarts(root, reading, data):
 def test_meter_survives_any_input_and_signs_afterwards(root, tmp_path_factory, messages):
     clock, base_path = ManualClock(), tmp_path_factory.mktemp("meter") / "meter.key"
     credentials = load_credentials(root / "M-cold-store/meter.toml")
-    service = MeterService(credentials, base_path, clock)
+    card = read_meter_card(root / "M-cold-store/M-cold-store.meter.card")
+    service = MeterService(credentials, base_path, clock, card)
     for message in messages:
         with suppress(InputError):
             accept_registers(service.add_sample, "test", message)
     queued_count = service.get_status().queued_reading_count
     clock.time_ms += INTERVAL_MS
-    service = MeterService(credentials, base_path, clock)
+    service = MeterService(credentials, base_path, clock, card)
     service.add_sample(None, [5, 0, 0, 0])
     assert service.get_status().queued_reading_count > queued_count

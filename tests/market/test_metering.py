@@ -412,7 +412,7 @@ def create_bench_with_absurd_rating():
     bench = Bench()
     metering = bench.state.metering
     first, *others = metering.meters
-    first = replace(first, card=replace(first.card, rating_w=((1 << 60) - 1,) * 2))
+    first = replace(first, card=first.card.replace_rating(((1 << 60) - 1,) * 2))
     metering = replace(metering, meters=(first, *others), table=create_rows((first, *others)))
     bench.state = replace(bench.state, metering=metering)
     return bench

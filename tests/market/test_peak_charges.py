@@ -164,7 +164,7 @@ def test_high_value_of_another_meter_refutes_no_true_peak(seed, first_index):
     district.true_wh[:, peak_index] = (100_000,) * 3 + (300_000,) * 2
     meter, sign_reading = district.meters[CHECK_METER], district.meters[CHECK_METER].sign_reading
 
-    def sign_high_reading(time_ms, registers_wh):
+    def sign_high_reading(time_ms, registers_wh, *_):
         is_high = 15 * first_index + 10 <= (time_ms - district.start_ms) // MINUTE_MS < 15 * peak_index + 5
         return sign_reading(time_ms, (registers_wh[0] + error_wh * is_high, *registers_wh[1:]))
 
@@ -182,7 +182,7 @@ def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak(lasting_min
     district.true_wh[:, peak_index] = (100_000,) * 3 + (300_000,) * 2
     meter, sign_reading = district.meters[CHECK_METER], district.meters[CHECK_METER].sign_reading
 
-    def sign_high_reading(time_ms, registers_wh):
+    def sign_high_reading(time_ms, registers_wh, *_):
         is_high = -1 <= (time_ms - district.start_ms) // MINUTE_MS - 15 * (peak_index + 1) <= lasting_minutes
         return sign_reading(time_ms, (registers_wh[0], registers_wh[1] + 32_768 * is_high, *registers_wh[2:]))
 

@@ -154,7 +154,7 @@ class District(Observer):
         )
         sign_reading = meter.sign_reading
 
-        def sign_distorted_reading(time_ms, registers_wh):
+        def sign_distorted_reading(time_ms, registers_wh, *_):
             if self.convert_to_minute(time_ms) < end_minute:
                 time_ms += round(clock_offset_minutes * MINUTE_MS)
                 registers_wh = (registers_wh[0] + round(1000 * draw_offset_kwh), *registers_wh[1:])

@@ -1,7 +1,6 @@
 """No approved site exceeds its feeder's check meter, and a quorum can install a larger one."""
 
 import pytest
-from msgspec.structs import replace
 
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.changes import ConnectionIncrease, SiteJoin
@@ -27,7 +26,7 @@ BOUNDS = (Bounds(3 * LIMIT_W, LIMIT_W), Bounds(LIMIT_W, LIMIT_W))
 def test_site_above_the_check_meters_rating_waits_for_a_quorums_exchange(change):
     district = start_district()
     assert district.list_reasons(district.sign_approvals(change)) == [Reason.INVALID_CHANGE] * 3
-    card = replace(create_meter_card("larger"), rating_w=(4 * LIMIT_W,) * 2)
+    card = create_meter_card("larger").replace_rating((4 * LIMIT_W,) * 2)
     service = MeterService(1, FOUNDER_COUNT, 0, card, district.time_ms)
     assert district.list_reasons([district.sign_with(service, "feeder", 0)]) == [Reason.OUT_OF_BOUNDS]
     assert district.list_reasons([district.sign_with(service, "holder", owner) for owner in QUORUM]) == []

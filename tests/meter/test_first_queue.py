@@ -112,7 +112,7 @@ def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, ga
     generator = np.random.default_rng(seed)
     lag_minutes, step_minute, gap_minute = generator.integers((3, 46, 46), (45, 119, 96)).tolist()
     gateway.steps_wh[gap_minute : gap_minute + 24] = generator.choice([0, 6_000])
-    service = MeterService(*gateway.signer_arguments)
+    service = MeterService(*gateway.signer_arguments, gateway.signer_arguments[0].genesis.sites[0].meter)
     for minute in np.arange(45, END_MINUTE + 0.25, 0.25).tolist():
         gateway.minute, gateway.lag_minutes = minute, lag_minutes * (minute < step_minute)
         if not gap_minute < minute < gap_minute + 24:

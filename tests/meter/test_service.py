@@ -41,7 +41,9 @@ class Bench(LedgerClient):
 
     def create_service(self, name):
         (self.directory / name).mkdir(exist_ok=True)
-        return MeterService(self.credentials, self.directory / name / "meter", self)
+        return MeterService(
+            self.credentials, self.directory / name / "meter", self, self.district.genesis.sites[1].meter
+        )
 
     def add_sample(self, service, drawn_wh=0, time_ms=None):
         self.district.time_ms += 65_000

@@ -14,7 +14,7 @@ from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode, encode_power_vector
 from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.payloads import Bid, Reading, SampledReading, create_reading
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.storage import chunks
 from gridquorum.storage.archive import ArchiveReader, get_segment_name, write_segment
@@ -72,7 +72,10 @@ VECTORS = st.lists(st.sampled_from([0, 5, -(2**31), 2**31 - 1, 0x0003C5, 2**33])
     lambda values: encode_power_vector(np.resize(values, VECTOR_SHAPE))
 )
 DIGESTS = st.sampled_from([ZERO_DIGEST, VECTOR_HEADER.ljust(32), b"short"])
-READINGS = st.builds(Reading, NUMBERS, NUMBERS, st.tuples(*[NUMBERS] * 4), DIGESTS)
+REGISTERS = st.tuples(*[NUMBERS] * 4)
+READINGS = st.builds(Reading, NUMBERS, NUMBERS, REGISTERS, DIGESTS) | st.builds(
+    SampledReading, NUMBERS, NUMBERS, REGISTERS, DIGESTS, REGISTERS, REGISTERS
+)
 # A reading whose sequence number is not in its shortest form, and payloads that end in or after a vector.
 ODD_PAYLOADS = [
     b"\x95\x05\xcd\x00\x01" + encode(Reading(1, 2, (3, 4, 5, 6), ZERO_DIGEST))[3:],
@@ -110,14 +113,17 @@ def test_sealed_blocks_prove_single_entries_and_leaves_like_their_whole_trees(pa
         assert reader.prove_entries(height, keys) == tuple(map(document.get_inclusion, own_indexes))
 
 
-def test_chained_readings_cost_little_beyond_their_signatures():
+@pytest.mark.parametrize("offsets_wh", [(0, 0, 0, 0), (-5_000_000, 0, 70, 0)])
+def test_chained_readings_cost_little_beyond_their_signatures(offsets_wh):
     rng, rows = random.Random(1), []
     keys = [rng.randbytes(32) for _ in range(SITE_COUNT)]
     digests, registers_wh = [ZERO_DIGEST] * SITE_COUNT, [rng.getrandbits(32) for _ in keys]
     for minute in range(50):
         registers_wh = [value + rng.randrange(9_000, 9_100) for value in registers_wh]
         entries = [
-            key + rng.randbytes(64) + encode(Reading(minute, minute * MINUTE_MS, (value, 7, 0, 0), digest))
+            key
+            + rng.randbytes(64)
+            + encode(create_reading(minute, minute * MINUTE_MS, (value, 7, 0, 0), digest, offsets_wh))
             for key, value, digest in zip(keys, registers_wh, digests, strict=True)
         ]
         # A reading that is lost breaks the chain, and one that is resent repeats a link.

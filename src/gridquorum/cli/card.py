@@ -1,11 +1,13 @@
 """`gridquorum card`: make a party's private keys, its signed public card and its config."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.registers import MAX_RESOLUTION_WH, MAX_SAMPLE_AGE_MS
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS
 
 if TYPE_CHECKING:
     from gridquorum.config.key_files import KeyRole
@@ -13,6 +15,9 @@ if TYPE_CHECKING:
 
 DEFAULT_VALIDATOR_PORT = 7400
 MAX_METER_RATING_KW = 10_000_000
+# By market. Heat meters commonly count whole kWh, and one with a battery may be read only once an hour.
+DEFAULT_RESOLUTIONS_WH = (1, 1_000)
+DEFAULT_SAMPLE_AGES_S = (1, 3_600)
 
 app = typer.Typer(
     help="Make a party's private keys, signed public card and config. Existing keys and configs are kept.",
@@ -22,6 +27,17 @@ app = typer.Typer(
 Directory = Annotated[Path, typer.Argument(help="Where to keep the keys and write the card.")]
 Name = Annotated[str, typer.Option(help="Unique in the district.")]
 MeterCardPath = Annotated[Path, typer.Option("--meter-card", help="From `gridquorum card meter`.")]
+_PER_REGISTER = "Give it twice, for draw and then for supply, if they differ."
+
+
+def _create_resolution_option(market: int) -> Any:
+    text = f"The registers' smallest increment; default {DEFAULT_RESOLUTIONS_WH[market]}. {_PER_REGISTER}"
+    return typer.Option(min=1, max=MAX_RESOLUTION_WH, help=text)
+
+
+def _create_age_option(market: int) -> Any:
+    text = f"The longest time between their updates; default {DEFAULT_SAMPLE_AGES_S[market]}. {_PER_REGISTER}"
+    return typer.Option(min=0, max=MAX_SAMPLE_AGE_MS // 1000, help=text)
 
 
 @app.command("validator")
@@ -49,6 +65,10 @@ def run_meter_card(
     serial: Name,
     electricity_kw: Annotated[int, typer.Option(min=0, max=MAX_METER_RATING_KW, help="The rating.")] = 0,
     heat_kw: Annotated[int, typer.Option(min=0, max=MAX_METER_RATING_KW, help="The rating.")] = 0,
+    electricity_resolution_wh: Annotated[list[int] | None, _create_resolution_option(ELECTRICITY)] = None,
+    heat_resolution_wh: Annotated[list[int] | None, _create_resolution_option(HEAT)] = None,
+    electricity_update_s: Annotated[list[int] | None, _create_age_option(ELECTRICITY)] = None,
+    heat_update_s: Annotated[list[int] | None, _create_age_option(HEAT)] = None,
 ) -> None:
     """Make meter.key, meter.toml and a meter's card. Run it on a gateway that the site does not control."""
     from gridquorum.config.default_configs import METER_SETTINGS
@@ -57,8 +77,20 @@ def run_meter_card(
 
     if not electricity_kw and not heat_kw:
         raise InputError("a meter needs a rating; pass --electricity-kw, --heat-kw or both")
+    ratings_w, resolutions_wh, ages_ms = (1000 * electricity_kw, 1000 * heat_kw), [], []
+    options = (electricity_resolution_wh, electricity_update_s), (heat_resolution_wh, heat_update_s)
+    for market, (given_wh, given_s) in enumerate(options):
+        # The registers of a market without a rating never change.
+        default_wh, default_s = (
+            (DEFAULT_RESOLUTIONS_WH[market], DEFAULT_SAMPLE_AGES_S[market]) if ratings_w[market] else (1, 0)
+        )
+        prefix = f"--{MARKETS[market]}"
+        resolutions_wh += _expand_to_registers(f"{prefix}-resolution-wh", given_wh or [default_wh])
+        ages_ms += [
+            1000 * age_s for age_s in _expand_to_registers(f"{prefix}-update-s", given_s or [default_s])
+        ]
     key = ensure_key_file(directory, KeyRole.METER)
-    meter = MeterCard(serial, key.public_key, (1000 * electricity_kw, 1000 * heat_kw))
+    meter = MeterCard.create(serial, key.public_key, ratings_w, resolutions_wh, ages_ms)
     _write_card(directory, sign_card(SignedMeterCard(meter), key))
     _write_config(directory / "meter.toml", KeyRole.METER, METER_SETTINGS)
 
@@ -122,6 +154,13 @@ def run_auditor_card(directory: Directory, name: Name) -> None:
     key = ensure_key_file(directory, KeyRole.AUDITOR)
     _write_card(directory, sign_card(AuditorCard(name, key.public_key), key))
     _write_config(directory / "auditor.toml", KeyRole.AUDITOR, "")
+
+
+def _expand_to_registers(option: str, values: list[int]) -> list[int]:
+    """Return the values of a market's two registers."""
+    if len(values) > 2:
+        raise InputError(f"{option} is given {len(values)} times; expected once, or for draw and for supply")
+    return [values[0], values[-1]]
 
 
 def _check_owner_key(directory: Path, role: str) -> None:

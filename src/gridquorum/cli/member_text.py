@@ -22,7 +22,7 @@ from gridquorum.protocol.changes import (
     Upgrade,
 )
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import Bounds, Card, FeederCard, SiteCard, ValidatorCard
+from gridquorum.protocol.genesis import Bounds, Card, FeederCard, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
@@ -37,9 +37,20 @@ def describe_card(card: Card) -> str:
     if meter := get_meter(card):
         if isinstance(card, SiteCard | FeederCard):
             parts.append(f"meter {_escape_text(meter.serial)} with key {format_fingerprint(meter.key)}")
-        ratings = zip(MARKETS, meter.rating_w, strict=True)
-        parts.append("rated " + " and ".join(f"{w / 1000:.0f} kW of {market}" for market, w in ratings))
+        parts.append(
+            "rated " + " and ".join(_describe_market(meter, market) for market in range(len(MARKETS)))
+        )
     return f"{get_card_role(card)} {get_card_name(card)}: {', '.join(parts)}"
+
+
+def _describe_market(meter: MeterCard, market: int) -> str:
+    text = f"{meter.rating_w[market] / 1000:.0f} kW of {MARKETS[market]}"
+    if not (meter.has_register_facts and meter.rating_w[market]):
+        return text
+    registers = slice(2 * market, 2 * market + 2)
+    steps = "/".join(map(str, dict.fromkeys(meter.resolutions_wh[registers])))
+    ages = "/".join(f"{age_ms / 1000:g}" for age_ms in dict.fromkeys(meter.max_sample_ages_ms[registers]))
+    return f"{text} (steps of {steps} Wh, up to {ages} s old)"
 
 
 def _name_keys(members: Members) -> dict[PublicKey, str]:

@@ -65,22 +65,29 @@ def run_sign(
     import asyncio
 
     from gridquorum.client import Verifier
-    from gridquorum.client.meter import open_chain, sign_reading
+    from gridquorum.client.meter import open_chain
     from gridquorum.client.readings import CAUSE_BY_REASON, format_reading
     from gridquorum.config.key_files import KeyRole
     from gridquorum.config.toml_files import read_toml
     from gridquorum.local_io.disk_thread import DiskThread
     from gridquorum.local_io.proof_store import ProofStore
     from gridquorum.meter.config import MeterConfig
+    from gridquorum.meter.offsets import OffsetTracker
     from gridquorum.protocol.entries import Entry
     from gridquorum.protocol.payloads import Reading
+    from gridquorum.protocol.registers import REGISTER_MODULUS
 
     config = read_toml(config_path, MeterConfig)
     credentials = config.load_credentials(config_path, KeyRole.METER)
-    registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
+    values_wh = electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh
+    registers_wh = [value_wh % REGISTER_MODULUS for value_wh in values_wh]
     time_ms = get_time_ms() if timestamp is None else parse_past_time_ms(timestamp)
     base_path = config.get_chain_base_path(config_path)
-    entry = sign_reading(credentials, base_path, time_ms, registers_wh)
+    card = config.load_card(config_path, credentials)
+    with open_chain(credentials, base_path) as chain:
+        chain.check_order(time_ms)
+        offsets_wh = OffsetTracker.from_card(card, chain.get_last_sample()).add_sample(time_ms, registers_wh)
+        entry = chain.sign_reading(time_ms, registers_wh, offsets_wh)
     typer.echo(format_reading(entry))
 
     def renumber_entry(next_sequence: int) -> Entry | None:

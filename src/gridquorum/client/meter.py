@@ -19,7 +19,15 @@ from gridquorum.network import Clock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading, ReadingAfterGap
+from gridquorum.protocol.payloads import (
+    MAX_CLOCK_SKEW_MS,
+    NO_OFFSETS,
+    NO_POWER_BOUNDS,
+    Reading,
+    ReadingAfterGap,
+    create_reading,
+    get_offsets_wh,
+)
 from gridquorum.protocol.registers import REGISTER_MODULUS
 from gridquorum.protocol.units import MINUTE_MS
 
@@ -45,6 +53,9 @@ class _ChainTip(msgspec.Struct, frozen=True):
     # The boot in which a sample last had the clock's time, and the clock's highest lead on monotonic time.
     boot_id: str = ""
     clock_offset_ms: int = 0
+    # Of the latest reading. Release 0.3.0 stored neither.
+    registers_wh: tuple[int, ...] = ()
+    offsets_wh: tuple[int, ...] = NO_OFFSETS
 
 
 class ReadingChain:
@@ -64,12 +75,27 @@ class ReadingChain:
                 f"{format_time(self._tip.time_ms)}; sign readings in order, and check the clock"
             )
 
-    def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
+    def get_last_sample(self) -> tuple[int, tuple[int, ...], tuple[int, ...]] | None:
+        """Return the latest reading's time, registers and offsets."""
+        tip = self._tip
+        return (tip.time_ms, tip.registers_wh, tip.offsets_wh) if tip and tip.registers_wh else None
+
+    def sign_reading(
+        self,
+        time_ms: int,
+        registers_wh: Sequence[int],
+        offsets_wh: Sequence[int] = NO_OFFSETS,
+        power_bounds_w: Sequence[int] = NO_POWER_BOUNDS,
+    ) -> Entry:
         """The new tip is durable before the reading is returned."""
-        drawn, supplied, heat_drawn, heat_supplied = (value % REGISTER_MODULUS for value in registers_wh)
-        reading = Reading(0, time_ms, (drawn, supplied, heat_drawn, heat_supplied), ZERO_DIGEST)
+        registers_wh = [value % REGISTER_MODULUS for value in registers_wh]
+        reading = create_reading(0, time_ms, registers_wh, ZERO_DIGEST, offsets_wh, power_bounds_w)
         tip, step_ms = self._measure_clock_step(self._tip or self._create_tip(time_ms), time_ms)
-        if step_ms is not None and time_ms - tip.time_ms > MAX_SPACING_MS:
+        if (
+            step_ms is not None
+            and time_ms - tip.time_ms > MAX_SPACING_MS
+            and get_offsets_wh(reading) == NO_OFFSETS
+        ):
             reading = ReadingAfterGap(0, time_ms, reading.registers_wh, ZERO_DIGEST, step_ms)
         return self._extend_chain(tip, [reading])[0].entry
 
@@ -114,6 +140,7 @@ class ReadingChain:
             entry = sign_entry(reading, self._key, self._district)
             signed.append(SignedReading(entry, reading))
             tip = replace(tip, sequence=reading.sequence, time_ms=reading.time_ms, digest=entry.digest)
+            tip = replace(tip, registers_wh=reading.registers_wh, offsets_wh=get_offsets_wh(reading))
         self._tip = tip
         replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
         return signed
@@ -125,12 +152,6 @@ def open_chain(credentials: Credentials, base_path: Path) -> Iterator[ReadingCha
     create_directory(base_path.parent, 0o700)
     with lock_directory(base_path.parent):
         yield ReadingChain(credentials, base_path)
-
-
-def sign_reading(credentials: Credentials, base_path: Path, time_ms: int, registers_wh: list[int]) -> Entry:
-    with open_chain(credentials, base_path) as chain:
-        chain.check_order(time_ms)
-        return chain.sign_reading(time_ms, registers_wh)
 
 
 def _read_tip(path: Path) -> _ChainTip:

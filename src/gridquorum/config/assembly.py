@@ -113,7 +113,7 @@ def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
             )
         if isinstance(card, SignedMeterCard) and card.meter not in meters:
             raise InputError(
-                f"{location}: no site's or feeder's card has this meter with this key and rating"
+                f"{location}: no site's or feeder's card has this meter with this key, rating and registers"
             )
 
     validator_count = sum(isinstance(card, ValidatorCard) for _, card in members)

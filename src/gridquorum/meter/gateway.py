@@ -61,6 +61,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
     if config.http is None and config.mqtt is None:
         raise InputError(f"{config_path}: add [http] or [mqtt], by which the register values arrive")
     credentials = config.load_credentials(config_path, KeyRole.METER)
+    card = config.load_card(config_path, credentials)
     chain_base_path = config.get_chain_base_path(config_path)
     directory = chain_base_path.parent
     with convert_disk_errors(directory, "gridquorum-meter"):
@@ -70,7 +71,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             verifier = Verifier(credentials.genesis, credentials.read_handovers())
             monitor = DistrictMonitor(verifier, credentials.key, clock, directory / CLOCK_FILE_NAME)
             await monitor.poll_validators()
-            service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)
+            service = MeterService(credentials, chain_base_path, monitor, card)
             gate = SampleGate(monitor, service.add_sample)
             # The monitor logs its own problems.
             problem_sources = [service.list_problems]

@@ -1,16 +1,26 @@
 """The gateway's part of validation: each register's running sum of the steps that no load can have caused.
 
 A gateway samples far more often than it signs, so it sees a glitch's two steps even where its readings look
-plausible. The ledger subtracts an offset only if it returns, so a false one hides no energy.
+plausible. A register less its offset therefore keeps following the load. Bills subtract an offset only if it
+returns, so a false one hides no energy.
 """
 
 from collections.abc import Sequence
 from typing import Final
 
-from gridquorum.protocol.registers import REGISTER_MODULUS, compute_step_wh, is_within_rating
+from gridquorum.protocol.encoding import MAX_COUNTER
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.registers import (
+    MAX_SAMPLE_AGE_MS,
+    ROUNDING_ALLOWANCE_WH,
+    compute_step_wh,
+    is_within_rating,
+)
 from gridquorum.protocol.units import HOUR_MS
 
-_ROUNDING_ALLOWANCE_WH: Final = 2
+LastSample = tuple[int, Sequence[int], Sequence[int]]
+
+_NEVER_MS: Final = -MAX_COUNTER
 
 
 class OffsetTracker:
@@ -21,22 +31,42 @@ class OffsetTracker:
         self._ratings_w = [rating_w[register // 2] for register in range(len(resolutions_wh))]
         self._resolutions_wh, self._max_ages_ms = resolutions_wh, max_ages_ms
         self._offsets_wh, self._powers_w = [0] * len(resolutions_wh), [0] * len(resolutions_wh)
-        self._last_ms: int | None = None
+        # By register: the time of its latest change.
+        self._change_times_ms = [_NEVER_MS] * len(resolutions_wh)
+        self._last_ms = 0
         self._last_wh: Sequence[int] = ()
+
+    @classmethod
+    def from_card(cls, card: MeterCard, last_sample: LastSample | None = None) -> "OffsetTracker":
+        """Continue from the time, registers and offsets that an earlier process has signed last."""
+        tracker = cls(card.rating_w, card.resolutions_wh, card.max_sample_ages_ms)
+        if last_sample:
+            tracker._last_ms, tracker._last_wh, tracker._offsets_wh[:] = last_sample
+        return tracker
 
     def add_sample(self, time_ms: int, registers_wh: Sequence[int]) -> tuple[int, ...]:
         """Return the offsets. The last possible power stands in for a step that is impossible."""
-        elapsed_ms = 0 if self._last_ms is None else max(time_ms - self._last_ms, 0)
         for register, old_wh in enumerate(self._last_wh):
-            rating_w, span_ms = self._ratings_w[register], elapsed_ms + self._max_ages_ms[register]
-            step_wh = compute_step_wh(old_wh, registers_wh[register], rating_w, span_ms)
-            allowance_wh = self._resolutions_wh[register] + _ROUNDING_ALLOWANCE_WH
-            if step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms):
-                self._powers_w[register] = min(step_wh * HOUR_MS // max(elapsed_ms, 1), rating_w)
-                continue
+            if registers_wh[register] != old_wh:
+                self._add_step(register, old_wh, registers_wh[register], time_ms)
+            else:
+                self._powers_w[register] = 0
+        self._last_ms, self._last_wh = time_ms, tuple(registers_wh)
+        return tuple(self._offsets_wh)
+
+    def _add_step(self, register: int, old_wh: int, new_wh: int, time_ms: int) -> None:
+        elapsed_ms, unchanged_ms = max(time_ms - self._last_ms, 0), time_ms - self._change_times_ms[register]
+        # A register that has paused and catches up shows real energy, whatever its card says.
+        counted_ms = max(elapsed_ms, unchanged_ms if unchanged_ms <= MAX_SAMPLE_AGE_MS else 0)
+        rating_w, span_ms = self._ratings_w[register], counted_ms + self._max_ages_ms[register]
+        step_wh = compute_step_wh(old_wh, new_wh, rating_w, span_ms)
+        allowance_wh = self._resolutions_wh[register] + ROUNDING_ALLOWANCE_WH
+        if step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms):
+            self._powers_w[register] = min(step_wh * HOUR_MS // max(counted_ms, 1), rating_w)
+        else:
             offset_wh = (
                 self._offsets_wh[register] + step_wh - self._powers_w[register] * elapsed_ms // HOUR_MS
             )
-            self._offsets_wh[register] = max(min(offset_wh, REGISTER_MODULUS), -REGISTER_MODULUS)
-        self._last_ms, self._last_wh = time_ms, tuple(registers_wh)
-        return tuple(self._offsets_wh)
+            self._offsets_wh[register] = max(min(offset_wh, MAX_COUNTER), -MAX_COUNTER)
+        # After a fall, the return to the true value is no catching up.
+        self._change_times_ms[register] = time_ms if step_wh > 0 else _NEVER_MS

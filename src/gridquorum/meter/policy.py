@@ -20,6 +20,7 @@ from typing import Final, NamedTuple
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.meter.power_bounds import PowerBounds, PowerTracker
+from gridquorum.protocol.payloads import NO_OFFSETS, NO_POWER_BOUNDS
 from gridquorum.protocol.registers import (
     NARROW_REGISTER_MODULUS,
     compute_steps_wh,
@@ -43,8 +44,6 @@ SMALL_STEP_REFILL_MS: Final = 20_000
 MIN_SAMPLE_SPACING_MS: Final = 100
 # Narrower bounds are not worth a further reading.
 MIN_REFINED_WIDTH_W: Final = 10_000
-NO_OFFSETS: Final = (0, 0, 0, 0)
-NO_POWER_BOUNDS: Final = (1, 0, 1, 0)
 
 
 class Sample(NamedTuple):

@@ -17,9 +17,11 @@ from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
+from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.registers import REGISTER_MODULUS
 
@@ -45,9 +47,9 @@ class MeterService:
     """The chain's file is named after `chain_base_path`, whose directory also holds the queue."""
 
     def __init__(
-        self, credentials: Credentials, chain_base_path: Path, clock: Clock, resolution_wh: int = 1
+        self, credentials: Credentials, chain_base_path: Path, clock: Clock, card: MeterCard
     ) -> None:
-        self._credentials, self._clock, self._resolution_wh = credentials, clock, resolution_wh
+        self._credentials, self._clock, self._card = credentials, clock, card
         self._chain = ReadingChain(credentials, chain_base_path, clock)
         self._directory, self._disk = chain_base_path.parent, DiskThread()
         self._queue = ReadingQueue(self._directory, self._disk)
@@ -57,6 +59,7 @@ class MeterService:
             _logger.warning("completing an interrupted renumbering of the queued readings")
             self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
         self._policy = self._create_policy()
+        self._offsets = OffsetTracker.from_card(card, self._chain.get_last_sample())
         # The monotonic time of the latest reading, or of the start.
         self._signed_ms = clock.get_monotonic_ms()
         self._client: Client | None = None
@@ -73,8 +76,10 @@ class MeterService:
             )
         self._chain.check_order(time_ms)
         self._queue.check_capacity("the sample", 1)
-        self._record_sample_time(time_ms, now_ms)
-        sample = Sample(time_ms, tuple([value % REGISTER_MODULUS for value in registers_wh]))
+        if not self._record_sample_time(time_ms, now_ms):
+            return
+        values_wh = tuple([value % REGISTER_MODULUS for value in registers_wh])
+        sample = Sample(time_ms, values_wh, self._offsets.add_sample(time_ms, values_wh))
         for selected in self._policy.add_sample(sample):
             self._signed_ms = self._clock.get_monotonic_ms()
             entry = self._chain.sign_reading(*selected[:2])
@@ -123,12 +128,16 @@ class MeterService:
         offset_ms = int.from_bytes(key[:4]) % READING_PERIOD_MS
         # The role of a meter that was installed after the founding is unknown here.
         guards_limit = all(card.is_grid_connection or card.meter.key != key for card in genesis.sites)
-        return SigningPolicy(offset_ms, resolutions_wh=(self._resolution_wh,) * 4, guards_limit=guards_limit)
+        card = self._card
+        return SigningPolicy(
+            offset_ms, READING_PERIOD_MS, card.resolutions_wh, card.max_sample_ages_ms, guards_limit
+        )
 
-    def _record_sample_time(self, time_ms: int, now_ms: int) -> None:
-        last_ms = time_ms if self._last_sample_ms is None else self._last_sample_ms
+    def _record_sample_time(self, time_ms: int, now_ms: int) -> bool:
+        """Return whether the sample is newer than all earlier ones. An older one would look like a fall."""
+        last_ms = time_ms - 1 if self._last_sample_ms is None else self._last_sample_ms
         if last_ms > now_ms + MAX_CLOCK_SKEW_MS:  # The clock was set back.
-            self._policy, last_ms = self._create_policy(), time_ms
+            self._policy, last_ms = self._create_policy(), time_ms - 1
         if time_ms - last_ms > MAX_SAMPLE_SPACING_MS and not self._has_reported_spacing:
             self._has_reported_spacing = True
             _logger.warning(
@@ -136,3 +145,4 @@ class MeterService:
                 (time_ms - last_ms) / 1000,
             )
         self._last_sample_ms = max(time_ms, last_ms)
+        return time_ms > last_ms

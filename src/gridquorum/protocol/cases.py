@@ -7,6 +7,7 @@ from msgspec import Meta
 
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record
 from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.registers import Registers
 
 
 class MeterService(Record, frozen=True, tag=20):
@@ -24,6 +25,16 @@ class MeterService(Record, frozen=True, tag=20):
     service_count: Counter
     card: MeterCard
     time_ms: Counter
+
+
+class MeteredService(MeterService, frozen=True, tag=27):
+    """A MeterService with the registers that its signers have read at `time_ms`. None is unknown.
+
+    For a site that leaves, a record with the installed card and no opening registers removes the meter.
+    """
+
+    closing_registers_wh: Registers | None
+    opening_registers_wh: Registers | None
 
 
 class Dispute(Record, frozen=True, tag=21):

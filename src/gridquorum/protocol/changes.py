@@ -10,6 +10,7 @@ from msgspec import Meta
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record, hash_record
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.payments import MAX_PAYMENT_COUNT, MAX_PAYMENT_MICROS
+from gridquorum.protocol.registers import Registers
 from gridquorum.protocol.stored_parameters import ParameterValues
 
 MAX_REASON_LENGTH: Final = 128
@@ -19,6 +20,13 @@ class SiteJoin(Record, frozen=True, tag=1):
     """The site gets the next index."""
 
     card: SiteCard
+
+
+class MeteredJoin(SiteJoin, frozen=True, tag=13):
+    """A join that bills the site's energy from `start_ms`, at which its meter had these registers."""
+
+    start_ms: Counter
+    opening_registers_wh: Registers
 
 
 class SiteExit(Record, frozen=True, tag=2):
@@ -133,6 +141,7 @@ class Adjustment(Record, frozen=True, tag=21):
 
 ProposedChange = (
     SiteJoin
+    | MeteredJoin
     | SiteExit
     | KeyReplacement
     | SeatReplacement

@@ -13,7 +13,7 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, MAX_POWER_VECTOR_SIZE, VEC
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.native_functions import SHA256_CONTEXT_SIZE, get_sha256_addresses
-from gridquorum.protocol.payloads import UNKNOWN_CLOCK_STEP_MS
+from gridquorum.protocol.payloads import NO_POWER_BOUNDS, UNKNOWN_CLOCK_STEP_MS
 from gridquorum.protocol.units import Int64Array
 
 ByteArray = NDArray[np.uint8]
@@ -21,15 +21,17 @@ ByteArray = NDArray[np.uint8]
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
 SITE, SOLVE, ROUND, VIEW, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 5)
-# A reading has six numbers before this one.
-CLOCK_STEP_MS: Final = FIRST_NUMBER + 6
+# A reading has six numbers before these.
+OFFSETS_WH, POWER_BOUNDS_W, CLOCK_STEP_MS = range(FIRST_NUMBER + 6, FIRST_NUMBER + 15, 4)
 COLUMN_COUNT: Final = CLOCK_STEP_MS + 1
-# An entry's KIND is its payload's tag, except that a `ReadingAfterGap` is a READING too.
+# An entry's KIND is its payload's tag, except that every type of reading is a READING.
 UNKNOWN, BID, READING = 0, 1, 5
+_SAMPLED_READING: Final = 26
 
 # MessagePack's type bytes.
 _FIXARRAY, _ARRAY16, _ARRAY32, _BIN8, _BIN16 = 0x90, 0xDC, 0xDD, 0xC4, 0xC5
 _FALSE, _TRUE, _UINT8, _UINT64 = 0xC2, 0xC3, 0xCC, 0xCF
+_INT8, _INT64, _NEGATIVE_FIXINT = 0xD0, 0xD3, 0xE0
 
 EntryData = Annotated[ByteArray, Input(np.uint8, "byte")]
 
@@ -77,6 +79,22 @@ def _read_number(data: ByteArray, offset: int, end: int, bit_count: int) -> tupl
     return value, stop if value >> bit_count == 0 else end + 1  # type: ignore[return-value]
 
 
+def _read_signed_number(data: ByteArray, offset: int, end: int) -> tuple[int, int]:
+    """Like `_read_number`, for a magnitude of at most 60 bits."""
+    if offset >= end or data[offset] < _INT8:
+        return _read_number(data, offset, end, 60)
+    first = np.int64(data[offset])
+    if first >= _NEGATIVE_FIXINT:
+        return first - 256, offset + 1  # type: ignore[return-value]
+    stop = offset + 1 + (1 << ((first - _INT8) & 3))
+    if first > _INT64 or stop > end or data[offset + 1] < 0x80:
+        return 0, end + 1
+    value = -1
+    for index in range(offset + 1, stop):
+        value = (value << 8) | data[index]
+    return value, stop if value > -(1 << 60) else end + 1  # type: ignore[return-value]
+
+
 def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
     row[SITE], offset = _read_number(data, start + PAYLOAD_OFFSET + 2, end, 31)
     row[SOLVE], offset = _read_number(data, offset, end, 60)
@@ -104,12 +122,24 @@ def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> boo
     if offset >= end or data[offset] != _FIXARRAY + 4:
         return False
     offset += 1
-    for column in range(FIRST_NUMBER + 2, CLOCK_STEP_MS):
+    for column in range(FIRST_NUMBER + 2, OFFSETS_WH):
         row[column], offset = _read_number(data, offset, end, 60)
     row[CLOCK_STEP_MS] = UNKNOWN_CLOCK_STEP_MS
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 2 - start, DIGEST_SIZE
-    is_last = offset + 2 + DIGEST_SIZE == end
-    return bool(is_last and data[offset] == _BIN8 and data[offset + 1] == DIGEST_SIZE)
+    if offset + 2 + DIGEST_SIZE > end or data[offset] != _BIN8 or data[offset + 1] != DIGEST_SIZE:
+        return False
+    offset += 2 + DIGEST_SIZE
+    if data[start + PAYLOAD_OFFSET + 1] == READING:
+        row[POWER_BOUNDS_W], row[POWER_BOUNDS_W + 1] = NO_POWER_BOUNDS[0], NO_POWER_BOUNDS[1]
+        row[POWER_BOUNDS_W + 2], row[POWER_BOUNDS_W + 3] = NO_POWER_BOUNDS[2], NO_POWER_BOUNDS[3]
+        return bool(offset == end)
+    for first_column in range(OFFSETS_WH, CLOCK_STEP_MS, 4):
+        if offset >= end or data[offset] != _FIXARRAY + 4:
+            return False
+        offset += 1
+        for column in range(first_column, first_column + 4):
+            row[column], offset = _read_signed_number(data, offset, end)
+    return bool(offset == end)
 
 
 def _scan_payload(data: ByteArray, start: int, end: int, row: Int64Array) -> int:
@@ -117,7 +147,9 @@ def _scan_payload(data: ByteArray, start: int, end: int, row: Int64Array) -> int
         header, tag = data[start + PAYLOAD_OFFSET], data[start + PAYLOAD_OFFSET + 1]
         if tag == BID and _scan_bid(data, start, end, row):
             return BID
-        if header == _FIXARRAY + 5 and tag == READING and _scan_reading(data, start, end, row):
+        is_plain = header == _FIXARRAY + 5 and tag == READING
+        is_sampled = header == _FIXARRAY + 7 and tag == _SAMPLED_READING
+        if (is_plain or is_sampled) and _scan_reading(data, start, end, row):
             return READING
     return UNKNOWN
 

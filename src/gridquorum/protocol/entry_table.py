@@ -25,6 +25,8 @@ from gridquorum.protocol.entry_scanner import (
     FIRST_NUMBER,
     HAS_NOTICE,
     KIND,
+    OFFSETS_WH,
+    POWER_BOUNDS_W,
     READING,
     SITE,
     SIZE,
@@ -36,7 +38,7 @@ from gridquorum.protocol.entry_scanner import (
 )
 from gridquorum.protocol.keys import Purpose
 from gridquorum.protocol.native_functions import get_sodium_address
-from gridquorum.protocol.payloads import Bid, Reading, get_clock_step_ms
+from gridquorum.protocol.payloads import Bid, Reading, get_clock_step_ms, get_offsets_wh, get_power_bounds_w
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 _DIGEST_TYPE: Final = np.dtype(f"V{DIGEST_SIZE}")
@@ -67,6 +69,8 @@ class ReadingColumns(NamedTuple):
     public_keys: ByteArray
     previous_digests: ByteArray
     digests: ByteArray
+    offsets_wh: Int64Array
+    power_bounds_w: Int64Array
     clock_steps_ms: Int64Array
 
     def select(self, rows: BoolArray) -> "ReadingColumns":
@@ -166,10 +170,12 @@ class EntryTable(Sequence[Entry]):
             indexes,
             rows[:, FIRST_NUMBER].copy(),
             rows[:, FIRST_NUMBER + 1].copy(),
-            rows[:, FIRST_NUMBER + 2 : CLOCK_STEP_MS].copy(),
+            rows[:, FIRST_NUMBER + 2 : OFFSETS_WH].copy(),
             self._gather_bytes(rows[:, START], SIGNATURE_OFFSET),
             self._gather_bytes(rows[:, START] + rows[:, FIELD_OFFSET], DIGEST_SIZE),
             np.frombuffer(self.digests, np.uint8).reshape(-1, DIGEST_SIZE)[indexes],
+            rows[:, OFFSETS_WH:POWER_BOUNDS_W].copy(),
+            rows[:, POWER_BOUNDS_W:CLOCK_STEP_MS].copy(),
             rows[:, CLOCK_STEP_MS].copy(),
         )
 
@@ -211,6 +217,7 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
         numbers = [payload.site, payload.solve, payload.round, payload.view, payload.has_notice]
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
+        numbers += (*get_offsets_wh(payload), *get_power_bounds_w(payload))
         row[KIND], row[CLOCK_STEP_MS] = READING, get_clock_step_ms(payload)
     else:
         return

@@ -1,5 +1,6 @@
 """The genesis: the founders' public cards and the market's parameters. Its digest identifies the district."""
 
+from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, TypeVar
 
@@ -19,9 +20,19 @@ from gridquorum.protocol.encoding import (
 )
 from gridquorum.protocol.keys import SIGNATURE_SIZE, Purpose, SigningKey, is_signature_valid
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.registers import (
+    DEFAULT_SAMPLE_AGE_MS,
+    MAX_RESOLUTION_WH,
+    MAX_SAMPLE_AGE_MS,
+    REGISTER_COUNT,
+)
 from gridquorum.protocol.stored_parameters import StoredParameters, load_parameters
+from gridquorum.protocol.units import MARKET_COUNT
 
 _UNSIGNED = bytes(SIGNATURE_SIZE)
+# The parts of a meter's specification.
+_RESOLUTIONS = slice(MARKET_COUNT, MARKET_COUNT + REGISTER_COUNT)
+_SAMPLE_AGES = slice(_RESOLUTIONS.stop, _RESOLUTIONS.stop + REGISTER_COUNT)
 
 
 class Bounds(Record, frozen=True):
@@ -49,7 +60,50 @@ class MeterCard(Record, frozen=True):
 
     serial: Name
     key: PublicKey
-    rating_w: tuple[Counter, Counter]
+    # The two ratings, then the four resolutions and the four sample ages. A card of release 0.3.0 or earlier
+    # has only the ratings, and one field of either length keeps its signature valid.
+    specification: tuple[Counter, ...]
+
+    def __post_init__(self) -> None:
+        if len(self.specification) not in (MARKET_COUNT, _SAMPLE_AGES.stop):
+            raise ValueError(f"`specification` has {len(self.specification)} values; expected 2 or 10")
+        if not 1 <= min(self.resolutions_wh) <= max(self.resolutions_wh) <= MAX_RESOLUTION_WH:
+            raise ValueError(f"the resolutions {self.resolutions_wh} are not 1 to {MAX_RESOLUTION_WH} Wh")
+        if max(self.max_sample_ages_ms) > MAX_SAMPLE_AGE_MS:
+            raise ValueError(f"the sample ages {self.max_sample_ages_ms} exceed {MAX_SAMPLE_AGE_MS} ms")
+
+    @classmethod
+    def create(
+        cls,
+        serial: str,
+        key: PublicKey,
+        rating_w: Iterable[int],
+        resolutions_wh: Iterable[int],
+        max_sample_ages_ms: Iterable[int],
+    ) -> "MeterCard":
+        return cls(serial, key, (*rating_w, *resolutions_wh, *max_sample_ages_ms))
+
+    @property
+    def rating_w(self) -> tuple[int, ...]:
+        """By market."""
+        return self.specification[:MARKET_COUNT]
+
+    @property
+    def has_register_facts(self) -> bool:
+        return len(self.specification) > MARKET_COUNT
+
+    @property
+    def resolutions_wh(self) -> tuple[int, ...]:
+        """By register: its smallest increment."""
+        return self.specification[_RESOLUTIONS] or (1,) * REGISTER_COUNT
+
+    @property
+    def max_sample_ages_ms(self) -> tuple[int, ...]:
+        """By register: how long before a reading's time the meter may have updated its value."""
+        return self.specification[_SAMPLE_AGES] or (DEFAULT_SAMPLE_AGE_MS,) * REGISTER_COUNT
+
+    def replace_rating(self, rating_w: Iterable[int]) -> "MeterCard":
+        return MeterCard(self.serial, self.key, (*rating_w, *self.specification[MARKET_COUNT:]))
 
 
 class SiteCard(Record, frozen=True):

@@ -207,7 +207,7 @@ class Members:
     def _increase_connection(self, card: SiteCard) -> None:
         site = [other.site_id for other in self.sites].index(card.site_id)
         meter = self.sites[site].meter
-        meter = replace(meter, rating_w=tuple(map(max, meter.rating_w, card.meter.rating_w)))
+        meter = meter.replace_rating(map(max, meter.rating_w, card.meter.rating_w))
         self.sites[site] = replace(self.sites[site], bounds=card.bounds, meter=meter)
 
     def _replace_key(self, revoked_key: PublicKey, new_key: PublicKey | None) -> None:
@@ -233,7 +233,7 @@ class Members:
         index = self.get_meter_index(exchange.meter)
         # The approved rating limits that of every successor, and only a quorum's record can exceed it.
         ratings_w = tuple(map(max, exchange.card.rating_w, self.list_meters()[index].rating_w))
-        card = replace(exchange.card, rating_w=ratings_w)
+        card = exchange.card.replace_rating(ratings_w)
         self.service_counts[exchange.meter] = exchange.service_count
         if card.key not in self.used_keys:
             self.used_keys.add(card.key)

@@ -1,14 +1,16 @@
 """What sites, meters and validators write to the ledger."""
 
-from typing import Annotated
+from collections.abc import Sequence
+from typing import Annotated, cast
 
 from msgspec import Meta
 
-from gridquorum.protocol.cases import Dispute, MeterService, Ruling
+from gridquorum.protocol.cases import Dispute, MeteredService, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
-from gridquorum.protocol.encoding import Counter, Digest, Index, PowerVector, Record
+from gridquorum.protocol.encoding import MAX_COUNTER, Counter, Digest, Index, PowerVector, Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payments import PaymentBatch, Tariff
+from gridquorum.protocol.registers import Registers
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.protocol.votes import Vote
 
@@ -24,6 +26,10 @@ MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
 RoundId = tuple[int, int]
 # Solve, round, and the view of the block that opened it.
 RequestId = tuple[int, int, int]
+SignedCounter = Annotated[int, Meta(ge=-MAX_COUNTER, le=MAX_COUNTER)]
+SignedCounters = tuple[SignedCounter, SignedCounter, SignedCounter, SignedCounter]
+NO_OFFSETS: SignedCounters = (0, 0, 0, 0)
+NO_POWER_BOUNDS: SignedCounters = (1, 0, 1, 0)
 
 
 class Bid(Record, frozen=True, tag=1):
@@ -73,8 +79,7 @@ class Reading(Record, frozen=True, tag=5):
 
     sequence: Counter
     time_ms: Counter
-    # Electricity drawn, electricity supplied, heat drawn, heat supplied.
-    registers_wh: tuple[Counter, Counter, Counter, Counter]
+    registers_wh: Registers
     # The digest of this meter's previous entry.
     previous_digest: Digest
 
@@ -84,6 +89,41 @@ class ReadingAfterGap(Reading, frozen=True, tag=9):
 
     # The part of the difference between their `time_ms` by which the signer's clock was set forward.
     clock_step_ms: Counter
+
+
+class SampledReading(Reading, frozen=True, tag=26):
+    """A reading with what its gateway has learned from the samples that it did not sign."""
+
+    # By register: the running sum of the steps that no load can have caused; see `meter/offsets.py`.
+    offsets_wh: SignedCounters
+    # The lower and the upper bound of the net power of electricity, and then those of heat. A lower bound
+    # above the upper one states nothing.
+    power_bounds_w: SignedCounters
+
+
+def create_reading(
+    sequence: int,
+    time_ms: int,
+    registers_wh: Sequence[int],
+    previous_digest: Digest,
+    offsets_wh: Sequence[int] = NO_OFFSETS,
+    power_bounds_w: Sequence[int] = NO_POWER_BOUNDS,
+) -> Reading:
+    """Return the shortest type that holds the values."""
+    registers, offsets, bounds = (
+        cast(SignedCounters, tuple(values)) for values in (registers_wh, offsets_wh, power_bounds_w)
+    )
+    if offsets == NO_OFFSETS and bounds == NO_POWER_BOUNDS:
+        return Reading(sequence, time_ms, registers, previous_digest)
+    return SampledReading(sequence, time_ms, registers, previous_digest, offsets, bounds)
+
+
+def get_offsets_wh(reading: Reading) -> SignedCounters:
+    return reading.offsets_wh if isinstance(reading, SampledReading) else NO_OFFSETS
+
+
+def get_power_bounds_w(reading: Reading) -> SignedCounters:
+    return reading.power_bounds_w if isinstance(reading, SampledReading) else NO_POWER_BOUNDS
 
 
 def get_clock_step_ms(reading: Reading) -> int:
@@ -143,9 +183,11 @@ Payload = (
     | SolveRequest
     | Reading
     | ReadingAfterGap
+    | SampledReading
     | Rejoin
     | VoteEvidence
     | MeterService
+    | MeteredService
     | Dispute
     | Ruling
     | Proposal

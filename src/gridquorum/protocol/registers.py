@@ -3,14 +3,23 @@
 from collections.abc import Sequence
 from typing import Final
 
-from gridquorum.protocol.units import HOUR_MS
+from gridquorum.protocol.encoding import Counter
+from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT
 
+# Electricity drawn, electricity supplied, heat drawn, heat supplied.
+Registers = tuple[Counter, Counter, Counter, Counter]
+
+REGISTER_COUNT: Final = 2 * MARKET_COUNT
 REGISTER_MODULUS: Final = 1 << 60
 # A 20 GW connection would pass this in 13 minutes, so its meter needs wider registers.
 NARROW_REGISTER_MODULUS: Final = 1 << 32
 # Above any connection of release 0.1.0, whose gateways signed every register modulo 2^32.
 MAX_NARROW_RATING_W: Final = 1 << 32
 MAX_RESOLUTION_WH: Final = 1_000_000
+DEFAULT_SAMPLE_AGE_MS: Final = 1_000
+MAX_SAMPLE_AGE_MS: Final = HOUR_MS
+# What rounding to whole Wh can add to a step.
+ROUNDING_ALLOWANCE_WH: Final = 2
 # 9 MJ are exactly this.
 _NINE_MEGAJOULES_WH: Final = 2_500
 # Rounded up.

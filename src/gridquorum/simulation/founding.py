@@ -164,7 +164,8 @@ def _create_validator_card(index: int, address: tuple[str, int], keys: Validator
 
 
 def _create_meter_card(key: SigningKey, rating_w: Int64Array) -> MeterCard:
-    return MeterCard(f"M-{key.public_key[:6].hex()}", key.public_key, (int(rating_w[0]), int(rating_w[1])))
+    serial = f"M-{key.public_key[:6].hex()}"
+    return MeterCard.create(serial, key.public_key, map(int, rating_w), (1, 1, 1, 1), (0, 0, 0, 0))
 
 
 def _create_site_card(site: SiteSpecification, keys: SiteKeys, rating_w: Int64Array) -> SiteCard:

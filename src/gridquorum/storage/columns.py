@@ -5,7 +5,7 @@ Each item belongs to a track: an entry to its signer's, and a leaf to that of it
 - A power vector is coded against its track's previous one in the chunk, or else against the track's first
   one in the segment. So a read needs one chunk and the segment's *bases*, and no other chunk.
 - A reading's numbers are coded against its track's previous reading in the chunk. That reading's digest,
-  which it repeats, is left out.
+  which it repeats, is left out. What a sampled reading has after that digest is kept whole.
 - Anything else is kept whole.
 
 The format depends on no payload class, since it must outlast them.
@@ -15,8 +15,9 @@ from collections.abc import Collection, Iterable
 from enum import IntEnum
 from functools import cached_property
 from math import prod
-from typing import Final, Literal
+from typing import Final
 
+import msgspec
 import numpy as np
 import zstandard
 
@@ -50,9 +51,8 @@ from gridquorum.storage.deltas import (
 _VECTOR_HEADER: Final = encode(bytes(VECTOR32_SIZE))[:-VECTOR32_SIZE]
 _READING_TAG: Final = 5
 _READING_HEADER: Final = encode((_READING_TAG, 0, 0, 0, 0))[:2]
-_decode_reading: Final = get_decoder(
-    tuple[Literal[5], Counter, Counter, tuple[Counter, Counter, Counter, Counter], Digest]
-)
+_SAMPLED_HEADER: Final = encode((26, 0, 0, 0, 0, 0, 0))[:2]
+
 _VECTOR_VALUE_COUNT: Final = prod(VECTOR_SHAPE)
 # The sequence number, the time and four registers.
 _READING_NUMBER_COUNT: Final = 6
@@ -64,6 +64,25 @@ class _Kind(IntEnum):
     READING = 2
     # A reading whose `previous_digest` is that of its track's previous reading.
     CHAINED_READING = 3
+    # The same two with _SAMPLED_HEADER and a remainder.
+    SAMPLED_READING = 4
+    CHAINED_SAMPLED_READING = 5
+
+
+_CHAINED_KINDS: Final = (_Kind.CHAINED_READING, _Kind.CHAINED_SAMPLED_READING)
+
+
+class _ReadingFields(msgspec.Struct, array_like=True):
+    """Decoding skips any later fields."""
+
+    tag: int
+    sequence: Counter
+    time_ms: Counter
+    registers_wh: tuple[Counter, Counter, Counter, Counter]
+    previous_digest: Digest
+
+
+_decode_reading: Final = get_decoder(_ReadingFields)
 
 
 class PackedBases(Record, frozen=True):
@@ -76,7 +95,7 @@ class PackedBases(Record, frozen=True):
 class Columns(Record, frozen=True):
     # One `_Kind` per item, compressed.
     kinds: bytes
-    # Compressed: each whole item, and what remains of each payload without its vector.
+    # Compressed: each whole item, and what remains of each payload without its vector or its reading.
     remainders: bytes
     # One value per item that is not whole.
     tracks: PackedValues
@@ -182,9 +201,12 @@ class ColumnWriter:
             bytes(self._previous_digests),
         )
 
-    def _add_reading(self, track: int, digest: Digest, numbers: tuple[int, ...], previous: Digest) -> None:
+    def _add_reading(
+        self, track: int, digest: Digest, numbers: tuple[int, ...], previous: Digest, remainder: bytes
+    ) -> None:
         is_chained = self._last_digests.get(track) == previous
-        self._kinds.append(_Kind.CHAINED_READING if is_chained else _Kind.READING)
+        self._kinds.append((_Kind.SAMPLED_READING if remainder else _Kind.READING) + is_chained)
+        self._remainders += [remainder] if remainder else []
         self._previous_digests += b"" if is_chained else previous
         self._reading_numbers += numbers
         self._last_digests[track] = digest
@@ -249,7 +271,7 @@ class ColumnReader:
 
     def _read_item(self, index: int) -> bytes:
         missing_indexes = [index]
-        while self._kinds[index] == _Kind.CHAINED_READING:
+        while self._kinds[index] in _CHAINED_KINDS:
             if (index := self._predecessors.item(index)) < 0:
                 raise LookupError("a chained reading has no predecessor")
             if index in self._digests:
@@ -261,36 +283,47 @@ class ColumnReader:
         """A chained reading's predecessor must have been built."""
         kind, columns = self._kinds[index], self._columns
         counts: list[int] = self._counts[index].tolist()
-        whole_count, vector_count, unchained_count, chained_count = counts
+        whole_count, vector_count, *reading_counts = counts
+        remainder_index = whole_count + vector_count + sum(counts[_Kind.SAMPLED_READING :])
+        unchained_count = counts[_Kind.READING] + counts[_Kind.SAMPLED_READING]
         if kind == _Kind.WHOLE:
-            return self._remainders[whole_count + vector_count]
+            return self._remainders[remainder_index]
         start = (index - whole_count) * SIGNATURE_SIZE
         key: bytes = self._bases.keys[self._tracks.item(index - whole_count)]
         prefix = key + columns.signatures[start : start + SIGNATURE_SIZE]
         if kind == _Kind.VECTOR:
-            head, header, tail = self._remainders[whole_count + vector_count].partition(_VECTOR_HEADER)
+            head, header, tail = self._remainders[remainder_index].partition(_VECTOR_HEADER)
             return b"".join((prefix, head, header, self._vectors[vector_count].tobytes(), tail))
-        if kind == _Kind.CHAINED_READING:
+        if kind in _CHAINED_KINDS:
             previous = self._digests[self._predecessors.item(index)]
         else:
             previous = columns.previous_digests[
                 unchained_count * DIGEST_SIZE : (unchained_count + 1) * DIGEST_SIZE
             ]
-        sequence, time_ms, *registers_wh = self._reading_numbers[unchained_count + chained_count].tolist()
-        item = prefix + encode((_READING_TAG, sequence, time_ms, registers_wh, previous))
+        sequence, time_ms, *registers_wh = self._reading_numbers[sum(reading_counts)].tolist()
+        payload = encode((_READING_TAG, sequence, time_ms, registers_wh, previous))
+        if kind >= _Kind.SAMPLED_READING:
+            payload = _SAMPLED_HEADER + payload[len(_READING_HEADER) :] + self._remainders[remainder_index]
+        item = prefix + payload
         self._digests[index] = hash_leaf(item)
         return item
 
 
-def _parse_reading(payload: bytes) -> tuple[tuple[int, ...], Digest] | None:
-    """Return its numbers and `previous_digest`, if encoding those gives `payload` again."""
-    if not payload.startswith(_READING_HEADER):
+def _parse_reading(payload: bytes) -> tuple[tuple[int, ...], Digest, bytes] | None:
+    """Return its numbers, `previous_digest` and remainder, if encoding those gives `payload` again."""
+    if not payload.startswith((_READING_HEADER, _SAMPLED_HEADER)):
         return None
     try:
-        _, sequence, time_ms, registers_wh, previous = fields = _decode_reading(payload)
+        fields = _decode_reading(payload)
     except DecodeError:
         return None
-    return ((sequence, time_ms, *registers_wh), previous) if encode(fields) == payload else None
+    if not payload.startswith((head := encode(fields))[1:], 1):
+        return None
+    return (
+        (fields.sequence, fields.time_ms, *fields.registers_wh),
+        fields.previous_digest,
+        payload[len(head) :],
+    )
 
 
 def _split_tracks(tracks: Matrix, kinds: bytes | bytearray) -> tuple[Int64Array, Int64Array]:

@@ -13,14 +13,13 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
-from gridquorum.protocol.registers import limit_resolution_wh
-from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT, Int64Array
+from gridquorum.protocol.registers import MAX_SAMPLE_AGE_MS, limit_resolution_wh
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 NO_INDEX: Final = -1
 KEY_SIZE: Final = 32
 UNKNOWN_REGISTER_WH: Final = -1
 NEVER_MS: Final = MAX_COUNTER
-MAX_SAMPLE_AGE_MS: Final = HOUR_MS
 _REGISTER_SHAPE: Final = (MARKET_COUNT, 2)
 
 RecordT = TypeVar("RecordT", bound=Record)

@@ -7,7 +7,7 @@ import numpy as np
 from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT
 from gridquorum.protocol.encoding import DIGEST_SIZE, Record
 from gridquorum.protocol.genesis import MeterCard
-from gridquorum.protocol.payloads import REMEMBERED_READING_COUNT
+from gridquorum.protocol.payloads import NO_POWER_BOUNDS, REMEMBERED_READING_COUNT
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 RECENT_READING_COUNT: Final = 4
@@ -61,9 +61,13 @@ IS_CLOCK_CONFIRMED, BASE_ARRIVAL_MS, LAST_DELAY_MS = range(REBASE_MS + 1, REBASE
 DELAY_START_MS, DELAY_MS = LAST_DELAY_MS + 1, LAST_DELAY_MS + 2
 # Of a meter that has joined after the founding: the time from which its energy is billed.
 METERING_START_MS: Final = DELAY_MS + 1
+# By register, from the card. Then the `power_bounds_w` of the reading that ends LAST_SPAN.
+CARD_RESOLUTIONS_WH, MAX_AGES_MS, POWER_BOUNDS_W = (
+    METERING_START_MS + 1 + index * REGISTER_COUNT for index in range(3)
+)
 # The lowest sequence number that is not used up, the number of verdicts, and a ring of the latest. Each has
 # 56 bits of a reading's digest, and 8 for the verdict.
-NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(METERING_START_MS + 1, METERING_START_MS + 4)
+NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(POWER_BOUNDS_W + 4, POWER_BOUNDS_W + 7)
 COLUMN_COUNT: Final = VERDICTS + REMEMBERED_READING_COUNT
 
 
@@ -85,6 +89,10 @@ def create_rows(meters: tuple[Meter, ...], last_time_ms: int = 0) -> Int64Array:
     rows[:, [BASE + TIME_MS, PREVIOUS_BASE + TIME_MS, LAST_REFUSED + TIME_MS]] = NO_SAMPLE_MS
     rows[:, LAST_TIME_MS] = last_time_ms
     rows[:, :IS_SUSPENDED] = [(*meter.card.rating_w, meter.service_count > 0) for meter in meters]
+    rows[:, CARD_RESOLUTIONS_WH:POWER_BOUNDS_W] = [
+        (*meter.card.resolutions_wh, *meter.card.max_sample_ages_ms) for meter in meters
+    ]
+    rows[:, POWER_BOUNDS_W:NEXT_SEQUENCE] = NO_POWER_BOUNDS
     return rows
 
 

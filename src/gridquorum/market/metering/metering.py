@@ -16,11 +16,13 @@ from gridquorum.market.metering.estimates import IS_DRIFT_COUNTED, DistrictMeter
 from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.meter_table import (
     BASE,
+    CARD_RESOLUTIONS_WH,
     IS_SUSPENDED,
     LAST_TIME_MS,
     METERING_START_MS,
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
+    POWER_BOUNDS_W,
     RATINGS_W,
     REBASE_MS,
     TIME_MS,
@@ -165,6 +167,7 @@ def apply_service(
         row[NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
     else:
         row[RATINGS_W:IS_SUSPENDED] = new_row[RATINGS_W:IS_SUSPENDED]
+        row[CARD_RESOLUTIONS_WH:POWER_BOUNDS_W] = new_row[CARD_RESOLUTIONS_WH:POWER_BOUNDS_W]
         if row[IS_SUSPENDED] or row[REBASE_MS] or row[LAST_TIME_MS] >= service.time_ms:
             rebase_meter(row, new_row[LAST_TIME_MS])
         else:  # Queued readings from before the record still continue the base.

@@ -30,6 +30,7 @@ from gridquorum.market.metering.meter_table import (
     LINKS,
     METERING_START_MS,
     NEXT_SEQUENCE,
+    POWER_BOUNDS_W,
     PREVIOUS_BASE,
     REBASE_MS,
     RECENT_READING_COUNT,
@@ -63,16 +64,18 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REMEMBERED_READING_COUNT, Reading
 from gridquorum.protocol.units import (
     INTERVAL_MS,
+    MAX_POWER_W,
     Int64Array,
 )
 
 RULE_ROLLBACK: Final = "meter_rollback"
 RULE_EQUIVOCATION: Final = "meter_equivocation"
 
-# The columns of a reading: a sample, a link, the previous digest and the signed step of the clock.
+# The columns of a reading: a sample, a link, the previous digest, the clock's step and the power bounds.
 _LINK, _PREVIOUS_DIGEST = SAMPLE_SIZE, SAMPLE_SIZE + LINK_SIZE
 _CLOCK_STEP_MS: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
-_READING_SIZE: Final = _CLOCK_STEP_MS + 1
+_POWER_BOUNDS_W: Final = _CLOCK_STEP_MS + 1
+_READING_SIZE: Final = _POWER_BOUNDS_W + 4
 # The columns of a verdict: an advance, the reason, and a violation.
 _HAS_ADVANCE: Final = ADVANCE_COLUMN_COUNT
 _REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(_HAS_ADVANCE + 1, _HAS_ADVANCE + 5)
@@ -126,6 +129,7 @@ def judge_readings(
             heights,
             *digests,
             columns.clock_steps_ms,
+            columns.power_bounds_w.clip(-MAX_POWER_W, MAX_POWER_W),
         )
     )
     # By sequence number, so that the leader's order of batches cannot make a reading stale.
@@ -299,6 +303,8 @@ def _judge_new_reading(
         return Reason.METER_SUSPENDED.value
     result = advance_meter(meter, reading, reading[_CLOCK_STEP_MS], block_ms, False, verdict)
     verdict[_HAS_ADVANCE] = result == BELIEVED
+    if result == BELIEVED and verdict[END_MS]:
+        copy_columns(reading[_POWER_BOUNDS_W:], meter[POWER_BOUNDS_W:], 4)
     if result == ROLLED_BACK:
         _suspend_meter(meter, reading, verdict)
     return ACCEPTED if result == BELIEVED else Reason.IMPLAUSIBLE_REGISTER.value

@@ -21,7 +21,8 @@ class Fallback(Layout, frozen=True, tag=2):
 class MeterCard(Layout, frozen=True):
     serial: str
     key: bytes
-    rating_w: tuple[int, int]
+    # The ratings in W, by market.
+    specification: tuple[int, ...]
 
 
 class DriftAccount(Layout, frozen=True):

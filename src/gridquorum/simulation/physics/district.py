@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from gridquorum.meter.policy import READING_PERIOD_MS
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.simulation.events import Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
@@ -50,7 +51,7 @@ class PhysicalDistrict:
         self.buildings = Buildings(scenario)
         meter_keys = [site.meter for site in keys.sites] + [feeder.check_meter for feeder in keys.feeders]
         self.meters = [SimulatedMeter(key, genesis.fingerprint) for key in meter_keys]
-        self._fleet = MeterFleet(scenario, self.meters, reading_period_ms)
+        self._fleet = MeterFleet(scenario, self.meters, Members(genesis).list_meters(), reading_period_ms)
         self._owners = FeederOwners(scenario, district)
         self._scenario = scenario
         self._site_keys = keys.sites

@@ -8,11 +8,13 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.meter.policy import POWER_SPAN_MS, Sample, SigningPolicy
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
+from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import NO_OFFSETS, NO_POWER_BOUNDS, create_reading
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, REGISTER_MODULUS
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatArray
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
@@ -61,15 +63,20 @@ class SimulatedMeter:
         self.sequence = 0
         self._previous_digest = ZERO_DIGEST
 
-    def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
+    def sign_reading(
+        self,
+        time_ms: int,
+        registers_wh: Sequence[int],
+        offsets_wh: Sequence[int] = NO_OFFSETS,
+        power_bounds_w: Sequence[int] = NO_POWER_BOUNDS,
+    ) -> Entry:
         key = self._key
         for adversary in self.adversaries:
             key = adversary.choose_key(key)
-        drawn_wh, supplied_wh, heat_drawn_wh, heat_supplied_wh = registers_wh
-        registers = (drawn_wh, supplied_wh, heat_drawn_wh, heat_supplied_wh)
-        entry = sign_entry(
-            Reading(self.sequence, time_ms, registers, self._previous_digest), key, self._district
+        reading = create_reading(
+            self.sequence, time_ms, registers_wh, self._previous_digest, offsets_wh, power_bounds_w
         )
+        entry = sign_entry(reading, key, self._district)
         self.sequence += 1
         self._previous_digest = entry.digest
         return entry
@@ -78,7 +85,9 @@ class SimulatedMeter:
 class MeterFleet:
     """The registers and reporting times of all meters."""
 
-    def __init__(self, scenario: Scenario, meters: Sequence[SimulatedMeter], period_ms: int) -> None:
+    def __init__(
+        self, scenario: Scenario, meters: Sequence[SimulatedMeter], cards: Sequence[MeterCard], period_ms: int
+    ) -> None:
         if INTERVAL_MS % period_ms:
             raise ValueError(f"`period_ms` = {period_ms} does not divide an interval")
         self.meters = meters
@@ -97,6 +106,7 @@ class MeterFleet:
             )
             for meter in range(count)
         ]
+        self._trackers = list(map(OffsetTracker.from_card, cards))
         self._due_times_ms = np.zeros(count, np.int64)
         # By meter: the pending sample times after its latest change of power, in descending order.
         self._step_times_ms: dict[int, list[int]] = {}
@@ -154,9 +164,10 @@ class MeterFleet:
                     step_times_ms.pop()
                 elapsed_ms = time_ms - start_ms
                 values_wh = [math.floor(wh + rate * elapsed_ms) % REGISTER_MODULUS for wh, rate in lines]
-                for sample in policy.add_sample(Sample(time_ms, tuple(values_wh))):
+                offsets_wh = self._trackers[meter].add_sample(time_ms, values_wh)
+                for sample in policy.add_sample(Sample(time_ms, tuple(values_wh), offsets_wh)):
                     readings.append(
-                        DueReading(sample.time_ms, meter, self.meters[meter].sign_reading(*sample[:2]))
+                        DueReading(sample.time_ms, meter, self.meters[meter].sign_reading(*sample))
                     )
                 is_idle = self._is_sparse and not time_ms % INTERVAL_MS
                 due_ms = time_ms + INTERVAL_MS if is_idle else max(policy.due_ms, time_ms + 1)

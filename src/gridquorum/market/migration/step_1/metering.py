@@ -57,7 +57,7 @@ def migrate_account_fields(old: layout_1.State, members: Members) -> Fields:
 def _migrate_readings(old: layout_1.Meter) -> Array:
     """Return the meter's row of the table."""
     row = _create_zeros(Columns.COLUMN_COUNT)
-    row[: Columns.IS_SUSPENDED] = *old.card.rating_w, old.service_count > 0
+    row[: Columns.IS_SUSPENDED] = *old.card.specification, old.service_count > 0
     row[Columns.IS_SUSPENDED], row[Columns.LAST_TIME_MS] = old.is_suspended, old.last_time_ms
     for column, sample in (
         (Columns.BASE, old.base),
