@@ -14,9 +14,9 @@ from gridquorum.protocol.outcome import Flag
 
 def migrate_credit(old: layout_3.State) -> CreditState:
     accounts = old.accounts
-    return copy_record(
-        accounts, CreditState, ranges=copy_record(accounts.credit, Credit), cases=_migrate_cases(accounts)
-    )
+    # Existing losses count in both directions.
+    ranges = copy_record(accounts.credit, Credit, buyback_losses_micros=0 * accounts.credit.available_micros)
+    return copy_record(accounts, CreditState, ranges=ranges, cases=_migrate_cases(accounts))
 
 
 def _migrate_cases(accounts: layout_3.Accounts) -> Cases:
