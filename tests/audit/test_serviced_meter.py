@@ -1,15 +1,18 @@
-import asyncio
+from decimal import Decimal
 
 import pytest
 
-from gridquorum.audit.copy_reader import CopyReader
-from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement
-from gridquorum.client import Verifier
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.payloads import Reading, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
-from tests.audit.ledgers import write_copy
+from tests.audit.statements import (
+    check_periods,
+    check_statement,
+    open_reader,
+    read_site_statement,
+    shorten_days,
+    skip_intervals,
+)
 from tests.market.district import create_key
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, start_district
 
@@ -33,7 +36,9 @@ def service_meter(district, name, gap_ms, is_during_solve):
     # A rebased meter keeps its key, and with it the numbers that it has used.
     sequence, district.sequence_offsets[name] = last.sequence + 1 if name == SITE else 0, 2
     first = district.sign_with(Reading(sequence, time_ms + gap_ms, (500, 0, 0, 0), bytes(32)), "meter", name)
-    assert district.commit([*entries, first], elapsed_ms=gap_ms + 1).rejections == ()
+    # A block would discard a reading whose key it has only just learned.
+    for block_entries in [[*entries, first]] if name == SITE else [entries, [first]]:
+        assert district.commit(block_entries, elapsed_ms=gap_ms + 1).rejections == ()
     district.meters[name] = (500, first.digest)
     if is_during_solve:
         district.run_solve()
@@ -41,19 +46,21 @@ def service_meter(district, name, gap_ms, is_during_solve):
 
 @pytest.mark.parametrize("name", [SITE, "new"], ids=["rebase", "exchange"])
 @pytest.mark.parametrize(("gap_ms", "is_during_solve"), [(0, False), (10_000, False), (10_000, True)])
-def test_statement_follows_a_meter_service(tmp_path, name, gap_ms, is_during_solve):
+def test_statement_follows_a_meter_service(tmp_path, name, gap_ms, is_during_solve, monkeypatch):
+    shorten_days(monkeypatch, 3)
     district = start_district()
     interval = district.get_interval()
     service_meter(district, name, gap_ms, is_during_solve)
     district.run_intervals(3)
     bill = next(bills[SITE] for bills in district.bills if bills[SITE].interval == interval)
-    assert bill.is_estimated == (gap_ms > 0)
     assert gap_ms or bill.metered_wh[0] == 3_000 + DRAWN_WH
-    check_statements(tmp_path, district, range(interval, interval + 3))
+    energy_wh = check_statements(tmp_path, district, range(interval, interval + 3))
+    assert gap_ms or energy_wh == 3_000 + 3 * DRAWN_WH
 
 
 @pytest.mark.parametrize("delay_count", [0, 3])
-def test_statement_follows_the_backlog_of_an_exchanged_meter(tmp_path, delay_count):
+def test_statement_follows_the_backlog_of_an_exchanged_meter(tmp_path, delay_count, monkeypatch):
+    shorten_days(monkeypatch, 3)
     district = start_district()
     interval, (drawn_wh, digest) = district.get_interval(), district.meters.pop(SITE)
     queued = Reading(interval + 1, interval * INTERVAL_MS + 300_000, (drawn_wh + 3_000, 0, 0, 0), digest)
@@ -65,16 +72,21 @@ def test_statement_follows_the_backlog_of_an_exchanged_meter(tmp_path, delay_cou
     assert district.state.is_client(create_key("meter", SITE).public_key)
     assert district.list_reasons([district.sign_with(queued, "meter", SITE)]) == []
     district.run_intervals(5 - delay_count)
-    bills = [bills[SITE] for bills in district.bills if bills[SITE].interval >= interval]
-    assert sum(bill.metered_wh[0] + bill.correction_wh[0] for bill in bills) == 3_000 + 5 * DRAWN_WH
-    check_statements(tmp_path, district, range(interval, interval + 5))
+    assert check_statements(tmp_path, district, range(interval, interval + 5)) == 3_000 + 5 * DRAWN_WH
 
 
 def check_statements(tmp_path, district, intervals):
-    directory = write_copy(tmp_path, district.seal_ledger())
-    reader = CopyReader(Verifier(district.genesis), create_key("owner", SITE), {0: directory})
-    members = asyncio.run(reader.read_members()).value
-    for period in (range(1 << 40), *(range(interval, interval + 1) for interval in intervals)):
-        records = asyncio.run(Collector(reader, members, SITE, lambda _: None).collect_records(period))
-        statement = create_statement(members, SITE, records, period)
-        assert statement.interval_count and statement.differing_row_count == 0
+    """Check them while `intervals` are provisional, and once they are final. Return their final energy."""
+    height = district.height
+    while not (reference := district.outcome.final_day) or reference.end_interval < intervals.stop:
+        skip_intervals(district, 10)
+    ledger = district.seal_ledger()
+    for name, last_height in (("provisional", height), ("final", None)):
+        reader = open_reader(tmp_path / name, ledger, SITE, last_height)
+        check_periods(reader, SITE, check_statement(reader, SITE), intervals)
+    rows = read_site_statement(reader, SITE, intervals)[1].rows
+    return 1000 * sum(
+        Decimal(row["metered_kwh"])
+        for row in rows
+        if (row["line"], row["market"]) == ("deviation", "electricity")
+    )

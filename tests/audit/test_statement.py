@@ -7,7 +7,8 @@ from msgspec import structs
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.formatting import escape_cell
 from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement, describe_flag, read_statement
+from gridquorum.audit.statement.flags import describe_flag
+from gridquorum.audit.statement.table import create_statement, read_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.client_messages import Query
@@ -55,8 +56,8 @@ def list_bills(site):
     ("site", "line_names"),
     [
         (GRID, {"trade", "deviation"}),
-        (PLANT, {"trade", "deviation", "deviation_adder", "correction", "balancing"}),
-        (OFFICE, {"trade", "deviation", "deviation_adder", "balancing"}),
+        (PLANT, {"trade", "deviation", "deviation_adder"}),
+        (OFFICE, {"trade", "deviation", "deviation_adder"}),
     ],
 )
 def test_recomputed_bill_equals_the_ledgers(directory, site, line_names):
@@ -73,7 +74,7 @@ def test_recomputed_bill_equals_the_ledgers(directory, site, line_names):
 
 @pytest.mark.parametrize("site", [PLANT, OFFICE])
 def test_each_single_interval_has_the_rows_of_the_whole_statement(directory, site):
-    """The plant's bills include estimates, and their later correction."""
+    """The plant's bills include estimates."""
     assert any(bill.is_estimated for bill in list_bills(PLANT))
     periods = [range(bill.interval, bill.interval + 1) for bill in list_bills(site)]
     rows = [row for period in periods for row in get_statement(directory, site, period).rows]

@@ -1,19 +1,19 @@
-"""`statement` follows each base that the ledger drops, and each span that it holds back."""
-
-import asyncio
+"""`statement` recomputes the provisional and the final energy of a faulty meter."""
 
 import pytest
 
-from gridquorum.audit.copy_reader import CopyReader
-from gridquorum.audit.statement.table import read_statement
-from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.payloads import Reading, ReadingAfterGap
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
-from tests.audit.ledgers import write_copy
-from tests.market.district import create_key
+from tests.audit.statements import (
+    check_periods,
+    check_statement,
+    open_reader,
+    read_site_statement,
+    shorten_days,
+    skip_intervals,
+)
 from tests.membership.changing_district import ChangingDistrict, create_meter_card
 
 SITE, INTERVAL_COUNT = 1, 8
@@ -110,68 +110,66 @@ def run_district(readings, service_minute):
         while district.state.solve:
             district.run_solve()
         district.commit()
+    district.last_digest = digest
     return district
 
 
+def finalize_readings(district, readings):
+    """Continue the site's readings on each boundary, until all of `readings` are in final days."""
+    end_interval, sequence = district.get_interval(), len(readings)
+    while not (reference := district.outcome.final_day) or reference.end_interval < end_interval:
+        entries = []
+        for interval in range(district.get_interval() + 1, district.get_interval() + 11) if readings else ():
+            drawn_wh, *others_wh = readings[-1][2]
+            registers_wh = (drawn_wh + 15 * 601 * (interval - end_interval), *others_wh)
+            reading = Reading(sequence, interval * INTERVAL_MS, registers_wh, district.last_digest)
+            entries.append(district.sign_with(reading, "meter", SITE))
+            sequence, district.last_digest = sequence + 1, entries[-1].digest
+        skip_intervals(district, 10, entries)
+
+
 @pytest.mark.parametrize("fault", READINGS_BY_FAULT)
-def test_statement_agrees_with_the_bills(fault, tmp_path):
+def test_statement_agrees_with_the_bills(fault, tmp_path, monkeypatch):
+    # The faults then lie on both sides of a day's end.
+    shorten_days(monkeypatch, 5)
     district = run_district(READINGS_BY_FAULT[fault], 43 if fault == "rebase" else None)
-    last_bill = district.bills[-1][SITE]
+    last_bill, height = district.bills[-1][SITE], district.height
     assert (last_bill.metered_wh[0], last_bill.is_estimated) == (15 * 601, False)
-    write_copy(tmp_path, district.seal_ledger())
-    reader = CopyReader(Verifier(district.genesis), create_key("owner", SITE), {0: tmp_path})
     intervals = [bills[SITE].interval for bills in district.bills[3:]]
-    for period in (range(1 << 40), *(range(interval, interval + 1) for interval in intervals)):
-        _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
-        assert statement.interval_count and statement.differing_row_count == 0
-
-
-class MovedReader(CopyReader):
-    moved_height = 0
-
-    async def _request(self, validator, asked, height):
-        result = await super()._request(validator, asked, height)
-        header = result.proof.header
-        source = header.outcome.schedule if asked is Query.OWN_ROW else header.context
-        if source is not None and source.height <= self.moved_height:
-            raise ReadError("the height has been moved")
-        return result
+    finalize_readings(district, READINGS_BY_FAULT[fault])
+    ledger = district.seal_ledger()
+    for status, last_height in (("provisional", height), ("final", None)):
+        reader = open_reader(tmp_path / status, ledger, SITE, last_height)
+        statement = check_statement(reader, SITE)
+        starts = sorted({row["interval_start"] for row in statement.rows})[: 1 + INTERVAL_COUNT]
+        assert {row["status"] for row in statement.rows if row["interval_start"] in starts} == {status}
+        check_periods(reader, SITE, statement, intervals)
 
 
 @pytest.mark.parametrize(
-    ("readings", "is_recomputed"),
+    "readings",
     [
-        (OFFSET_READINGS, True),
-        ([item for item in OFFSET_READINGS if not 10 < item[1] < 70], False),
-        ([(max(arrival, 73), *rest) for arrival, *rest in OFFSET_READINGS], False),
-        ([], False),
+        OFFSET_READINGS,
+        [item for item in OFFSET_READINGS if not 10 < item[1] < 70],
+        [(max(arrival, 73), *rest) for arrival, *rest in OFFSET_READINGS],
+        [],
+        READINGS_BY_FAULT["high values that end at a boundary"],
     ],
-    ids=["offset", "lost", "late", "silent"],
+    ids=["offset", "lost", "late", "silent", "spike"],
 )
-def test_estimated_bills_have_a_statement_after_a_move(readings, is_recomputed, tmp_path):
+def test_statement_after_a_move_has_no_difference(readings, tmp_path, monkeypatch):
+    shorten_days(monkeypatch, 3)
     district = run_district(readings, None)
-    assert all(bills[SITE].is_estimated for bills in district.bills)
-    write_copy(tmp_path, district.seal_ledger())
-    reader = MovedReader(Verifier(district.genesis), create_key("owner", SITE), {0: tmp_path})
-    whole, _ = asyncio.run(read_statement(reader, district.members, SITE, range(1 << 40), lambda _: None))
-    for index, moved in enumerate(whole.intervals[:-3]):
-        reader.moved_height = moved.height
-        period = range(whole.intervals[index + 3].bill.interval, 1 << 40)
-        _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
-        assert statement.differing_row_count == 0
-        assert statement.total_micros == sum(item.bill.total_micros for item in whole.intervals[index + 3 :])
-        if is_recomputed and len(whole.intervals) - index > 5:
-            last_row = [row for row in statement.rows if row["line"] == "deviation"][-1]
-            assert last_row["recomputed_metered_kwh"] == last_row["metered_kwh"]
-
-
-def test_fall_whose_spike_is_in_moved_heights_is_no_difference(tmp_path):
-    district = run_district(READINGS_BY_FAULT["high values that end at a boundary"], None)
-    assert any(bills[SITE].correction_wh[0] < -5_000 for bills in district.bills)
-    write_copy(tmp_path, district.seal_ledger())
-    reader = MovedReader(Verifier(district.genesis), create_key("owner", SITE), {0: tmp_path})
-    whole, _ = asyncio.run(read_statement(reader, district.members, SITE, range(1 << 40), lambda _: None))
-    for moved, first in zip(whole.intervals, whole.intervals[3:], strict=False):
-        reader.moved_height, period = moved.height, range(first.bill.interval, 1 << 40)
-        _, statement = asyncio.run(read_statement(reader, district.members, SITE, period, lambda _: None))
-        assert statement.differing_row_count == 0
+    height = district.height
+    finalize_readings(district, readings)
+    ledger = district.seal_ledger()
+    for status, last_height in (("provisional", height), ("final", None)):
+        reader = open_reader(tmp_path / status, ledger, SITE, last_height)
+        records, _ = read_site_statement(reader, SITE)
+        assert status == "provisional" or len(records.days) >= 3
+        for moved, first in zip(records.intervals[: INTERVAL_COUNT - 2], records.intervals[3:], strict=False):
+            period, reader.moved_height = range(first.bill.interval, 1 << 40), 0
+            _, whole = read_site_statement(reader, SITE, period)
+            reader.moved_height = moved.height
+            _, statement = read_site_statement(reader, SITE, period)
+            assert (statement.differing_row_count, statement.total_micros) == (0, whole.total_micros)

@@ -56,7 +56,7 @@ def test_case_that_opened_before_the_period_is_listed(tmp_path):
     district.demand_w[1] = -200_000
     district.commit([district.sign(Reading(1, district.time_ms, (0, 0, 0, 0), bytes(32)), 1)])
     district.run_intervals(5)
-    assert district.bills[-1][1].held_micros
+    assert district.bills[-1][1].account.blocked_micros
     write_copy(tmp_path, district.seal_ledger())
     reader = CopyReader(Verifier(district.genesis), create_key("owner", 1), {0: tmp_path})
     period = range(district.bills[-1][1].interval, 1 << 40)

@@ -8,8 +8,6 @@ from gridquorum import market
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.ledger import audit_ledger
 from gridquorum.audit.ledger_copy import LedgerCopy
-from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.market.membership.proposals import MAX_OPEN_APPROVALS_PER_OWNER
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
@@ -21,6 +19,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Reading
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.audit.ledgers import write_copy
+from tests.audit.statements import read_site_statement
 from tests.market.district import create_key
 from tests.membership.changing_district import (
     DRAWN_WH,
@@ -239,9 +238,7 @@ def test_audit_replays_the_changes(directory):
 def test_statement_of_a_site_that_joined_or_left(directory, site, key):
     district, period = run_all_changes(), range(1 << 40)
     reader = CopyReader(Verifier(district.genesis), create_key(*key), {0: directory})
-    members = asyncio.run(reader.read_members()).value
-    records = asyncio.run(Collector(reader, members, site, lambda _: None).collect_records(period))
-    statement = create_statement(members, site, records, period)
+    _, statement = read_site_statement(reader, site, period)
     assert statement.differing_row_count == 0
     assert statement.total_micros == sum(
         bills[site].total_micros for bills in district.bills if site < len(bills)

@@ -1,16 +1,10 @@
 """Approved changes of parameters, feeders, connection limits, the grid connection and the rules."""
 
-import asyncio
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.audit.copy_reader import CopyReader
-from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement
-from gridquorum.client import Verifier
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import (
     ConnectionIncrease,
@@ -27,7 +21,7 @@ from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.protocol.payloads import BoundsChange, FeederRestriction
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-from tests.audit.ledgers import write_copy
+from tests.audit.statements import open_reader, read_site_statement
 from tests.market.district import LIMIT_W, create_key
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
 from tests.membership.test_changes import create_replacement, get_key
@@ -55,12 +49,9 @@ def sum_lines(bill, kind):
 
 
 def assert_statements_match(district, directory, sites):
-    write_copy(directory, district.seal_ledger())
+    ledger = district.seal_ledger()
     for site in sites:
-        reader = CopyReader(Verifier(district.genesis), create_key("owner", site), {0: directory})
-        members, period = asyncio.run(reader.read_members()).value, range(1 << 40)
-        records = asyncio.run(Collector(reader, members, site, lambda _: None).collect_records(period))
-        statement = create_statement(members, site, records, period)
+        _, statement = read_site_statement(open_reader(directory / "copy", ledger, site), site)
         assert statement.interval_count > 0
         assert statement.differing_row_count == 0
 

@@ -37,8 +37,9 @@ def run_statement(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
-    from gridquorum.audit.statement.table import COLUMN_NAMES, describe_flag, read_statement
-    from gridquorum.protocol.rules import describe_rules
+    from gridquorum.audit.statement.flags import describe_flag
+    from gridquorum.audit.statement.summary import summarize_statement
+    from gridquorum.audit.statement.table import COLUMN_NAMES, read_statement
 
     period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
     if not period:
@@ -53,34 +54,8 @@ def run_statement(
     write_csv(
         sys.stdout, [COLUMN_NAMES, *([row.get(name) for name in COLUMN_NAMES] for row in statement.rows)]
     )
-    unit = members.genesis.parameters.account_unit
-    summary = (
-        f"Site {members.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
-        f"intervals, {unit.format_micros(abs(statement.total_micros))} "
-        f"to {'receive' if statement.total_micros < 0 else 'pay'}"
-    )
-    if bill := statement.last_bill:
-        held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
-        summary += f", {unit.format_micros(statement.paid_micros)} paid, {held} held, {deposit} deposited"
-    if statement.partly_recomputed_count:
-        causes = []
-        if records.earlier_rules_height:
-            rules = describe_rules(records.earlier_rules_version)
-            causes.append(f"heights up to {records.earlier_rules_height} need {rules}")
-        if records.first_readable_interval > max(period.start, records.intervals[0].bill.interval):
-            causes.append("some of their trades are in moved heights, or were the previous holder's")
-        if records.first_replayable_interval > period.start:
-            causes.append("they may depend on readings in moved heights")
-        summary += (
-            f"\n{statement.partly_recomputed_count:,} intervals have amounts that are proved but not "
-            f"recomputed: {'; '.join(causes)}"
-        )
-    if records.unreadable_flag_height:
-        summary += (
-            f"\nThe bills show a case whose flag may be at height {records.unreadable_flag_height} or "
-            "earlier, which no validator serves; a validator's owner can run `validator restore-segments`"
-        )
-    typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
+    lines = summarize_statement(members, site, records, statement)
+    typer.echo("\n".join([*lines, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
         raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
-from gridquorum.audit.statement.collection import RaisedFlag
+from gridquorum.audit.statement.flags import RaisedFlag
 from gridquorum.gateway import models
 from gridquorum.gateway.case_commands import create_commands
 from gridquorum.gateway.timeline import Timeline

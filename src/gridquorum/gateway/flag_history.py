@@ -5,7 +5,7 @@ from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import Final
 
-from gridquorum.audit.statement.collection import RaisedFlag
+from gridquorum.audit.statement.flags import RaisedFlag
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.outcome import Rejection

@@ -1,9 +1,11 @@
 """The energy and the price behind each line of a bill."""
 
 from collections import Counter
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
+from gridquorum.protocol.final_bills import FinalBill
 from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH
 
 
@@ -26,6 +28,26 @@ def describe_lines(bill: Bill, summary: BillsSummary) -> list[LineDetail]:
         if any(energies):
             amounts[LineKind.DEVIATION, market] += 0
     return [_describe_line(bill, summary, *key, amount_micros) for key, amount_micros in amounts.items()]
+
+
+def describe_day_lines(
+    bill: FinalBill, amounts: Mapping[tuple[LineKind, int | None], int]
+) -> list[LineDetail]:
+    """`amounts` are lines of the whole day. A share's energy is the site's weight in its pool."""
+    energies_wh: dict[tuple[LineKind, int | None], int] = dict.fromkeys(
+        ((LineKind.RENT, None), (LineKind.BALANCING, None)), sum(item.weight_wh for item in bill.energies)
+    )
+    for market, item in enumerate(bill.energies):
+        energies_wh |= {
+            (LineKind.CORRECTION, market): item.late_wh,
+            (LineKind.FEEDER_LOSS, market): item.weight_wh,
+        }
+    details = []
+    for key, amount_micros in amounts.items():
+        energy_qwh = QWH_PER_WH * energies_wh.get(key, 0) or None
+        price = round(amount_micros * QWH_PER_KWH / energy_qwh) if energy_qwh else None
+        details += [LineDetail(*key, energy_qwh, price, amount_micros)] if amount_micros else []
+    return details
 
 
 def _describe_line(

@@ -1,145 +1,201 @@
-"""Runs the market's own trading, metering and settlement rules on a district of one site."""
+"""Selects the bills that are in force for a period, and recomputes each from the site's own data."""
 
-from bisect import bisect_left, bisect_right
-from collections.abc import Iterator
-from typing import Final
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import structs
 
-from gridquorum.audit.statement.collection import Records
-from gridquorum.audit.statement.meter_replay import MeterReplay
-from gridquorum.audit.statement.trades import iterate_positions
-from gridquorum.market.membership.terms import rewind_parameters
-from gridquorum.market.metering.deliveries import create_usage, settle_usage
-from gridquorum.market.metering.spike_transfers import settle_transfers
-from gridquorum.market.metering.usage import add_spans
-from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.bills import (
-    LineKey,
-    compute_energy_lines,
-    compute_weights,
+from gridquorum.audit.statement.amounts import (
+    TRADE_KEYS,
+    Amounts,
+    compute_day_amounts,
+    compute_own_amounts,
+    create_billed_position,
+    finalize_bill,
+    sum_lines,
 )
-from gridquorum.market.settlement.deviations import create_terms, record_terms
-from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
+from gridquorum.audit.statement.energy import DayEnergy, Energy, EnergyMeter
+from gridquorum.audit.statement.readings import ReadingSpan
+from gridquorum.audit.statement.records import BilledDay, BilledInterval, Records
+from gridquorum.audit.statement.trades import iterate_positions
+from gridquorum.market.membership.terms import get_billed_parameters
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.provisional_run import get_window
+from gridquorum.protocol.billed_meters import BilledMeter
+from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.stored_parameters import store_parameters
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
-
-# The other kinds follow from a case or from other sites' data, so only an audit recomputes them.
-RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
-    LineKind.HELD,
-    LineKind.RESTITUTION,
-    LineKind.PENALTY,
-    LineKind.DEFAULT,
-    LineKind.FAILED_SOLVE,
-    LineKind.FEEDER_SHORTFALL,
-    LineKind.SILENT_PREMIUM,
-    LineKind.WITHDRAWN_SUPPLY,
-    LineKind.PEAK_CHARGE,
-    LineKind.ADJUSTMENT,
-}
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 
 
-def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
-    """Yield one bill for each of `records.intervals`. One that precedes the period may lack its readings."""
-    change_heights = [applied.height for applied in members.changes]
-    change_intervals = [applied.time_ms // INTERVAL_MS for applied in members.changes]
-    topology, change_counts = _isolate_site(members, site), (len(change_heights),) * 2
-    positions, is_member = iterate_positions(members, site, topology, records), not topology.grid_sites
-    feeder = Topology(members, quorum=1).site_feeders[site]
-    usage = create_usage(1, 0)
-    replay = MeterReplay(members.metering_starts_ms.get(site, 0))
-    unmetered_intervals = (
-        {0: members.unmetered_intervals[site]} if site in members.unmetered_intervals else {}
-    )
-    for index, (height, summary, bill, readings) in enumerate(records.intervals):
-        counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
-        if change_counts != (change_counts := counts):
-            topology = _isolate_site(rewind_parameters(members.rewind(height), bill.interval), site)
-        if index == 0:
-            usage = create_usage(1, bill.interval)
-        # Such a bill is exact, although its first reading was not read.
-        is_partial = (
-            index == 0 and summary.previous_height > 0 and members.has_leaf(site, summary.previous_height)
+class CheckedInterval(NamedTuple):
+    # In a final day, it has that day's height and energy, and the own lines for that energy.
+    billed: BilledInterval
+    is_final: bool
+    # Only the lines that the site can recompute. The energy is by market, and None where it cannot.
+    expected_amounts: Amounts
+    expected_wh: Sequence[int | None] = (None,) * MARKET_COUNT
+    # Whether something cannot be recomputed, because of earlier rules or of data that the site cannot read.
+    is_partial: bool = True
+
+
+class CheckedDay(NamedTuple):
+    """What a final bill has beyond its intervals' lines."""
+
+    billed: BilledDay
+    # The day's first interval in which the site was a member. A period with it has the day's lines.
+    interval: int
+    amounts: Amounts
+    expected_amounts: Amounts
+
+
+@dataclass
+class Recomputation:
+    intervals: list[CheckedInterval] = field(default_factory=list)
+    days: list[CheckedDay] = field(default_factory=list)
+    # What contradicts the site's other bills, beside its amounts and energies.
+    inconsistencies: list[str] = field(default_factory=list)
+    # Where a reading that was not read could explain a difference.
+    suspect_spans: set[ReadingSpan] = field(default_factory=set)
+
+
+def recompute_bills(members: Members, site: int, records: Records, period: range) -> Recomputation:
+    return _Recomputer(members, site, records).check_period(period)
+
+
+class _Recomputer:
+    def __init__(self, members: Members, site: int, records: Records) -> None:
+        self._members, self._site, self._records = members, site, records
+        self._meter, self._result = EnergyMeter(members, site, records), Recomputation()
+        earlier_trades = (trade for trade in records.trades if trade.height < records.earlier_rules_height)
+        traded_end = max((trade.summary.first_interval + HORIZON for trade in earlier_trades), default=0)
+        self._first_replayed_interval = max(traded_end, records.first_readable_interval)
+
+    def check_period(self, period: range) -> Recomputation:
+        records, result = self._records, self._result
+        energies = dict(self._measure_days())
+        # By interval. A final day's have its energy.
+        bills = {item.bill.interval: item for item in records.intervals}
+        for day in records.days:
+            for item in records.select_intervals(day.day.intervals):
+                bills[item.bill.interval] = item._replace(
+                    height=day.height, bill=finalize_bill(item, day.bill, self._get_adder(item))
+                )
+            checked = self._check_day(day, energies.get(day.height), bills)
+            result.days += [checked] if checked.interval in period else []
+        days = {interval: day for day in records.days for interval in day.day.intervals}
+        selected, meters = records.select_intervals(period), self._list_meters()
+        positions = iterate_positions(self._members, self._site, records.trades, selected)
+        for item, position in zip(selected, positions, strict=True):
+            interval, energy = item.bill.interval, None
+            if not item.summary.is_provisional:
+                result.intervals.append(CheckedInterval(item, True, self._derive_escrow_lines(item.bill)))
+                continue
+            if (final_day := days.get(interval)) is None:
+                energy = self._measure_interval(item, meters[interval])
+            elif (day_energy := energies.get(final_day.height)) is not None:
+                index = interval - final_day.bill.first_interval
+                energy = Energy._make(values[index : index + 1] for values in day_energy.intervals)
+            result.intervals.append(
+                self._check_interval(
+                    bills[interval], final_day is not None, position, self._get_adder(item), energy
+                )
+            )
+        return result
+
+    def _get_adder(self, item: BilledInterval) -> int:
+        parameters = get_billed_parameters(self._members, item.height, item.bill.interval)
+        return parameters.metering.deviation_adder_micros_per_kwh
+
+    def _list_meters(self) -> dict[int, Sequence[BilledMeter] | None]:
+        meters_by_interval, meters = dict[int, Sequence[BilledMeter] | None](), None
+        for _, _, bill in self._records.intervals:
+            meters_by_interval[bill.interval] = meters = meters if bill.meters is None else bill.meters
+        return meters_by_interval
+
+    def _measure_interval(self, item: BilledInterval, meters: Sequence[BilledMeter] | None) -> Energy | None:
+        window = get_window(item.bill.interval)
+        if meters is None or window.first_interval < self._records.first_measurable_interval:
+            return None
+        energy = self._meter.measure_interval(item, meters)
+        if tuple(energy.net_wh[0].tolist()) != item.bill.metered_wh:
+            self._result.suspect_spans.add(ReadingSpan(window.start_ms, item.height))
+        return energy
+
+    def _measure_days(self) -> Iterator[tuple[int, DayEnergy]]:
+        """Yield by height the days that the site can measure."""
+        records = self._records
+        cutoff_heights = [records.earlier_cutoff_height, *(item.day.cutoff_height for item in records.days)]
+        for index, day in enumerate(records.days):
+            if day.day.intervals.start < records.first_measurable_interval or not self._has_terms(day):
+                continue
+            energy = self._meter.measure_day(day, cutoff_heights[index])
+            is_continued = all(
+                energy.anchors.get(meter.installation, meter.anchors) == meter.anchors
+                for following in records.days[index + 1 : index + 2]
+                for meter in following.bill.meters
+            )
+            if not is_continued:
+                self._result.inconsistencies.append(
+                    f"the next day does not begin where the final bill of height {day.height} ends"
+                )
+            billed = [(list(item.metered_wh), item.late_wh, item.weight_wh) for item in day.bill.energies]
+            columns = energy.intervals.net_wh.T, energy.late_wh, energy.weights_wh
+            if not is_continued or billed != list(zip(*(item.tolist() for item in columns), strict=True)):
+                self._result.suspect_spans.add(
+                    ReadingSpan(day.day.intervals.start * INTERVAL_MS, day.day.cutoff_height)
+                )
+            yield day.height, energy
+
+    def _has_terms(self, day: BilledDay) -> bool:
+        """A join may name an earlier time, whose intervals then have energy but no provisional bill."""
+        unbilled_count = len(day.day.intervals) - len(self._records.select_intervals(day.day.intervals))
+        return bool(day.bill.energies) and not any(
+            any(item.qualities[:unbilled_count]) for item in day.bill.energies
         )
-        for judged in readings:
-            is_confirmed = is_partial or judged.height <= records.earlier_rules_height
-            usage = add_spans(usage, replay.add_reading(topology.meter_cards[0], judged, is_confirmed))
-        # An exact bill shows that a later reading, which was not read, has supported a jump.
-        usage = add_spans(usage, replay.release_spans(bill.interval + (not bill.is_estimated)))
-        position = next(positions)
-        departed_count = max(1 + bill.interval - members.unmetered_intervals.get(site, bill.interval + 1), 0)
-        prices = np.array([position.prices_micros_per_kwh], np.int64)
-        expected_w = position.power_w * (bill.interval >= members.takeover_intervals.get(site, 0))
-        usage, deliveries = settle_usage(usage, bill.interval, expected_w, np.array([departed_count]))
-        table = replay.get_table(topology.meter_cards[0])
-        transfers, estimates, deliveries = settle_transfers(
-            replay.transfers, usage.estimates, deliveries, table, unmetered_intervals
+
+    def _check_interval(
+        self, billed: BilledInterval, is_final: bool, position: Position, adder: int, energy: Energy | None
+    ) -> CheckedInterval:
+        _, summary, bill = billed
+        amounts: Amounts = {}
+        if is_replayed := bill.interval >= self._first_replayed_interval:
+            amounts |= zip(TRADE_KEYS, position.traded_micros[0].tolist(), strict=True)
+            is_member = not self._members.sites[self._site].is_grid_connection
+            has_row = is_member and position.row_count > 0 and not summary.is_fee_waived
+        else:
+            position, has_row = create_billed_position(billed), bill.has_row
+        if energy is None:
+            return CheckedInterval(billed, is_final, amounts)
+        net_wh = energy.net_wh[0].tolist()
+        amounts |= compute_own_amounts(billed, position, has_row, adder, net_wh, bill.is_blackout)
+        expected_wh = np.where(energy.is_own[0], net_wh, np.array(None)).tolist()
+        return CheckedInterval(billed, is_final, amounts, expected_wh, not is_replayed)
+
+    def _check_day(
+        self, day: BilledDay, energy: DayEnergy | None, bills: dict[int, BilledInterval]
+    ) -> CheckedDay:
+        intervals, first = day.day.intervals, self._records.intervals[:1]
+        interval_amounts = sum_lines(
+            [line for interval in intervals if interval in bills for line in bills[interval].bill.lines]
         )
-        usage = structs.replace(usage, estimates=estimates)
-        if is_partial:
-            usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
-        adder, has_row = (
-            topology.parameters.deviation_adder_micros_per_kwh,
-            is_member and position.row_count > 0 and not summary.is_fee_waived,
-        )
-        reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
-        terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
-        amounts = {
-            (kind, market): item for kind, market, item in compute_energy_lines(position, terms, deliveries)
-        }
-        usage, spike_usage = (
-            record_terms(item, bill.interval, deliveries, terms, 0, *np.zeros((2, 1), np.int64))
-            for item in (usage, structs.replace(usage, estimates=transfers.terms))
-        )
-        replay.transfers = structs.replace(transfers, terms=spike_usage.estimates)
-        if not departed_count:
-            amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
-        if feeder is not None and height > records.earlier_rules_height:
-            rate = summary.loss_rates_micros_per_kwh[feeder][-1]
-            amounts[LineKind.FEEDER_LOSS, None] = compute_values(np.array([bill.released_weight_qwh]), rate)
-        yield structs.replace(
-            bill,
-            scheduled_w=tuple(position.power_w[0].tolist()),
-            metered_wh=tuple(deliveries.net_wh[0].tolist()),
-            lines=tuple(Line(*key, int(amount[0])) for key, amount in amounts.items() if amount[0]),
-        )
+        amounts = sum_lines(day.bill.lines)
+        for key, amount_micros in interval_amounts.items():
+            amounts[key] = amounts.get(key, 0) - amount_micros
+        expected_amounts: Amounts = dict.fromkeys(TRADE_KEYS, 0)
+        if energy is not None:
+            expected_amounts |= compute_day_amounts(day, energy)
+        interval = intervals.start
+        if first and not self._members.has_leaf(self._site, first[0].summary.previous_height):
+            interval = min(max(interval, first[0].bill.interval), intervals[-1])
+        return CheckedDay(day, interval, amounts, expected_amounts)
 
-
-def list_recomputed_kinds(records: Records) -> Iterator[frozenset[LineKind]]:
-    """Yield for each of `records.intervals` the kinds that this release and the site's rows determine."""
-    earlier_trades = (trade for trade in records.trades if trade.height < records.earlier_rules_height)
-    traded_end = max((trade.summary.first_interval + HORIZON for trade in earlier_trades), default=0)
-    traded_end, has_earlier_estimate = max(traded_end, records.first_readable_interval), False
-    for interval in records.intervals:
-        if interval.height <= records.earlier_rules_height or has_earlier_estimate:
-            has_earlier_estimate = interval.bill.is_estimated
-            yield frozenset()
-            continue
-        kinds = RECOMPUTED_KINDS
-        if interval.bill.interval < records.first_replayable_interval:
-            kinds &= {LineKind.TRADE}
-        yield kinds - {LineKind.TRADE} if interval.bill.interval < traded_end else kinds
-
-
-def _isolate_site(members: Members, site: int) -> Topology:
-    stored = store_parameters(members.parameters)
-    genesis = structs.replace(
-        members.genesis, sites=(members.sites[site],), feeders=(), stored_parameters=stored
-    )
-    return Topology(Members(genesis), quorum=1)
-
-
-def _compute_shares(
-    summary: BillsSummary, feeder: int | None, is_member: bool, gross_wh: Int64Array
-) -> dict[LineKey, Int64Array]:
-    rates: dict[LineKey, int] = {}
-    if is_member:
-        rates[LineKind.BALANCING, None] = summary.balancing_rate_micros_per_kwh
-        rates[LineKind.RENT, None] = summary.rent_rate_micros_per_kwh
-    if feeder is not None:
-        for market, rate in enumerate(summary.loss_rates_micros_per_kwh[feeder][:MARKET_COUNT]):
-            rates[LineKind.FEEDER_LOSS, market] = rate
-    return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
+    def _derive_escrow_lines(self, bill: Bill) -> Amounts:
+        """Under earlier rules too, the stored balances must follow from the lines."""
+        amounts: Amounts = {}
+        for _, _, previous in self._records.select_intervals(range(bill.interval - 1, bill.interval)):
+            amounts[LineKind.HELD, None] = bill.held_micros - previous.held_micros
+            amounts[LineKind.DEPOSIT, None] = (
+                0 if bill.account else bill.deposit_micros - previous.deposit_micros
+            )
+        return amounts

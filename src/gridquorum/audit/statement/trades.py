@@ -1,12 +1,12 @@
 """Rebuilds a site's positions from its rows, with the market's own trading rules."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec import structs
 
-from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array
+from gridquorum.audit.statement.records import BilledInterval, Trade
+from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
@@ -16,20 +16,20 @@ from gridquorum.protocol.changes import ParameterChange
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.stored_parameters import replace_parameters
+from gridquorum.protocol.stored_parameters import replace_parameters, store_parameters
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 
 def iterate_positions(
-    members: Members, site: int, isolated: Topology, records: Records
+    members: Members, site: int, trades: Sequence[Trade], intervals: Sequence[BilledInterval]
 ) -> Iterator[Position]:
-    """Yield one for each of `records.intervals`. `isolated` has only the site."""
-    feeder = Topology(members, quorum=1).site_feeders[site]
-    final_caps = {item.bill.interval: _list_caps(item.summary, feeder) for item in records.intervals}
+    """Yield one for each of the consecutive `intervals`. It is right if `trades` has all that cover it."""
+    feeder, isolated = Topology(members, quorum=1).site_feeders[site], _isolate_site(members, site)
+    final_caps = {item.bill.interval: _list_caps(item.summary, feeder) for item in intervals}
     fixed_caps: dict[int, Int64Array] = {}
     positions: dict[int, Position] = {}
-    trades = records.trades[::-1]
-    for height, summary, bill, _ in records.intervals:
+    trades = list(reversed(trades))
+    for height, summary, bill in intervals:
         # A correction begins one interval before the plans that it follows.
         while trades and trades[-1].summary.first_interval <= bill.interval + (trades[-1].height < height):
             trade = trades.pop()
@@ -44,13 +44,15 @@ def iterate_positions(
         if isolated.grid_sites and bill.interval >= members.unmetered_intervals.get(site, bill.interval + 1):
             position = None
         prices = (bill.feeder_prices or summary).prices_micros_per_kwh
-        if bill.interval < records.first_readable_interval:
-            position = structs.replace(
-                create_empty_position(1, prices),
-                packed_power_w=pack_array(np.array([bill.scheduled_w], np.int64)),
-                row_count=int(position is not None or any(bill.scheduled_w)),
-            )
         yield position or create_empty_position(1, prices)
+
+
+def _isolate_site(members: Members, site: int) -> Topology:
+    stored = store_parameters(members.parameters)
+    genesis = structs.replace(
+        members.genesis, sites=(members.sites[site],), feeders=(), stored_parameters=stored
+    )
+    return Topology(Members(genesis), quorum=1)
 
 
 def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:

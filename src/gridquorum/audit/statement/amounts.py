@@ -1,0 +1,96 @@
+"""Recomputes the amounts of a site's own lines and of its shares, by the market's own rules."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.audit.statement.energy import DayEnergy
+from gridquorum.audit.statement.records import BilledDay, BilledInterval
+from gridquorum.market.core.arithmetic import pack_array
+from gridquorum.market.settlement.amounts import compute_values
+from gridquorum.market.settlement.charges import OWN_KINDS, compute_own_lines
+from gridquorum.market.settlement.deviations import create_terms
+from gridquorum.market.settlement.positions import Position, create_empty_position
+from gridquorum.protocol.bills import Bill, Line, LineKind
+from gridquorum.protocol.final_bills import FinalBill, Quality
+from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_WH
+
+LineKey = tuple[LineKind, int | None]
+Amounts = dict[LineKey, int]
+
+TRADE_KEYS: Final = tuple((LineKind.TRADE, market) for market in range(MARKET_COUNT))
+
+
+def sum_lines(lines: Sequence[Line]) -> Amounts:
+    amounts: Amounts = {}
+    for line in lines:
+        amounts[line.kind, line.market] = amounts.get((line.kind, line.market), 0) + line.amount_micros
+    return amounts
+
+
+def compute_own_amounts(
+    interval: BilledInterval,
+    position: Position,
+    has_row: bool,
+    adder: int,
+    net_wh: Sequence[int],
+    is_blackout: bool,
+) -> Amounts:
+    """`position` has only the site. The result has every own line but the trades, even of amount 0."""
+    prices, reference_prices = (
+        np.array([position.prices_micros_per_kwh]),
+        interval.summary.reference_prices_micros_per_kwh,
+    )
+    terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
+    postings = compute_own_lines(terms, np.array([net_wh]), np.array([is_blackout]))
+    return {(kind, market): int(amounts_micros[0]) for kind, market, amounts_micros in postings}
+
+
+def create_billed_position(interval: BilledInterval) -> Position:
+    """Return the site's row and terms as its provisional bill states them, without the trades."""
+    _, summary, bill = interval
+    return replace(
+        create_empty_position(1, (bill.feeder_prices or summary).prices_micros_per_kwh),
+        packed_power_w=pack_array(np.array([bill.scheduled_w], np.int64)),
+        cut_sites=tuple((0,) * (market in bill.cut_markets) for market in range(MARKET_COUNT)),
+    )
+
+
+def finalize_bill(interval: BilledInterval, final: FinalBill, adder: int) -> Bill:
+    """Return the provisional bill with the energy of `final`, and with the own lines for that energy."""
+    bill, index = interval.bill, interval.bill.interval - final.first_interval
+    net_wh = tuple(item.metered_wh[index] for item in final.energies) or (0,) * MARKET_COUNT
+    is_blackout = bill.interval in final.blackout_intervals
+    amounts = compute_own_amounts(
+        interval, create_billed_position(interval), bill.has_row, adder, net_wh, is_blackout
+    )
+    lines = [line for line in bill.lines if line.kind not in OWN_KINDS or line.market is None]
+    lines += (Line(*key, amount_micros) for key, amount_micros in amounts.items() if amount_micros)
+    return replace(
+        bill,
+        metered_wh=net_wh,
+        is_estimated=any(item.qualities[index] > Quality.MEASURED for item in final.energies),
+        lines=tuple(sorted(lines, key=lambda line: line.kind)),
+        is_blackout=is_blackout,
+    )
+
+
+def compute_day_amounts(day: BilledDay, energy: DayEnergy) -> Amounts:
+    """Return what the day has beyond its intervals: the late energy, and the shares of the pools."""
+    summary, weights_wh = day.day.summary, energy.weights_wh.tolist()
+    late_micros = compute_values(QWH_PER_WH * energy.late_wh, energy.late_prices).tolist()
+    amounts: Amounts = {
+        (LineKind.RENT, None): summary.rent_pool.compute_share_micros(sum(weights_wh)),
+        (LineKind.BALANCING, None): summary.balancing_pool.compute_share_micros(sum(weights_wh)),
+    }
+    for market, item in enumerate(day.bill.energies):
+        amounts |= {
+            (kind, market): 0 for kind in (LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW)
+        }
+        amounts[LineKind.CORRECTION, market] = late_micros[market]
+        amounts[LineKind.FEEDER_LOSS, market] = sum(
+            pool.compute_share_micros(weights_wh[market]) for pool in item.loss_pools
+        )
+    return amounts
