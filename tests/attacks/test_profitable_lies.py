@@ -7,7 +7,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.simulation.events import DeviceOutage, SiteAttack
 from gridquorum.site.specification import CurtailableLoad, Generator, HeatPump
 from tests.attacks import provoked_corrections
-from tests.attacks.payments import compute_payments
+from tests.attacks.payments import compute_payments, deliver_positions
 from tests.attacks.shells import add_shells
 from tests.attacks.test_money import (
     GRID,
@@ -23,6 +23,7 @@ from tests.attacks.test_money import (
     sum_lines,
 )
 from tests.known_bugs import mark_known_bug
+from tests.market.final_days import finalize_days
 from tests.market.plant_district import create_grid_site, create_load, create_site
 
 PHANTOM_SUPPLY = SiteAttack(("shell-seller",), "phantom_ahead", 0.03, at_minute=14, duration_minutes=60)
@@ -42,11 +43,11 @@ def test_phantom_supply_gains_the_shell_and_its_partner_nothing(has_full_cap):
     assert paying_gains[PLANT] > -0.05 * paying_gains[HOSPITAL]
 
 
-@mark_known_bug("a withdrawal counts only in a plan that raises the billed price")
 def test_phantom_supply_that_is_withdrawn_during_a_brief_outage_is_charged():
     outage = DeviceOutage(("plant",), "generator", at_minute=72, duration_minutes=6)
     district = run_district(add_shells(create_scenario(1150)), 9, PHANTOM_SUPPLY, outage, end_minute=4)
-    assert sum_lines(district, SHELL_SELLER, LineKind.WITHDRAWN_SUPPLY) > 1000
+    final = finalize_days(deliver_positions(district.state))
+    assert final.sum_lines(SHELL_SELLER, LineKind.WITHDRAWN_SUPPLY) > 1000 * 10**6
 
 
 def test_heat_pump_that_follows_a_scarce_electricity_price_pays_no_penalty():

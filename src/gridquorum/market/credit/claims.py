@@ -2,8 +2,8 @@
 
 A faked outage and a real one have the same bids, so both pay, as they would in a solve that still balances.
 At the infeasible price, a bid claims that the site can do no more. The site is liable for the part of that
-claim that goes back on a trade, or that its meter does not confirm once the interval is settled. An estimate
-is the schedule, so withheld readings confirm nothing.
+claim that goes back on a trade, or that its meter does not confirm in that interval. An estimate is the
+schedule, so withheld readings confirm nothing.
 """
 
 from collections.abc import Sequence
@@ -14,8 +14,8 @@ import numpy as np
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
+from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.topology.feeder_tree import get_node
-from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 
@@ -97,33 +97,36 @@ def withdraw_claim(
 
 
 def list_liabilities(
-    topology: Topology, claim: Claim, metered_w: Int64Array, traded_w: Int64Array, corrected_w: Int64Array
+    network: MeterNetwork,
+    claim: Claim,
+    metered_w: Int64Array,
+    traded_w: Int64Array,
+    corrected_w: Int64Array,
+    tolerance_w: int,
 ) -> list[Liability]:
     """Return the fewest sites whose liable power covers the imbalance, each with its part; or none.
 
-    `corrected_w` is the part of `traded_w` that corrections have added during the claim's interval.
+    `corrected_w` is by site: the part of `traded_w` that corrections have added in the claim's market.
     """
     sign = 1 if claim.imbalance_w > 0 else -1
     bids_w, imbalance_w = sign * claim.bids_w, abs(claim.imbalance_w)
     withdrawn_w = (np.minimum(bids_w, 0) - sign * claim.positions_w).clip(0)
     # A correction plans one interval, so it can buy stored energy that the bid had kept for a later one.
     sold_w = np.minimum(sign * claim.positions_w, 0) - sign * traded_w[:, claim.market]
-    sold_w = np.minimum(sold_w, -sign * corrected_w[:, claim.market]).clip(0)
+    sold_w = np.minimum(sold_w, -sign * corrected_w).clip(0)
     overstated_w = bids_w - sign * metered_w[:, claim.market] - sold_w
-    connections_w = topology.connections_w[:, claim.market].max(1)
+    connections_w = network.connections_w[:, claim.market].max(1)
     margin_w = (np.abs(bids_w) * FORECAST_ERROR_PERCENT + connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
-    is_contradicted = overstated_w > margin_w
     # The grid connection's meter shows the other sites' deviations.
-    is_contradicted[topology.grid_sites] = False
+    is_contradicted = (overstated_w > margin_w) & network.is_member
     liable_w = np.maximum(withdrawn_w, overstated_w * is_contradicted)
     is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
     is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
-    tolerance_w = topology.members.parameters.balance_tolerance_w
     if claim.is_secondary:
         # A store's losses must not count for a remainder that would have failed no solve.
         is_moving = np.isin(np.arange(len(liable_w)), claim.moving_sites) & (imbalance_w > tolerance_w)
         liable_w = np.where(is_false, liable_w, withdrawn_w * is_moving)
-    liable_w *= topology.tree.find_subtree_sites(get_node(claim.feeder))[: len(liable_w), claim.market]
+    liable_w *= network.tree.find_subtree_sites(get_node(claim.feeder))[:, claim.market]
     excess_w = max(imbalance_w - tolerance_w, 1)
     if liable_w.sum() < excess_w:
         return []

@@ -35,6 +35,8 @@ class CreditState(Record, frozen=True):
     cases: Cases = field(default_factory=lambda: Cases({}, {}))
     # Of the failed solves whose intervals are not settled.
     claims: tuple[Claim, ...] = ()
+    # As in `settlement/failed_solves.py`, for the provisional runs.
+    charged_solves: tuple[int, ...] = ()
     # The sum of the corrections' changes since the last plan of a whole day.
     corrected_w: Changes = field(default_factory=dict)
 

@@ -4,7 +4,6 @@ A correction's rows assume new set-points at `start_ms`, however long the solve 
 deviation back is no withdrawal of supply.
 """
 
-import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.schedule import RESPONSE_MS, Correction
@@ -22,18 +21,3 @@ def record_late_supply(credit: Credit, correction: Correction, row_w: Int64Array
     return replace(
         credit, redispatches=credit.redispatches | {correction.interval: replace(redispatch, late_w=late_w)}
     )
-
-
-def deduct_late_supply(credit: Credit, interval: int, withdrawn_w: Int64Array) -> Credit:
-    """Use up the late supply that has excused a withdrawal by bid, or it would excuse the next one too."""
-    redispatch = credit.redispatches[interval]
-    redispatch = replace(redispatch, late_w=(redispatch.late_w - withdrawn_w).clip(0))
-    return replace(credit, redispatches=credit.redispatches | {interval: redispatch})
-
-
-def compute_late_supply(credit: Credit, interval: int, row_w: Int64Array) -> Int64Array:
-    """Return by site and market the late supply in `row_w` that no correction has traded back."""
-    if (redispatch := credit.redispatches.get(interval)) is None:
-        return np.zeros(row_w.shape, np.int64)
-    traded_w = row_w - redispatch.row_w - redispatch.change_w
-    return np.asarray(redispatch.late_w - traded_w.clip(0)).clip(0)

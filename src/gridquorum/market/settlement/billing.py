@@ -9,14 +9,19 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.cases import list_gap_nodes
 from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
+from gridquorum.market.credit.ranges import SUPPLY, record_deliveries, suspend_credit
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.adjustments import post_adjustments
 from gridquorum.market.settlement.charges import value_gaps
 from gridquorum.market.settlement.exposure import MeteredTrades, find_unverified_sites, record_trades
 from gridquorum.market.settlement.failed_solves import charge_claims
-from gridquorum.market.settlement.interval_terms import IntervalTerms, freeze_terms, list_gap_rulings
+from gridquorum.market.settlement.interval_terms import (
+    IntervalTerms,
+    freeze_claim,
+    freeze_terms,
+    list_gap_rulings,
+)
 from gridquorum.market.settlement.open_days import record_interval
 from gridquorum.market.settlement.payout_blocks import compute_payout_blocks, find_released_sites
 from gridquorum.market.settlement.peak_charges import record_peaks
@@ -26,7 +31,7 @@ from gridquorum.market.settlement.positions import Position, create_empty_positi
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
 from gridquorum.market.settlement.settlement import Settlement, update_collateral
-from gridquorum.market.settlement.withdrawn_supply import compute_withdrawal_lines
+from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import QWH_PER_WH
@@ -67,14 +72,17 @@ def freeze_interval(
     reference_prices = get_reference_prices(
         parameters, settlement.price_history, interval, position.prices_micros_per_kwh, import_prices
     )
+    redispatch = credit.ranges.redispatches.get(interval)
+    claims = [item for item in credit.claims if item.interval == interval]
     return freeze_terms(
         network,
         position,
         reference_prices,
         parameters.billing.peak_charge_micros_per_kw,
         height,
-        credit.ranges.redispatches.get(interval),
+        redispatch,
         rulings=list_gap_rulings(credit.cases.resolutions),
+        claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],
     )
 
 
@@ -87,40 +95,39 @@ def bill_interval(
     energy, site_count = run.observation.energy, topology.site_count
     metered_w = QWH_PER_WH * energy.net_wh[:site_count]
 
-    claims, failed_solves, false_sites = charge_claims(topology, credit, interval, position, metered_w)
+    claims = charge_claims(network, terms, interval, metered_w, credit.charged_solves)
     ranges = record_deliveries(
         topology,
-        suspend_credit(credit.ranges, false_sites, interval),
+        suspend_credit(credit.ranges, claims.false_sites, interval),
         position.power_w,
         metered_w,
         ~run.is_estimated,
         any(claim.first_interval == interval for claim in credit.claims),
         interval,
     )
-    prices = position.spread_prices(topology.tree)
-    withdrawals_micros = compute_withdrawal_lines(topology, ranges, position, prices, metered_w)
+    withdrawals = charge_withdrawals(network, terms, ranges.envelope_w[..., SUPPLY], metered_w)
+    metered_postings = [*run.postings, claims.posting, withdrawals]
+    # The final run keeps these as they are.
     fixed_postings = [
         *(Posting(LineKind.TRADE, *item) for item in enumerate(position.traded_micros.T)),
         post_penalties(topology, old.penalties, cases.resolutions),
         post_adjustments(topology.members, interval),
-        failed_solves,
-        Posting(LineKind.WITHDRAWN_SUPPLY, None, withdrawals_micros),
     ]
 
     gaps = value_gaps(network, terms, energy.net_wh, energy.gross_wh)
     is_in_doubt = is_undecided | np.isin(np.arange(network.node_count), list_gap_nodes(cases))
     trades = MeteredTrades(
         position,
-        prices,
+        position.spread_prices(topology.tree),
         terms.reference_prices,
         metered_w,
         find_unverified_sites(network, run.is_estimated, gaps, is_in_doubt),
         run.charges,
-        withdrawals_micros,
+        withdrawals.amounts_micros,
         run.weights_qwh,
     )
     clearing = record_trades(topology, old.clearing, interval, trades)
-    totals_micros = sum_by_site((*fixed_postings, *run.postings), site_count)
+    totals_micros = sum_by_site((*fixed_postings, *metered_postings), site_count)
     clearing, defaults = clearing_rules.collect_invoices(parameters, clearing)
     fixed_postings.append(defaults)
 
@@ -149,5 +156,12 @@ def bill_interval(
         price_history=price_history,
         peaks=record_peaks(old.peaks, interval, position, metered_w),
     )
-    credit = update_collateral(replace(credit, ranges=ranges, cases=cases, claims=claims), clearing)
-    return settlement, credit, merge_postings((*fixed_postings, *run.postings), site_count)
+    open_claims = tuple(claim for claim in credit.claims if claim.interval > interval)
+    credit = replace(
+        credit, ranges=ranges, cases=cases, claims=open_claims, charged_solves=claims.charged_solves
+    )
+    return (
+        settlement,
+        update_collateral(credit, clearing),
+        merge_postings((*fixed_postings, *metered_postings), site_count),
+    )

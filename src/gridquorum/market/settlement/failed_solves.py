@@ -1,46 +1,68 @@
 """Charges the sites that `credit/claims.py` finds liable for a failed solve."""
 
-from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
+from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.claims import Claim, Liability, list_liabilities
-from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.settlement.penalties import compute_fee_micros
-from gridquorum.market.settlement.positions import Position
-from gridquorum.market.topology.topology import Topology
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.settlement.interval_terms import FrozenClaim, IntervalTerms
+from gridquorum.market.settlement.penalties import FEES_PER_DEPOSIT
+from gridquorum.market.topology.topology import compute_deposit_micros
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, Int64Array
 
 
+class ClaimCharges(NamedTuple):
+    posting: Posting
+    # Those whose claim was false, and not only withdrawn.
+    false_sites: list[int]
+    # The first intervals of the failed solves that are charged, and whose other claim may still come.
+    charged_solves: tuple[int, ...]
+
+
 def charge_claims(
-    topology: Topology, credit: CreditState, interval: int, position: Position, metered_w: Int64Array
-) -> tuple[tuple[Claim, ...], Posting, list[int]]:
-    redispatch = credit.ranges.redispatches.get(interval)
-    corrected_w = position.power_w - (redispatch.row_w if redispatch else position.power_w)
-    # By first interval of the failed solve, which is charged for only one of its claims.
-    charges: dict[int, list[Liability]] = {}
-    for claim in credit.claims:
-        if claim.interval == interval:
-            charges[claim.first_interval] = charges.get(claim.first_interval) or [
-                item
-                for item in list_liabilities(topology, claim, metered_w, position.power_w, corrected_w)
-                if not _was_stopped(topology, item.site, claim)
-            ]
-    liabilities = list(chain.from_iterable(charges.values()))
-    cap = topology.members.parameters.billing.price_cap_micros_per_kwh
-    amounts_micros = np.zeros(topology.site_count, np.int64)
-    for site, power_w, _ in liabilities:
-        amounts_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
-    claims = tuple(
-        item for item in credit.claims if item.interval > interval and not charges.get(item.first_interval)
+    network: MeterNetwork,
+    terms: IntervalTerms,
+    interval: int,
+    metered_w: Int64Array,
+    charged_solves: tuple[int, ...],
+) -> ClaimCharges:
+    """A failed solve costs its missing energy at the price cap, and at least a fee, for one of its claims."""
+    solves = [first_interval for first_interval in charged_solves if interval < first_interval + HORIZON]
+    amounts_micros, false_sites = np.zeros(network.site_count, np.int64), []
+    for claim in terms.claims:
+        if claim.first_interval in solves:
+            continue
+        for site, power_w, is_false in _list_liabilities(network, terms, claim, interval, metered_w):
+            limits_w = network.connections_w[site].max(1).tolist()
+            fee_micros = compute_deposit_micros(limits_w, terms.plan.parameters) // FEES_PER_DEPOSIT
+            amounts_micros[site] += max(power_w * claim.price_cap_micros_per_kwh // QWH_PER_KWH, fee_micros)
+            false_sites += [site] * is_false
+            solves.append(claim.first_interval)
+    posting = Posting(LineKind.FAILED_SOLVE, None, amounts_micros)
+    return ClaimCharges(posting, false_sites, tuple(sorted(set(solves))))
+
+
+def _list_liabilities(
+    network: MeterNetwork, terms: IntervalTerms, frozen: FrozenClaim, interval: int, metered_w: Int64Array
+) -> list[Liability]:
+    sites = np.arange(network.site_count)
+    bids_w, positions_w, held_w, corrected_w = read_rows(frozen.powers_w, sites).T
+    claim = Claim(
+        frozen.first_interval,
+        interval,
+        frozen.market,
+        frozen.imbalance_w,
+        bids_w,
+        positions_w,
+        held_w,
+        frozen.feeder,
+        frozen.is_secondary,
+        frozen.moving_sites,
     )
-    false_sites = [item.site for item in liabilities if item.is_false]
-    return claims, Posting(LineKind.FAILED_SOLVE, None, amounts_micros), false_sites
-
-
-def _was_stopped(topology: Topology, site: int, claim: Claim) -> bool:
-    """Whether the site had left, so that the ledger itself held it at 0 in the failed solve."""
-    final_interval = topology.members.final_intervals.get(site)
-    return final_interval is not None and claim.first_interval >= final_interval - HORIZON
+    traded_w = read_rows(terms.plan.rows_w, sites)
+    liabilities = list_liabilities(network, claim, metered_w, traded_w, corrected_w, frozen.tolerance_w)
+    return [item for item in liabilities if item.site not in frozen.stopped_sites]

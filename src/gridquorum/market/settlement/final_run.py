@@ -15,7 +15,8 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.billed_meters import describe_meters
 from gridquorum.market.metering.installations import Anchors
-from gridquorum.market.metering.series import gather_series
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.series import Series, gather_series
 from gridquorum.market.reconciliation.day_validation import (
     DayValidation,
     MeterHistory,
@@ -26,10 +27,12 @@ from gridquorum.market.reconciliation.day_validation import (
 from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import charge_interval, sum_residuals, value_gaps
+from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
 from gridquorum.market.settlement.suspense import SuspenseAccounts, settle_gaps
 from gridquorum.market.settlement.utility_accounts import UtilityAccounts, record_imports
+from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.encoding import Record
@@ -47,6 +50,10 @@ class History(Record, frozen=True):
     utility: UtilityAccounts = field(default_factory=UtilityAccounts)
     suspense: SuspenseAccounts = field(default_factory=SuspenseAccounts)
     balancing_micros: int = 0
+    # By site and market: the highest mean supply of a measured interval. Later sites have no row yet.
+    max_supply_w: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
+    # As in `failed_solves.py`.
+    charged_solves: tuple[int, ...] = ()
 
 
 class FinalRun(Record, frozen=True):
@@ -137,6 +144,7 @@ def _charge_intervals(
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
+        history, penalties = _charge_penalties(network, history, terms[index], interval, energy)
         values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh)
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
@@ -147,7 +155,7 @@ def _charge_intervals(
             network, suspense, values, day.is_in_doubt[:, index], energy.gross_wh[sites], terms[index].rulings
         )
         utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
-        postings += (*charges.postings, *gaps.postings, advances)
+        postings += (*charges.postings, *penalties, *gaps.postings, advances)
         suspense, rent_micros, losses_micros = (
             gaps.accounts,
             rent_micros + charges.rent_micros,
@@ -163,6 +171,20 @@ def _charge_intervals(
         is_present=run.is_present | (series.quality[sites] != Quality.ABSENT).any(2),
         charged_count=indexes.stop,
     ), replace(history, utility=utility)
+
+
+def _charge_penalties(
+    network: MeterNetwork, history: History, terms: IntervalTerms, interval: int, energy: Series
+) -> tuple[History, list[Posting]]:
+    """Charge the bids that the final energy refutes."""
+    sites = slice(network.site_count)
+    metered_w = QWH_PER_WH * energy.net_wh[sites]
+    max_supply_w = np.pad(history.max_supply_w, ((0, network.site_count - len(history.max_supply_w)), (0, 0)))
+    is_measured = np.isin(energy.quality[sites], (Quality.MEASURED, Quality.REPAIRED))
+    max_supply_w = np.maximum(max_supply_w, -metered_w * is_measured)
+    claims = charge_claims(network, terms, interval, metered_w, history.charged_solves)
+    history = replace(history, max_supply_w=max_supply_w, charged_solves=claims.charged_solves)
+    return history, [claims.posting, charge_withdrawals(network, terms, max_supply_w, metered_w)]
 
 
 def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:

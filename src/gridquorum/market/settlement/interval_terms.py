@@ -10,6 +10,7 @@ from gridquorum.market.core.arithmetic import pack_array
 from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
 from gridquorum.market.credit.cases import Resolution, has_gap_account
+from gridquorum.market.credit.claims import Claim
 from gridquorum.market.credit.ranges import Redispatch
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.reconciliation.meter_inputs import PlannedInterval
@@ -19,7 +20,8 @@ from gridquorum.market.settlement.uncertified_trades import Denial
 from gridquorum.market.topology.feeder_tree import FeederTree, get_node
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
-from gridquorum.protocol.units import ELECTRICITY, Int64Array
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int64Array
 
 _LAST_PRICES: Final = 0
 
@@ -38,17 +40,35 @@ class GapRuling(Record, frozen=True):
     liable_site: int | None = None
 
 
+class FrozenClaim(Record, frozen=True):
+    """A `Claim`, with what else its charge depends on."""
+
+    first_interval: int
+    market: int
+    imbalance_w: int
+    # By site: the claim's three powers, and what corrections have added to its row.
+    powers_w: PackedTable
+    feeder: int | None
+    is_secondary: bool
+    moving_sites: tuple[int, ...]
+    # Those that had left, so that the ledger itself held them at 0 in the failed solve.
+    stopped_sites: tuple[int, ...]
+    tolerance_w: int
+    price_cap_micros_per_kwh: int
+
+
 class IntervalTerms(Record, frozen=True):
     plan: PlannedInterval
     # Without its arrays by site, and without what only later plans need.
     position: Position
     reference_prices: tuple[int, ...]
-    # By site on a feeder with its own price: its row's value at that price, less what its trades have cost.
+    # By site whose price is its feeder's own, or may be scarce: its row's value less its trades' cost.
     gains_micros: PackedTable
     approved_peak_micros_per_kw: int
     projected_deviations: tuple[ProjectedDeviation, ...]
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
+    claims: tuple[FrozenClaim, ...]
     digest: Digest = ZERO_DIGEST
 
     def load_position(self, site_count: int) -> Position:
@@ -56,6 +76,26 @@ class IntervalTerms(Record, frozen=True):
         return replace(
             self.position, packed_power_w=pack_array(read_rows(self.plan.rows_w, np.arange(site_count)))
         )
+
+
+def freeze_claim(
+    members: Members, claim: Claim, position: Position, redispatch: Redispatch | None
+) -> FrozenClaim:
+    corrected_w = (position.power_w - (redispatch.row_w if redispatch else position.power_w))[:, claim.market]
+    return FrozenClaim(
+        claim.first_interval,
+        claim.market,
+        claim.imbalance_w,
+        pack_table(np.column_stack((claim.bids_w, claim.positions_w, claim.held_w, corrected_w))),
+        claim.feeder,
+        claim.is_secondary,
+        claim.moving_sites,
+        tuple(
+            site for site, last in members.final_intervals.items() if claim.first_interval >= last - HORIZON
+        ),
+        members.parameters.balance_tolerance_w,
+        members.parameters.billing.price_cap_micros_per_kwh,
+    )
 
 
 def list_gap_rulings(resolutions: Sequence[Resolution]) -> list[GapRuling]:
@@ -75,10 +115,11 @@ def freeze_terms(
     redispatch: Redispatch | None = None,
     denials: Sequence[Denial] = (),
     rulings: Sequence[GapRuling] = (),
+    claims: Sequence[FrozenClaim] = (),
 ) -> IntervalTerms:
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
-    is_congested = find_site_zones(position, network.tree) > 0
+    is_assessed = (find_site_zones(position, network.tree) > 0) | (position.baselines is not None)
     projected_deviations = (
         tuple(
             ProjectedDeviation(
@@ -103,14 +144,14 @@ def freeze_terms(
             packed_traded_micros=b"",
             rents={site: replace(rent, trades=()) for site, rent in position.rents.items()},
             tariffless_trades=(),
-            withdrawals=(),
         ),
         tuple(reference_prices),
-        pack_table((values_micros - position.traded_micros) * is_congested),
+        pack_table((values_micros - position.traded_micros) * is_assessed),
         approved_peak_micros_per_kw,
         projected_deviations,
         tuple(denials),
         tuple(rulings),
+        tuple(claims),
     )
     return replace(terms, digest=hash_record(b"interval terms", terms))
 

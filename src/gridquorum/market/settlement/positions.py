@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
 from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.columns import PackedBySite
+from gridquorum.market.core.packed_tables import PackedTable
 from gridquorum.market.core.schedule import Plan, compute_draw_w
 from gridquorum.market.core.tariffs import GridTerms, Tariffs, get_terms
 from gridquorum.market.settlement.amounts import compute_values
@@ -46,17 +47,6 @@ class FeederTrades(Record, frozen=True):
     price_caps: tuple[int, ...]
 
 
-class SupplyWithdrawal(Record, frozen=True):
-    """Supply beyond a site's metered range, whose withdrawal has raised an interval's scarce price."""
-
-    site: int
-    market: int
-    sold_w: int
-    # Its part of all changes that raised the price, and of what that rise gained the buyers.
-    share_ppm: int
-    amount_micros: int
-
-
 class Position(Record, frozen=True):
     """One interval. Packed arrays are by site and market, tuples by market. Prices are in micros per kWh."""
 
@@ -86,7 +76,8 @@ class Position(Record, frozen=True):
     tariffless_trades: tuple[RentTrade, ...] = ()
     # By market: the sites whose rows the last plan has cut.
     cut_sites: tuple[tuple[int, ...], ...] = NO_CUT_SITES
-    withdrawals: tuple[SupplyWithdrawal, ...] = ()
+    # While a price is scarce; see `withdrawn_supply.py`.
+    baselines: PackedTable | None = None
     # See `market/settlement/unseen_rows.py`.
     is_fee_waived: bool = False
     # In the last plan. The price alone does not show this, since it includes the rescheduling cost.
@@ -229,7 +220,7 @@ def trade_plan(
             old.first_prices,
             tariffless_trades,
             _list_cut_sites(plan, column),
-            old.withdrawals,
+            old.baselines,
             old.is_fee_waived,
             _is_grid_at_limit(topology, plan, column, rents),
         )

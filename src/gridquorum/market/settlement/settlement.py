@@ -40,7 +40,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import apply_tariff
-from gridquorum.market.settlement.withdrawn_supply import record_withdrawals
+from gridquorum.market.settlement.withdrawn_supply import record_baselines
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record, encode
@@ -117,7 +117,7 @@ def book_plan(
         corrected_w = add_changes(credit.corrected_w, changes_w)
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
-    positions = record_withdrawals(topology, credit.ranges, plan, old_positions, positions)
+    positions = record_baselines(topology, plan, old_positions, positions)
     # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
     caps = np.where(
         is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh

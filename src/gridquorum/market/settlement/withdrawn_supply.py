@@ -2,129 +2,155 @@
 
 The buyers keep the price at which they bought, and any of them may be the site's partner. So the site pays
 its share of what they gained, which goes to the suppliers that sold too cheaply.
+
+An interval is judged once, by comparing its last plan with a *baseline*: the last plan whose price was not
+scarce. Supply that was sold only at a scarce price has the plan of that sale as a second baseline.
 """
 
 from collections.abc import Mapping
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
+from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import Plan
-from gridquorum.market.credit.late_supply import compute_late_supply
-from gridquorum.market.credit.ranges import MARGIN_PERCENT, SUPPLY, Credit
+from gridquorum.market.credit.ranges import MARGIN_PERCENT
+from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
-from gridquorum.market.settlement.positions import Position, SupplyWithdrawal
+from gridquorum.market.settlement.interval_terms import IntervalTerms
+from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import get_scarcity_cap
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_KWH, Int64Array
 
-# Keeps a record within 64 bits.
-MAX_AMOUNT_MICROS: Final = 1 << 56
 # The most that a device supplies in one market per watt that it draws in the other.
 MAX_CONVERSION_FACTOR: Final = 8
 
 
-def record_withdrawals(
-    topology: Topology, credit: Credit, plan: Plan, old: Mapping[int, Position], new: Mapping[int, Position]
+class Baselines(NamedTuple):
+    """By site and market. Where the price is not scarce, they equal the last plan."""
+
+    ordinary_w: Int64Array
+    ordinary_prices: Int64Array
+    # The site's lowest row since then, and the price of that plan.
+    sold_w: Int64Array
+    sale_prices: Int64Array
+    # Nonzero if the ledger has cut the row since then, and the supply that the cut has left.
+    is_cut: Int64Array
+    uncut_w: Int64Array
+
+
+def record_baselines(
+    topology: Topology, plan: Plan, old: Mapping[int, Position], new: Mapping[int, Position]
 ) -> dict[int, Position]:
-    """Return `new`, which `plan` has made of `old`, with the withdrawals that have raised a scarce price."""
+    """Return `new`, which `plan` has made of `old`, with the baselines of its scarce intervals."""
     cap, positions = get_scarcity_cap(topology.members.parameters.billing), dict(new)
-    intervals = [
-        key for key, item in new.items() if old.get(key, item) is not item and _find_max_price(item) >= cap
-    ]
-    if not intervals:
-        return positions
-    gross_w = net_w = np.zeros_like(credit.envelope_w[..., SUPPLY])
-    for interval in intervals:
-        change_w = (new[interval].power_w - old[interval].power_w) * (
-            new[interval].spread_prices(topology.tree)[0] >= cap
-        )
+    changed = [key for key, item in new.items() if old.get(key, item) is not item]
+    positions |= {key: replace(new[key], baselines=None) for key in changed if new[key].baselines}
+    prices = {
+        key: new[key].spread_prices(topology.tree)[0] for key in changed if _find_max_price(new[key]) >= cap
+    }
+    changes_w = {key: (new[key].power_w - old[key].power_w) * (item >= cap) for key, item in prices.items()}
+    gross_w = net_w = np.zeros((topology.site_count, MARKET_COUNT), np.int64)
+    for change_w in changes_w.values():
         gross_w, net_w = gross_w + change_w.clip(0), net_w + change_w
-    shown_w = _compute_shown_supply(topology, credit.envelope_w)
+    # A store that moves its supply to another scarce interval withdraws nothing.
+    moved_ppm = PPM - PPM * net_w.clip(0) // gross_w.clip(1)
+    is_cut = np.zeros((topology.site_count, 1), np.bool_)
     if plan.is_cut is not None:
-        # These sites still bid all that they may, so the ledger has withdrawn their supply.
-        net_w[[site for site in plan.curtailed_sites if plan.is_cut[site].any()]] = 0
-    for interval in intervals:
-        old_w, records = (
-            old[interval].power_w,
-            {(item.site, item.market): item for item in new[interval].withdrawals},
-        )
-        old_prices, prices = (item[interval].spread_prices(topology.tree)[0] for item in (old, new))
-        # A higher price makes no site draw more in that market, so each rise has helped to cause it.
-        change_w = new[interval].power_w - old_w
-        rise_w = change_w.clip(0) * find_scarce_price_rises(topology, old[interval], new[interval])
+        is_cut[[site for site in plan.curtailed_sites if plan.is_cut[site].any()]] = True
+    for key, change_w in changes_w.items():
+        old_w, power_w = old[key].power_w, new[key].power_w
+        old_prices = old[key].spread_prices(topology.tree)[0]
+        last = _create_baselines(old_w, old_prices)
+        if (table := old[key].baselines) is not None:
+            last = Baselines._make(np.where(old_prices >= cap, _unpack_baselines(table, old_w), last))
         # A heat pump that gives up scarce electricity only follows that price.
-        explained_w = MAX_CONVERSION_FACTOR * np.minimum(-change_w, old_w).clip(0) * (prices >= cap)
-        late_w = compute_late_supply(credit, interval, old_w)
-        unproven_w = (np.minimum(rise_w - explained_w[:, ::-1], -old_w - shown_w) - late_w) * (net_w > 0)
-        for site, market in np.argwhere(unproven_w > 0).tolist():
-            is_in_zone = prices[:, market] == prices[site, market]
-            # A store that moves its supply to another scarce interval withdraws nothing.
-            power_w = int(unproven_w[site, market]) * int(net_w[site, market]) // int(gross_w[site, market])
-            share_ppm = PPM * power_w // int(rise_w[is_in_zone, market].sum())
-            bought_qwh = int(old_w[is_in_zone, market].clip(0).sum()) * share_ppm // PPM
-            amount_micros = bought_qwh * int(prices[site, market] - old_prices[site, market]) // QWH_PER_KWH
-            last = records.get((site, market), SupplyWithdrawal(site, market, 0, 0, 0))
-            records[site, market] = SupplyWithdrawal(
-                site,
-                market,
-                max(last.sold_w, -int(old_w[site, market] + late_w[site, market])),
-                max(last.share_ppm, share_ppm),
-                min(last.amount_micros + amount_micros, MAX_AMOUNT_MICROS),
-            )
-        positions[interval] = replace(new[interval], withdrawals=tuple(records.values()))
+        converted_w = MAX_CONVERSION_FACTOR * np.minimum(-change_w, old_w).clip(0)[:, ::-1]
+        excused_w = (change_w * moved_ppm // PPM + converted_w).clip(0, change_w.clip(0))
+        is_cut_now = is_cut & (change_w > 0)
+        baselines = Baselines(
+            last.ordinary_w + np.minimum(excused_w, (power_w - last.ordinary_w).clip(0)),
+            last.ordinary_prices,
+            np.minimum(last.sold_w + excused_w, power_w),
+            np.where(power_w < last.sold_w, prices[key], last.sale_prices),
+            last.is_cut | is_cut_now,
+            np.where(is_cut_now, (-power_w).clip(0), last.uncut_w),
+        )
+        values = np.where(prices[key] >= cap, baselines, _create_baselines(power_w, prices[key]))
+        positions[key] = replace(new[key], baselines=_pack_baselines(Baselines._make(values), power_w))
     return positions
 
 
-def find_scarce_price_rises(topology: Topology, old: Position, new: Position) -> Mask:
-    """Return by site and market whether the price has risen to a scarce one."""
-    old_prices, prices = (item.spread_prices(topology.tree)[0] for item in (old, new))
-    cap = get_scarcity_cap(topology.members.parameters.billing)
-    return np.asarray((prices > old_prices) & (prices >= cap))
+def charge_withdrawals(
+    network: MeterNetwork, terms: IntervalTerms, max_supply_w: Int64Array, metered_w: Int64Array
+) -> Posting:
+    """Return the charges, less the compensations. The rest is rent that the members have lost.
 
-
-def compute_withdrawal_lines(
-    topology: Topology, credit: Credit, position: Position, prices: Int64Array, metered_w: Int64Array
-) -> Int64Array:
-    """Return by site the charges, less the compensations. The rest is rent that the members have lost.
-
-    `credit` includes the interval, and `prices` is a result of `Position.spread_prices`.
+    `max_supply_w` is by site and market: the most that its meter has measured, up to this interval.
     """
-    amounts_micros = np.zeros(topology.site_count, np.int64)
-    if not position.withdrawals:
-        return amounts_micros
-    shown_w = _compute_shown_supply(topology, credit.envelope_w)
-    results_micros = compute_values(position.power_w, prices[0]) - position.traded_micros
+    amounts_micros = np.zeros(network.site_count, np.int64)
+    if (table := terms.position.baselines) is None:
+        return Posting(LineKind.WITHDRAWN_SUPPLY, None, amounts_micros)
+    position = terms.load_position(network.site_count)
+    prices, lowest_prices, _ = position.spread_prices(network.tree)
+    results_micros = read_rows(terms.gains_micros, np.arange(network.site_count))
+    # If the price has fallen again, nobody has gained.
+    gains_micros = list(map(sum_amounts, results_micros.clip(0).T))
+    baselines = _unpack_baselines(table, position.power_w)
+    # Unlike a metered range, this has no share of the connection, whose size a shell chooses.
+    shown_w = max_supply_w * (100 + MARGIN_PERCENT) // 100
+    # A plant cannot show more than its row, so one that follows a cut row is real.
+    is_exempt = ~network.is_member[:, None] | (baselines.is_cut > 0) & (shown_w >= baselines.uncut_w)
+    charges_micros = np.zeros_like(results_micros)
+    for base_w, base_prices, is_counted in (
+        (baselines.ordinary_w, baselines.ordinary_prices, True),
+        (baselines.sold_w, baselines.sale_prices, baselines.sold_w < baselines.ordinary_w.clip(max=0)),
+    ):
+        # A higher price makes no site draw more in that market, so each rise has helped to cause it.
+        rises_w = (position.power_w - base_w).clip(0) * (is_counted & (prices > base_prices))
+        unproven_w = np.minimum(rises_w, -base_w - shown_w) * ~is_exempt
+        for site, market in np.argwhere(unproven_w > 0).tolist():
+            is_in_zone = prices[:, market] == prices[site, market]
+            share_ppm = PPM * int(unproven_w[site, market]) // int(rises_w[is_in_zone, market].sum())
+            bought_qwh = int(baselines.ordinary_w[is_in_zone, market].clip(0).sum())
+            saved_micros = bought_qwh * int(prices[site, market] - base_prices[site, market]) // QWH_PER_KWH
+            amount_micros = min(saved_micros, gains_micros[market]) * share_ppm // PPM
+            charges_micros[site, market] = max(charges_micros[site, market], amount_micros)
     undersold_micros = np.minimum(
-        -results_micros, compute_values((-metered_w).clip(0), prices[0] - prices[1])
+        -results_micros, compute_values((-metered_w).clip(0), prices - lowest_prices)
     )
-    undersold_micros[topology.grid_sites] = 0
-    for market in sorted({item.market for item in position.withdrawals}):
-        # If the price has fallen again, nobody has gained.
-        gains_micros, charges_micros = (
-            sum_amounts(results_micros[:, market].clip(0)),
-            np.zeros_like(amounts_micros),
+    losses_micros = undersold_micros.clip(0) * (network.is_member[:, None] & (charges_micros == 0))
+    for market, total_micros in enumerate(gains_micros):
+        paid_micros = scale_amounts(
+            charges_micros[:, market], total_micros, sum_amounts(charges_micros[:, market])
         )
-        for item in position.withdrawals:
-            if item.market == market and item.sold_w > shown_w[item.site, market]:
-                charges_micros[item.site] = min(item.amount_micros, gains_micros * item.share_ppm // PPM)
-        charges_micros = scale_amounts(charges_micros, gains_micros, sum_amounts(charges_micros))
-        losses_micros = undersold_micros[:, market].clip(0) * (charges_micros == 0)
-        total_micros = max(gains_micros, sum_amounts(losses_micros))
-        amounts_micros += charges_micros - scale_amounts(
-            losses_micros, sum_amounts(charges_micros), total_micros
-        )
-    return amounts_micros
+        claimed_micros = max(total_micros, sum_amounts(losses_micros[:, market]))
+        amounts_micros += paid_micros
+        amounts_micros -= scale_amounts(losses_micros[:, market], sum_amounts(paid_micros), claimed_micros)
+    return Posting(LineKind.WITHDRAWN_SUPPLY, None, amounts_micros)
 
 
-def _compute_shown_supply(topology: Topology, envelope_w: Int64Array) -> Int64Array:
-    # Unlike a metered range, it has no share of the connection, which a shell can make as large as it likes.
-    shown_w = envelope_w[..., SUPPLY] * (100 + MARGIN_PERCENT) // 100
-    shown_w[topology.grid_sites] = topology.connections_w[topology.grid_sites, :, SUPPLY]
-    return shown_w
+def _create_baselines(power_w: Int64Array, prices: Int64Array) -> Baselines:
+    return Baselines(power_w, prices, power_w, prices, 0 * power_w, 0 * power_w)
+
+
+def _pack_baselines(baselines: Baselines, power_w: Int64Array) -> PackedTable:
+    """The rows count from `power_w`, so the cancelled part of a late correction withdraws nothing."""
+    return pack_table(np.hstack(_shift_rows(baselines, -power_w)))
+
+
+def _unpack_baselines(table: PackedTable, power_w: Int64Array) -> Baselines:
+    columns = np.hsplit(read_rows(table, np.arange(len(power_w))), len(Baselines._fields))
+    return _shift_rows(Baselines._make(columns), power_w)
+
+
+def _shift_rows(baselines: Baselines, shift_w: Int64Array) -> Baselines:
+    return baselines._replace(ordinary_w=baselines.ordinary_w + shift_w, sold_w=baselines.sold_w + shift_w)
 
 
 def _find_max_price(position: Position) -> int:

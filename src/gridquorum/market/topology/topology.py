@@ -1,5 +1,6 @@
 """Indexes into the members for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
 
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
@@ -7,7 +8,13 @@ import numpy as np
 from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_feeder
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, Int64Array
+
+
+def compute_deposit_micros(limits_w: Sequence[int], parameters: MeteringParameters) -> int:
+    """Return the collateral of a connection. `limits_w` has the greater of its two limits in each market."""
+    return sum(limits_w) * parameters.deposit_micros_per_kw // 1000
 
 
 class Topology:
@@ -43,10 +50,8 @@ class Topology:
             [[(bounds.max_supply_w, bounds.max_draw_w) for bounds in site.bounds] for site in sites], np.int64
         )
         self.required_deposits_micros = [
-            sum(max(bounds.max_draw_w, bounds.max_supply_w) for bounds in site.bounds)
-            * self.parameters.deposit_micros_per_kw
-            // 1000
-            for site in sites
+            compute_deposit_micros(limits_w, self.parameters)
+            for limits_w in self.connections_w.max(2).tolist()
         ]
         self.validator_owner_keys = tuple(card.owner_key for card in members.validators)
         self.quorum = quorum

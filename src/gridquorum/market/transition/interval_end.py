@@ -51,7 +51,7 @@ def settle_due_interval(state: State, block: BlockInput, findings: Findings) -> 
     deadline_ms = state.settlement.deadline_ms or time_ms + READING_TIMEOUT_MS
     if time_ms < deadline_ms and not has_all_readings(state.roster.topology, state.metering, interval):
         return _set_deadline(state, deadline_ms)
-    inputs = _measure_interval(state, block.height)
+    inputs = measure_next_interval(state, block.height)
     state = _bill_interval(_check_interval(state, inputs, block.height), inputs, block, findings)
     # After a halt, the meters have had the same timeout for every interval that had ended when it began.
     is_shared = end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms
@@ -67,7 +67,7 @@ def _set_deadline(state: State, deadline_ms: int | None) -> State:
     return replace(state, settlement=replace(state.settlement, deadline_ms=deadline_ms))
 
 
-def _measure_interval(state: State, height: int) -> BillingInput:
+def measure_next_interval(state: State, height: int) -> BillingInput:
     topology, settlement = state.roster.topology, state.settlement
     position = get_position(topology, settlement)
     if (

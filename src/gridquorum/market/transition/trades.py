@@ -9,12 +9,11 @@ from gridquorum.market.balancing.balancing import record_correction
 from gridquorum.market.balancing.drift import record_shifts
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.schedule import Plan, confirm_schedule
-from gridquorum.market.credit.late_supply import deduct_late_supply, record_late_supply
+from gridquorum.market.credit.late_supply import record_late_supply
 from gridquorum.market.credit.ranges import record_redispatch
 from gridquorum.market.settlement.capped_prices import list_capped_prices
 from gridquorum.market.settlement.settlement import book_plan
 from gridquorum.market.settlement.unseen_rows import waive_unseen_rows
-from gridquorum.market.settlement.withdrawn_supply import find_scarce_price_rises
 from gridquorum.market.state import State
 
 
@@ -45,8 +44,6 @@ def trade_confirmed_plan(state: State, plan: Plan, binding_interval: int, time_m
     ranges = record_redispatch(
         credit.ranges, binding_interval, old_position.power_w, change_w, correction.untraded_w
     )
-    has_risen = find_scarce_price_rises(topology, old_position, position)
-    ranges = deduct_late_supply(ranges, binding_interval, change_w.clip(0) * has_risen)
     balancing = record_correction(state.balancing_input, old_position, correction, time_ms)
     return replace(state, credit=replace(credit, ranges=ranges), balancing=balancing)
 

@@ -26,7 +26,10 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
     return copy_record(
         accounts,
         Settlement,
-        positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
+        positions={
+            interval: copy_record(item, Position, baselines=None)
+            for interval, item in accounts.positions.items()
+        },
         tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
         days=days,
         final_bills=FinalBillsLog(),
