@@ -14,6 +14,7 @@ from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.membership.verdicts import Histories, record_verdicts, select_fresh_entries
+from gridquorum.market.settlement.open_days import sum_open_gaps
 from gridquorum.market.state import create_state
 from gridquorum.market.transition import day_end
 from gridquorum.market.transition.entries import apply_account_entries, apply_block_readings
@@ -160,6 +161,17 @@ class MeteredDistrict:
             self.commit([reading.entry for reading in readings if reading.meter not in lost_meters], end_ms)
             if (deadline_ms := self.state.settlement.deadline_ms) is not None:
                 self.commit(time_ms=deadline_ms)
+
+    def get_gap_micros(self, node=1):
+        """The value of a node's gap that no site has paid yet. Node 1 is the first feeder."""
+        return int(sum_open_gaps(self.state.settlement.days, self.topology.tree.node_count)[node])
+
+    def list_blocks_micros(self):
+        """By site: what the last bills show as blocked."""
+        return [bill.account.blocked_micros for bill in self.bills[-1]]
+
+    def list_blocked_sites(self):
+        return np.flatnonzero(self.list_blocks_micros()).tolist()
 
     def sum_lines(self, site, *kinds):
         """Of the final bills."""

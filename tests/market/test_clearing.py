@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
 from gridquorum.market.settlement.clearing import MAX_CLOSED_PERIOD_COUNT, compute_payable
+from gridquorum.market.settlement.open_days import REPORTED_INTERVAL_COUNT
 from gridquorum.market.settlement.positions import TradingResults
 from gridquorum.market.settlement.waterfall import Exposure, allocate_default, record_results
 from gridquorum.protocol.bills import LineKind
@@ -40,6 +41,10 @@ class ClearedDistrict(MeteredDistrict):
             self.publish()
             self.run(HORIZON // 2)
 
+    def await_invoices(self):
+        """Run until a bill shows the final run of the day that has just ended."""
+        self.run(REPORTED_INTERVAL_COUNT + 1)
+
     def sign_batch(self, amounts_micros, is_complete=False, signers=(0, 1), number=None):
         payments = tuple(Payment(site, int(amount)) for site, amount in amounts_micros.items())
         number = number or self.state.settlement.clearing.batch_number + 1
@@ -61,9 +66,10 @@ class ClearedDistrict(MeteredDistrict):
 
 @pytest.fixture
 def district():
-    """After the first period. Its positions last another half day."""
+    """After the first invoices. Its positions last another 39 intervals."""
     district = ClearedDistrict()
     district.run_days(1)
+    district.await_invoices()
     return district
 
 
@@ -71,7 +77,9 @@ def test_period_closes_into_netted_invoices(district):
     bills = district.bills[-1]
     assert [bill.account.invoices[0].amount_micros for bill in bills] == INVOICES_MICROS
     assert [bill.due_micros for bill in bills] == [*INVOICES_MICROS[:2], 0]
-    assert [bill.account.uninvoiced_micros for bill in bills] == [0, 0, 0]
+    later_micros = [amount * (REPORTED_INTERVAL_COUNT + 1) // HORIZON for amount in INVOICES_MICROS]
+    assert [bill.account.uninvoiced_micros for bill in bills] == later_micros
+    assert [bill.account.provisional_micros for bill in bills] == later_micros
     assert district.bills[-2][0].account.invoices == ()
 
 
@@ -133,6 +141,7 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
 def test_default_and_its_refund_change_no_required_collateral(late_day_count):
     district = ClearedDistrict(replace(DAILY, payment_grace_day_count=1))
     district.run_days(2)
+    district.await_invoices()
     district.pay({0: 2 * INVOICES_MICROS[0]}, is_complete=True)
     district.run(1)
     assert district.bills[-1][1].account.arrears_micros
@@ -145,47 +154,52 @@ def test_default_and_its_refund_change_no_required_collateral(late_day_count):
 
 
 def test_required_collateral_includes_stolen_energy():
-    district = ExactDistrict(0, deviating_sites=(), billing=replace(DAILY, payment_grace_day_count=1))
+    district = ExactDistrict(0, deviating_sites=(), billing=replace(DAILY, payment_grace_day_count=2))
     district.true_wh = np.tile(district.true_wh, 2)
     district.true_wh[SITE_COUNT:, 8:40] += 50_000
-    for index in range(HORIZON):
+    for index in range(HORIZON + REPORTED_INTERVAL_COUNT + 1):
         district.run_interval(offsets_ms=())
         if index == 40:
             assert vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3)) == []
-    assert district.sum_lines(0, LineKind.RESTITUTION) > 0
-    expected_micros = district.sum_lines(0) - district.sum_lines(0, LineKind.PENALTY)
-    assert district.state.settlement.clearing.required_micros[0] == expected_micros
+    day = district.published_days
+    assert day.sum_lines(0, LineKind.RESTITUTION) > 0
+    expected_micros = day.sum_lines(0) - day.sum_lines(0, LineKind.PENALTY)
+    assert district.state.settlement.clearing.required_micros[0] == 2 * expected_micros
 
 
 def test_refund_for_an_earlier_period_lowers_no_required_collateral():
-    """Site 0 draws nothing in the first period's last 8 intervals. Those readings are timely, then late."""
-    required_micros = []
-    for late_indexes in ((), range(HORIZON - 8, HORIZON)):
-        district = ExactDistrict(0, deviating_sites=(), billing=replace(DAILY, payment_grace_day_count=1))
-        district.true_wh = np.tile(district.true_wh, 3)
+    """Site 0 draws nothing in the first period's last 8 intervals. The readings are timely, then late."""
+    required_micros, billing = [], replace(DAILY, payment_grace_day_count=1, final_run_delay_day_count=1)
+    for late_indexes in ((), range(HORIZON - 8, 2 * HORIZON + 1)):
+        district = ExactDistrict(0, deviating_sites=(), billing=billing)
+        district.true_wh = np.tile(district.true_wh, 4)
         district.true_wh[0, HORIZON - 8 : HORIZON] = 0
         district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
-        for index in range(2 * HORIZON):
-            district.run_interval({0: 0} if index in late_indexes else {}, offsets_ms=())
+        for index in range(2 * HORIZON + REPORTED_INTERVAL_COUNT):
+            # Without the other meters, nothing substitutes the site's estimate.
+            late_meters = dict.fromkeys((0, SITE_COUNT, SITE_COUNT + 1), 0)
+            district.run_interval(late_meters if index in late_indexes else {}, offsets_ms=())
+        assert (district.published_days.sum_lines(0, LineKind.CORRECTION) < 0) == bool(late_indexes)
         required_micros.append(district.state.settlement.clearing.term_debts_micros[0])
     assert required_micros[1] >= 0.99 * required_micros[0] > 0
 
 
 def test_default_fund_is_not_paid_out_until_it_covers_a_default(district):
-    unpaid_micros, funds = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.state.settlement.funds
-    funds = replace(funds, balancing_micros=2 * unpaid_micros, default_fund_micros=2 * unpaid_micros)
-    district.state = replace_nested(district.state, "settlement.funds", funds)
+    unpaid_micros = INVOICES_MICROS[1] - COLLATERAL_MICROS[1]
+    district.state = replace_nested(
+        district.state, "settlement.clearing.default_fund_micros", 2 * unpaid_micros
+    )
     district.run(2)
     district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
     district.run(2)
     assert district.sum_lines(0, LineKind.DEFAULT, LineKind.BALANCING) == 0
-    funds = district.state.settlement.funds
-    assert funds.default_fund_micros == funds.balancing_micros == unpaid_micros
+    assert district.state.settlement.clearing.default_fund_micros == unpaid_micros
 
 
 def test_district_that_records_no_payment_has_no_default_and_keeps_its_credit():
     district = ClearedDistrict()
     district.run_days(MAX_CLOSED_PERIOD_COUNT + 2)
+    district.await_invoices()
     invoices = [invoice.amount_micros for invoice in district.bills[-1][0].account.invoices]
     assert invoices == [INVOICES_MICROS[0]] * (MAX_CLOSED_PERIOD_COUNT - 1) + [3 * INVOICES_MICROS[0]]
     assert district.state.credit.ranges.available_micros.tolist() == COLLATERAL_MICROS
@@ -274,10 +288,13 @@ def test_payments_sum_to_zero_and_nobody_is_paid_what_was_not_collected(steps):
         owed_micros = bill.account.uninvoiced_micros + sum(
             item.amount_micros for item in bill.account.invoices
         )
-        assert (
-            owed_micros - bill.deposit_micros
-            == district.sum_lines(site) - paid_micros - COLLATERAL_MICROS[site]
-        )
+        billed_micros = sum(bills[site].total_micros for bills in district.bills)
+        billed_micros += sum(bills[site].account.resettlement_micros for bills in district.bills)
+        assert owed_micros - bill.deposit_micros == billed_micros - paid_micros - COLLATERAL_MICROS[site]
+        final_count = HORIZON * len(district.published_days.summaries)
+        open_micros = sum(bills[site].total_micros for bills in district.bills[final_count:])
+        billed_micros += district.state.settlement.clearing.resettlements_micros[site]
+        assert billed_micros == district.published_days.sum_lines(site) + open_micros
 
 
 def allocate(intervals, shortfalls, has_price_fallen=True, fund=0):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.ranges import suspend_credit
 from gridquorum.market.solve.containment import MAX_CONTAINMENT_COUNT
+from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.outcome import ScheduleSummary
@@ -14,6 +15,7 @@ from gridquorum.simulation.in_process import InProcessDistrict
 from tests.attacks.payments import deliver_positions
 from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
+from tests.market.final_days import finalize_days
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
 from tests.market.plant_district import create_load
 from tests.market.records import replace_nested
@@ -298,8 +300,8 @@ def check_store_like_liars_pay(offer_w, sign, sold_w):
     bids_w = sign * np.array([[sold_w, 0], [200_000 - sold_w, -offer_w], [0, offer_w + 20_000]])
     district.lower_w[2:5, 0, 20:22] = district.upper_w[2:5, 0, 20:22] = bids_w
     assert run_with_retries(lambda: run_with_notices(district)).failure
-    billed = deliver_positions(district.state)
-    amounts_micros = billed.clearing.open_period.amounts_micros - billed.clearing.recurring_micros
+    final = finalize_days(deliver_positions(district.state))
+    amounts_micros = np.array([final.sum_lines(site, LineKind.FAILED_SOLVE) for site in district.sites])
     cap_micros_per_kwh = district.state.roster.parameters.billing.price_cap_micros_per_kwh
     charged_w = amounts_micros * QWH_PER_KWH // cap_micros_per_kwh
     assert 100_000 <= charged_w[3:5].sum() == charged_w.sum() <= 200_000

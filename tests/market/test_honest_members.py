@@ -1,4 +1,4 @@
-"""An honest member is not charged, and has none of its money held."""
+"""An honest member is not charged, and a case creates no debt."""
 
 from copy import copy
 from types import SimpleNamespace
@@ -11,8 +11,10 @@ from msgspec.structs import replace
 from gridquorum.market.credit import ranges
 from gridquorum.market.credit.claims import Claim, list_liabilities
 from gridquorum.market.credit.credit import record_failure
+from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation import suspects
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
@@ -21,8 +23,9 @@ from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, delay_readings, run_district, sum_lines
 from tests.known_bugs import mark_known_bug
 from tests.market import metered_district, plant_district
+from tests.market.final_days import finalize_days
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
-from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, start_district
+from tests.market.test_reconciliation import LOADS_KW, attack, check_owes_only_own_lines, start_district
 
 
 @pytest.mark.parametrize("reading_delay_ms", [0, 5 * MINUTE_MS], ids=["timely readings", "late readings"])
@@ -38,8 +41,9 @@ def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch, r
     if reading_delay_ms:
         delay_readings(district, HOSPITAL, reading_delay_ms)
     district.run_until(15 * 14 + 4)
-    assert sum_lines(district, HOSPITAL, LineKind.DEVIATION, LineKind.CORRECTION) > 0, "it was not cut"
-    assert sum_lines(district, HOSPITAL, LineKind.DEVIATION_ADDER) == 0
+    final = finalize_days(district.state)
+    assert final.sum_lines(HOSPITAL, LineKind.DEVIATION) > 0, "it was not cut"
+    assert final.sum_lines(HOSPITAL, LineKind.DEVIATION_ADDER) == 0
 
 
 @mark_known_bug("a real outage has the entries of a faked one")
@@ -74,8 +78,9 @@ def check_only_plant_pays(storage, first_loads_kw, reading_period_ms, outage_min
     outage = DeviceOutage(("plant",), "generator", at_minute=65, duration_minutes=outage_minutes)
     district = ObservedDistrict(replace(scenario, sites=sites, events=(outage,)), reading_period_ms)
     district.run_until(15 * 25 + 1)
-    assert sum_lines(district, PLANT, LineKind.FAILED_SOLVE) > 0
-    assert sum_lines(district, len(sites) - 1, LineKind.FAILED_SOLVE) == 0
+    final = finalize_days(district.state)
+    assert final.sum_lines(PLANT, LineKind.FAILED_SOLVE) > 0
+    assert final.sum_lines(len(sites) - 1, LineKind.FAILED_SOLVE) == 0
 
 
 def test_store_that_charges_for_a_scarce_interval_claims_no_need():
@@ -97,11 +102,11 @@ def test_store_that_charges_for_a_scarce_interval_claims_no_need():
 
 @pytest.mark.parametrize(("withdrawn_w", "expected_sites"), [(1, [0]), (50_000, [0, 1])])
 def test_withdrawal_within_the_tolerance_is_not_liable_beside_an_outage(withdrawn_w, expected_sites):
-    topology = start_district().topology
+    network = create_network(topology := start_district().topology)
     positions_w, zeros_w = np.zeros((2, topology.site_count, 2), np.int64)
     positions_w[:2, 0] = -100_000, -withdrawn_w
     claim = Claim(0, 0, 0, 100_000 + withdrawn_w, zeros_w[:, 0], positions_w[:, 0], positions_w[:, 0], None)
-    liabilities = list_liabilities(topology, claim, zeros_w, positions_w, zeros_w)
+    liabilities = list_liabilities(network, claim, zeros_w, positions_w, zeros_w[:, 0], 10_000)
     assert [item.site for item in liabilities] == expected_sites
 
 
@@ -110,12 +115,12 @@ def test_withdrawal_within_the_tolerance_is_not_liable_beside_an_outage(withdraw
     [(1000, (0,), False), (50_000, (), False), (50_000, (0,), True)],
 )
 def test_secondary_claim_spares_an_outage_and_the_losses_of_a_store(withdrawn_w, moving_sites, is_liable):
-    topology = start_district().topology
+    network = create_network(topology := start_district().topology)
     positions_w, zeros_w = np.zeros((2, topology.site_count, 2), np.int64)
     positions_w[0, 0] = -withdrawn_w
     vectors_w = zeros_w[:, 0], positions_w[:, 0], positions_w[:, 0]
     claim = Claim(0, 0, 0, withdrawn_w, *vectors_w, None, is_secondary=True, moving_sites=moving_sites)
-    assert bool(list_liabilities(topology, claim, zeros_w, positions_w, zeros_w)) == is_liable
+    assert bool(list_liabilities(network, claim, zeros_w, positions_w, zeros_w[:, 0], 10_000)) == is_liable
 
 
 def start_false_check_meter():
@@ -130,24 +135,27 @@ def start_false_check_meter():
     return district
 
 
-def test_false_check_meter_holds_no_sites_money():
+def test_false_check_meter_blocks_no_payout_while_the_collateral_covers_its_gap():
     district = start_false_check_meter()
     district.run(8)
-    assert list_held_sites(district) == []
+    assert district.list_blocked_sites() == []
 
 
-@mark_known_bug("a false check meter can have the readings of a thief that bids as it meters")
-def test_false_check_meter_holds_no_sites_money_beyond_its_deposit():
+def test_false_check_meter_asks_no_site_to_pay_although_its_gap_exceeds_their_deposits():
     district = start_false_check_meter()
     district.run(HORIZON - 4)
     district.publish()
     district.run(HORIZON)
-    assert list_held_sites(district) == []
+    assert district.list_blocked_sites()
+    for site in range(len(LOADS_KW)):
+        check_owes_only_own_lines(district, site)
 
 
-def check_bypass_is_secured(metered_kw, bypass_kw):
+def check_bypass_is_secured(metered_kw, bypass_kw, paid_micros=10**11):
     """Site 0 meters and bids `metered_kw`, by interval, and draws `bypass_kw` more from interval 8 on."""
     district = ExactDistrict(0)
+    batch = PaymentBatch(1, 1, (Payment(0, paid_micros),))
+    assert district.commit([district.sign(batch, keys.owner) for keys in district.keys.validators[:2]]) == []
     power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
     power_w[0, 0], power_w[1, 0] = 1000 * metered_kw, 450_000
     district.publish(power_w)
@@ -156,14 +164,14 @@ def check_bypass_is_secured(metered_kw, bypass_kw):
     district.true_wh[SITE_COUNT:, 8:] += 250 * bypass_kw
     for index in range(HORIZON - 1):
         district.run_interval(offsets_ms=())
-        (gap_micros,), bill = district.state.settlement.funds.unexplained_micros, district.bills[-1][0]
-        free_micros = max(bill.deposit_micros - district.sum_lines(0), 0)
-        assert index < 12 or bill.held_micros + free_micros >= min(gap_micros, bill.deposit_micros) > 0
-    return gap_micros, bill.held_micros + free_micros
+        gap_micros, bill = district.get_gap_micros(), district.bills[-1][0]
+        # What would remain if it withdrew all that it may, and its bills were cleared.
+        kept_micros = bill.deposit_micros - bill.account.payable_micros - bill.account.uninvoiced_micros
+        assert index < 12 or kept_micros >= gap_micros > 0
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_thiefs_hold_and_free_deposit_cover_the_gap_whatever_its_meter_shows_later(seed):
+def test_thief_cannot_withdraw_the_gap_whatever_its_meter_shows_later(seed):
     generator, metered_kw = np.random.default_rng(seed), np.full(HORIZON, 340)
     start = generator.integers(14, 30)
     metered_kw[start : start + (0, 1, HORIZON)[seed % 3]] = generator.integers(0, 100)
@@ -174,10 +182,13 @@ def test_bypass_that_exceeds_the_metered_load_is_secured():
     check_bypass_is_secured(np.full(HORIZON, 200), 250)
 
 
-@mark_known_bug("a suspect may be honest, so its hold is at most its base collateral")
-def test_gap_beyond_a_suspects_base_collateral_is_secured():
-    gap_micros, secured_micros = check_bypass_is_secured(np.full(HORIZON, 20), 750)
-    assert secured_micros >= gap_micros
+def test_gap_beyond_a_suspects_base_collateral_cannot_be_withdrawn():
+    check_bypass_is_secured(np.full(HORIZON, 20), 750)
+
+
+@mark_known_bug("a suspect may be honest, so a case asks it for no money")
+def test_gap_beyond_a_suspects_deposit_is_secured():
+    check_bypass_is_secured(np.full(HORIZON, 20), 750, paid_micros=0)
 
 
 @mark_known_bug("a site whose load and connection are too small for a gap is no suspect")
@@ -207,7 +218,7 @@ def test_departed_site_is_no_suspect_of_a_later_bypass():
     assert attribution.suspects == (0, 1)
 
 
-def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
+def test_thief_that_bids_as_it_meters_has_only_its_own_payouts_blocked():
     district = start_district()
     attack(district, "meter_scale", 0.75)
     power_w = np.zeros((len(LOADS_KW) + 1, 2, HORIZON))
@@ -218,7 +229,7 @@ def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
         0, district.state.settlement.unsettled_interval, power_w[0] / 0.75
     )
     district.run(8)
-    assert list_held_sites(district) == [0]
+    assert district.list_blocked_sites() == [0]
 
 
 def test_bills_pay_the_grid_connection_its_peak_charge():
@@ -229,4 +240,4 @@ def test_bills_pay_the_grid_connection_its_peak_charge():
     profile = np.where(np.arange(HORIZON) == 1, 1, 0.5)
     district = plant_district.start_district((grid, works), columns={"load": profile})
     district.run_until(31)
-    assert -sum_lines(district, 0) > (300 + 600) / 4 * 0.2 + 100 - 1
+    assert -finalize_days(district.state).sum_lines(0) / 1e6 > (300 + 600) / 4 * 0.2 + 100 - 1

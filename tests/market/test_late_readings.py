@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.metering import estimates
 from gridquorum.market.transition.entries import is_account_entry_pending
 from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.bills import LineKind
@@ -29,7 +28,7 @@ OWN_KINDS = (
     LineKind.CORRECTION,
     LineKind.MISSED_ROW,
 )
-GAP_KINDS = (LineKind.FEEDER_LOSS, LineKind.SILENT_PREMIUM, LineKind.HELD)
+GAP_KINDS = (LineKind.FEEDER_LOSS,)
 
 
 class ExactDistrict(MeteredDistrict):
@@ -113,11 +112,11 @@ class ExactDistrict(MeteredDistrict):
         return [self.sum_lines(site, *kinds) for site in range(SITE_COUNT + 1)]
 
     def sum_billed_wh(self, site):
-        return sum(bills[site].metered_wh[0] + bills[site].correction_wh[0] for bills in self.bills)
+        return self.final.sum_energy_wh(site)
 
     def check_no_gap(self):
         assert self.list_totals(*GAP_KINDS) == pytest.approx([0] * (SITE_COUNT + 1), abs=20_000)
-        assert self.state.settlement.funds.unexplained_micros.tolist() == [0]
+        assert self.final.findings == [] and not self.final.history.suspense.balances_micros.any()
         assert {flag.rule for flag in self.flags} <= {"meter_silent"}
 
 
@@ -143,15 +142,26 @@ def test_totals_do_not_depend_on_when_readings_arrive(seed):
     assert late.sum_lines(GRID) == timely.sum_lines(GRID)
     assert timely.sum_lines(GRID, LineKind.RENT) > 0
     late.check_no_gap()
-    assert len(late.state.metering.usage.estimates) == 0
+    assert late.final.summaries == timely.final.summaries
+    assert list(map(late.final.sum_kinds, range(GRID))) == list(map(timely.final.sum_kinds, range(GRID)))
+    assert all(timely.list_totals(LineKind.RENT))
 
 
-def test_merged_estimates_are_bounded_and_lose_no_energy(monkeypatch):
-    monkeypatch.setattr(estimates, "MAX_ESTIMATE_COUNT", 0)
+@pytest.mark.parametrize("seed", range(3))
+def test_provisional_own_lines_of_a_timely_district_are_the_final_ones(seed):
+    district = ExactDistrict(seed)
+    for _ in range(INTERVAL_COUNT):
+        district.run_interval()
+    for kind in OWN_KINDS:
+        assert [
+            district.sum_provisional_lines(site, kind) for site in range(GRID + 1)
+        ] == district.list_totals(kind)
+
+
+def test_long_backlog_loses_no_energy():
     district = ExactDistrict(0)
     for _ in range(40):
         district.run_interval({0: 0, 1: 0, CHECK_METER: 0})
-        assert len(district.state.metering.usage.estimates) <= 5 * len(district.meters)
     district.run_interval()
     assert [district.sum_billed_wh(site) for site in (0, 1)] == district.true_wh[:2, :41].sum(1).tolist()
 
@@ -193,8 +203,8 @@ def test_late_readings_that_measure_each_interval_pay_nothing_for_a_neighbour(se
         if index == 8:
             assert district.commit(district.exchange_meter(0)) == []
         district.run_interval({1: 0} if 1 < index < 8 else {}, [0] * (1 < index < 8))
-    assert district.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
-    assert district.sum_lines(1, LineKind.SILENT_PREMIUM) == 0
+    assert district.sum_billed_wh(0) > district.true_wh[0, :12].sum() - 50_000
+    assert district.final.list_energies_wh(1) == district.true_wh[1, :12].tolist()
 
 
 def test_silent_supplier_keeps_its_earnings():
@@ -202,7 +212,7 @@ def test_silent_supplier_keeps_its_earnings():
     for _ in range(12):
         district.run_interval({GRID: 0})
     assert [(flag.rule, flag.site) for flag in district.flags] == [("meter_silent", GRID)]
-    assert [bills[GRID].held_micros for bills in district.bills] == [0] * 12
+    assert [bills[GRID].account.blocked_micros for bills in district.bills] == [0] * 12
 
 
 @pytest.mark.parametrize("second", [6, 30, 59])
@@ -215,8 +225,7 @@ def test_meters_that_sign_at_any_second_raise_no_flag_and_leave_no_gap_in_doubt(
         district.sign_readings(0, [0])
         district.sign_readings(offset_ms)
         district.deliver(district.start_ms + (index + 1) * INTERVAL_MS + offset_ms)
-        assert district.state.settlement.funds.unexplained_micros.tolist() == [0]
-    assert district.flags == []
+    assert district.flags == district.final.findings == []
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -273,7 +282,7 @@ def test_site_pays_for_the_energy_between_two_meters_within_one_interval():
     district.queues[0].clear()
     district.run_interval(offsets_ms=(14 * MINUTE_MS,))
     district.run_interval()
-    assert district.sum_lines(0, LineKind.SILENT_PREMIUM) > 9 * district.sum_lines(1, LineKind.FEEDER_LOSS)
+    assert district.sum_billed_wh(0) == pytest.approx(district.true_wh[0, :4].sum(), abs=9_000)
 
 
 def exchange_with_backlog(district):
@@ -304,7 +313,6 @@ def test_backlog_of_an_exchanged_meter_is_billed(seed, delay_count, extra_wh):
         timely.run_interval()
     assert late.sum_billed_wh(0) == late.true_wh[0, : late.index].sum()
     assert late.list_totals(*OWN_KINDS) == timely.list_totals(*OWN_KINDS)
-    assert late.sum_lines(0, LineKind.SILENT_PREMIUM) == 0
     assert sum(late.list_totals(*GAP_KINDS)) == pytest.approx(0, abs=20_000)
     assert late.flags == []
 
@@ -331,14 +339,6 @@ def test_retired_key_can_neither_flag_its_site_nor_suspend_the_new_meter():
     assert district.commit([backlog[0], conflicting]) == [Reason.EQUIVOCATION]
     district.run_interval()
     assert district.flags == []
-
-
-@pytest.mark.xfail(strict=True, reason="shares go by the energy that was known when they were billed")
-def test_shares_do_not_depend_on_when_readings_arrive():
-    timely, late = ExactDistrict(0), run_with_backlogs(0)
-    for _ in range(INTERVAL_COUNT + 1):
-        timely.run_interval()
-    assert late.list_totals(LineKind.RENT) == pytest.approx(timely.list_totals(LineKind.RENT), rel=0.001)
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -383,7 +383,7 @@ def test_refund_that_lost_readings_move_to_other_prices_is_no_feeder_loss(seed, 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("late_count", [5, 8, 11])
-def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, late_count):
+def test_substituted_energy_does_not_depend_on_when_the_check_meter_reports(seed, late_count):
     timely, late = ExactDistrict(seed, deviating_sites=()), ExactDistrict(seed, deviating_sites=())
     for district in (timely, late):
         district.true_wh[[0, GRID, CHECK_METER], 2:8] += 50_000
@@ -392,15 +392,14 @@ def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, la
                 assert district.commit(district.exchange_meter(0)) == []
             is_late = district is late and index < late_count
             district.run_interval({CHECK_METER: 0} if is_late else {}, [0] * (1 < index < 8))
-    assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
-    expected_micros = timely.list_totals(LineKind.SILENT_PREMIUM)
-    assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)
+    assert timely.sum_billed_wh(0) > timely.true_wh[0, :14].sum() - 50_000
+    assert late.list_totals() == timely.list_totals()
 
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("late_count", [5, 8, 11])
 @pytest.mark.parametrize("late_meters", [[GRID], [CHECK_METER], [1, GRID, CHECK_METER]], ids=str)
-def test_silent_premium_without_a_feeder_does_not_depend_on_when_the_others_report(
+def test_substituted_energy_without_a_feeder_does_not_depend_on_when_the_others_report(
     seed, late_count, late_meters
 ):
     timely, late = (ExactDistrict(seed, deviating_sites=(1,), has_direct_site=True) for _ in range(2))
@@ -411,9 +410,8 @@ def test_silent_premium_without_a_feeder_does_not_depend_on_when_the_others_repo
                 assert district.commit(district.exchange_meter(0)) == []
             is_late = district is late and index < late_count
             district.run_interval(dict.fromkeys(late_meters * is_late, 0), [0] * (1 < index < 8))
-    assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
-    expected_micros = timely.list_totals(LineKind.SILENT_PREMIUM)
-    assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)
+    assert timely.sum_billed_wh(0) > timely.true_wh[0, :14].sum() - 50_000
+    assert late.list_totals() == timely.list_totals()
 
 
 def test_high_reading_at_a_boundary_has_no_lasting_effect():
@@ -441,10 +439,7 @@ def test_backlog_from_before_a_service_record_with_the_same_card_is_billed():
     assert district.commit(district.queues[0]) == []
     district.queues[0].clear()
     district.run_interval()
-    # The time between the last reading before the record and the new base stays estimated.
-    unmeasured_wh = district.bills[3][0].metered_wh[0] - district.true_wh[0, 3]
-    expected_wh = district.true_wh[0, :5].sum() + unmeasured_wh * 2 / 3
-    assert district.sum_billed_wh(0) == pytest.approx(expected_wh, abs=2)
+    assert district.sum_billed_wh(0) == pytest.approx(district.true_wh[0, :5].sum(), abs=2)
 
 
 def test_service_record_with_the_same_card_covers_a_rollback_in_the_backlog():
@@ -481,7 +476,6 @@ def test_high_reading_of_a_gateway_at_a_boundary_changes_no_total(seed, meter, i
                 district.sign_readings(offset_ms)
                 district.deliver(end_ms + offset_ms)
     assert glitched.list_totals(*OWN_KINDS) == pytest.approx(exact.list_totals(*OWN_KINDS), abs=2_000)
-    assert glitched.bills[5][0].is_estimated == (is_late and meter == 0)
     glitched.check_no_gap()
 
 
@@ -490,17 +484,5 @@ def test_jump_in_a_meters_last_reading_is_billed():
     district.sign_readings(5 * MINUTE_MS)
     district.true_wh[0, 0] += 30_000
     district.run_interval(offsets_ms=())
-    assert district.bills[0][0].is_estimated
     district.run_interval(dead_meters=[0])
-    assert (
-        district.bills[0][0].metered_wh[0] + district.bills[1][0].correction_wh[0] == district.true_wh[0, 0]
-    )
-
-
-def test_check_meter_does_not_follow_a_migrated_estimate_that_is_longer_than_its_own():
-    end_ms = 6 * INTERVAL_MS
-    table = estimates.create_estimates(np.arange(2), np.array([0, 4 * INTERVAL_MS]), end_ms)
-    current = estimates.create_estimates(np.arange(2), end_ms, end_ms + INTERVAL_MS)
-    spans, feeders = np.array([[0, 0, end_ms, 420_000, 0, 0, 0, 0]]), estimates.Feeders(np.array([1]), 0)
-    _, corrections = estimates.correct_estimates(table, spans, current, np.zeros(2, int), feeders, end_ms)
-    assert corrections.sum_meters(corrections.energy_wh, 2)[:, 0].tolist() == [420_000, 0]
+    assert district.final.list_energies_wh(0)[0] == district.true_wh[0, 0]

@@ -39,6 +39,14 @@ def list_findings(district):
     return [(flag.rule, flag.site) for flag in district.flags]
 
 
+def check_owes_only_own_lines(district, site):
+    own_kinds = LineKind.TRADE, LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW
+    own_micros = district.sum_provisional_lines(site, *own_kinds)
+    assert district.sum_provisional_lines(site) == own_micros
+    assert district.bills[-1][site].account.uninvoiced_micros == pytest.approx(own_micros, rel=0.01)
+    assert district.sum_lines(site) == pytest.approx(own_micros, rel=0.01)
+
+
 def run_varying_days(district, day_count, seed):
     """Every site changes its load at random each hour, from supply to draw."""
     generator = np.random.default_rng(seed)
@@ -59,16 +67,15 @@ def test_honest_feeder_is_not_flagged(seed):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("magnitude", [0.75, 0])
-def test_large_site_reading_low_has_its_gain_held_within_two_hours(seed, magnitude):
+def test_large_site_reading_low_has_its_payouts_blocked_within_two_hours(seed, magnitude):
     district = start_district(seed)
     attack(district, "meter_scale", magnitude)
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None), ("false_meter", 0)]
     assert district.flags[0].case == district.flags[1].case == 1
     stolen_micros = (1 - magnitude) * 2_000 * 2 * 200_000
-    assert [bill.held_micros for bill in district.bills[-1]] == [pytest.approx(stolen_micros, rel=0.2)] + [
-        0
-    ] * 6
+    assert district.get_gap_micros() == pytest.approx(stolen_micros, rel=0.2)
+    assert district.list_blocks_micros() == [district.bills[-1][0].deposit_micros] + [0] * 6
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -79,11 +86,9 @@ def test_site_with_a_tenth_of_the_feeder_is_named_inside_the_band(seed):
     attack(district, "meter_scale", 0.75)
     district.run(8)
     assert list_findings(district)[-1] == ("false_meter", 0)
-    (unexplained_micros,) = district.state.settlement.funds.unexplained_micros
-    held_micros, *others = [bill.held_micros for bill in district.bills[-1]]
-    assert not any(others)
+    assert district.list_blocked_sites() == [0]
     # The stolen 250 kWh, within the meters' tolerance of 3% of the feeder's 10,000 kWh.
-    assert 0 < unexplained_micros <= held_micros < (250 + 300) * 200_000
+    assert 0 < district.get_gap_micros() < (250 + 300) * 200_000
 
 
 @pytest.mark.parametrize(("start_index", "end_index"), [(7, 40), (9, 40), (16, 40), (0, 8)])
@@ -132,32 +137,31 @@ def test_site_with_the_same_shape_as_a_deviating_liar_is_not_named():
     assert list_findings(district) == [("feeder_gap", None)]
 
 
-def list_held_sites(district):
-    return [bill.site for bill in district.bills[-1] if bill.held_micros]
-
-
 @pytest.mark.parametrize("seed", range(3))
-def test_liar_and_site_that_deviates_with_it_are_both_held_and_neither_is_flagged(seed):
+def test_liar_and_site_that_deviates_with_it_are_both_blocked_and_neither_is_flagged(seed):
     district = start_district(seed)
     attack(district, "meter_scale", 0.75)
     event = LoadStep(sites=("site-1",), market="electricity", delta_kw=-500, at_minute=0)
     district.physics.start_event(event)
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert list_held_sites(district) == [0, 1]
-    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.3)
+    assert district.list_blocked_sites() == [0, 1]
+    assert district.list_blocks_micros()[0] == pytest.approx(500 * 2 * 200_000, rel=0.3)
     dispute = Dispute(1, "One production line was stopped.")
     entries = [district.sign(dispute, district.keys.sites[site].owner) for site in range(3)]
     assert district.commit(entries) == [Reason.WRONG_KEY]
     district.physics.meters[0].adversaries.clear()
     vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))
     district.run(1)
-    assert list_held_sites(district) == []
-    assert district.sum_lines(1, LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY) == 0
+    assert district.list_blocked_sites() == [0], "the restitution is not final yet"
+    district.publish()
+    district.run(HORIZON)
+    assert district.list_blocked_sites() == []
+    assert district.sum_lines(1, LineKind.RESTITUTION, LineKind.PENALTY) == 0
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
+def test_liar_whose_own_deviation_hides_its_shortfall_is_blocked(seed):
     """Site 1 draws so much more that its meter shows a surplus. Only the feeder's meters report."""
     district = start_district(seed)
     district.physics.meters[1].adversaries.append(ScaledMeter(0.75))
@@ -170,23 +174,22 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
     district.publish()
     for _ in range(HORIZON):
         district.run(1, lost_meters=(len(LOADS_KW),))
-        (gap_micros,), bill = district.state.settlement.funds.unexplained_micros, district.bills[-1][1]
-        debt_micros = district.sum_lines(1) - bill.held_micros
-        assert bill.held_micros == min(gap_micros, bill.deposit_micros) * (
-            debt_micros + gap_micros > bill.deposit_micros
+        account = district.bills[-1][1].account
+        assert account.blocked_micros == max(
+            district.get_gap_micros() - account.required_collateral_micros, 0
         )
-    assert 1 in list_held_sites(district)
+    assert 1 in district.list_blocked_sites()
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_flat_liar_without_a_district_balance_is_held(seed):
+def test_flat_liar_without_a_district_balance_is_blocked(seed):
     district, lost_meters = start_district(seed), (len(LOADS_KW),)
     attack(district, "meter_scale", 0.75)
     district.run(8, lost_meters)
-    assert (0 in list_held_sites(district), list_findings(district)[0]) == (True, ("feeder_gap", None))
+    assert (0 in district.list_blocked_sites(), list_findings(district)[0]) == (True, ("feeder_gap", None))
 
 
-def test_suspect_has_at_most_its_deposit_held():
+def test_suspect_owes_nothing_for_a_gap_beyond_its_deposit():
     district = start_district()
     event = LoadStep(sites=("site-2",), market="electricity", delta_kw=-780, at_minute=0)
     district.physics.start_event(event)
@@ -197,18 +200,19 @@ def test_suspect_has_at_most_its_deposit_held():
     lie.append(ScaledMeter(2))
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.state.settlement.funds.unexplained_micros[0] > district.bills[-1][2].deposit_micros
-    assert district.bills[-1][2].held_micros == district.bills[-1][2].deposit_micros
+    assert district.get_gap_micros() > district.bills[-1][2].deposit_micros
+    assert 2 in district.list_blocked_sites()
+    check_owes_only_own_lines(district, 2)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_large_site_that_reads_low_from_its_first_reading_is_held(seed):
+def test_large_site_that_reads_low_from_its_first_reading_is_blocked(seed):
     district = MeteredDistrict(create_scenario(LOADS_KW, seed=seed, **NOISE))
     district.publish()
     attack(district, "meter_scale", 0.75)
     district.run(8)
-    assert list_held_sites(district) == [0]
-    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.3)
+    assert district.list_blocked_sites() == [0]
+    assert district.list_blocks_micros()[0] == pytest.approx(500 * 2 * 200_000, rel=0.3)
 
 
 def test_deviation_that_matches_a_check_meters_lie_since_the_founding_names_no_site():
@@ -232,8 +236,8 @@ def test_site_without_a_feeder_is_checked_against_the_grid_connection():
     event = attack(district, "meter_scale", 0.75)
     district.run(8)
     # Its load is flat, so the grid connection's meter has the same shape.
-    assert (list_findings(district), list_held_sites(district)) == ([("district_gap", None)], [0])
-    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.2)
+    assert (list_findings(district), district.list_blocked_sites()) == ([("district_gap", None)], [0])
+    assert district.list_blocks_micros()[0] == pytest.approx(500 * 2 * 200_000, rel=0.2)
     district.physics.end_event(event)
     vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))
     district.run(40)
@@ -280,12 +284,12 @@ def test_lying_check_meter_costs_honest_sites_nothing_even_during_an_outage():
     lie.append(ScaledMeter(1.1))
     district.run(24)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.state.settlement.funds.unexplained_micros[0] == pytest.approx(455 * 6 * 200_000, rel=0.2)
+    assert district.get_gap_micros() == pytest.approx(455 * 6 * 200_000, rel=0.2)
     lie.clear()
     vote(district, Ruling(0, 1, Verdict.CHECK_METER_FALSE), range(3))
     district.run(100)
     honest.run(124)
-    assert district.state.settlement.funds.unexplained_micros == (0,)
+    assert not district.final.history.suspense.balances_micros.any()
     for site in range(len(LOADS_KW)):
         assert district.sum_lines(site) == pytest.approx(honest.sum_lines(site), rel=0.002)
 
@@ -308,7 +312,7 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     event = attack(district, "meter_scale", 0.75)
     district.run(8)
     district.physics.end_event(event)
-    held_micros = district.bills[-1][0].held_micros
+    gap_micros = district.get_gap_micros()
     ruling = Ruling(1, 1, Verdict.SITE_LIABLE, 0, 50_000_000)
     assert vote(district, ruling, [0, 1, 1]) == [Reason.DUPLICATE]
     assert vote(district, Ruling(1, 1, Verdict.DISMISSED), [2]) == []
@@ -319,16 +323,15 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert vote(district, Ruling(2, 1, Verdict.DISMISSED), [2]) == [Reason.UNKNOWN_CASE]
     district.run(2)
     honest.run(10)
-    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(held_micros, rel=0.02)
+    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(gap_micros, rel=0.02)
     assert district.sum_lines(0, LineKind.PENALTY) == 50_000_000
-    assert district.sum_lines(0, LineKind.HELD) == 0
     assert district.sum_lines(0) > honest.sum_lines(0) + 50_000_000
     assert district.state.credit.cases.open_cases == {}
 
 
 @pytest.mark.parametrize("lead_count", [0, 3, 20])
 @pytest.mark.parametrize("absence", ["suspended", "silent"])
-def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absence, lead_count):
+def test_thief_beside_an_absent_meter_has_its_payouts_blocked_within_two_hours(absence, lead_count):
     """Site 5's connection spans 400 kW, and site 0 steals 1,250 kW."""
     district = MeteredDistrict(create_scenario([5_000, *LOADS_KW[1:]], **NOISE))
     district.publish()
@@ -340,25 +343,23 @@ def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absenc
     assert not any(flag.site != 5 for flag in district.flags)
     attack(district, "meter_scale", 0.75)
     district.run(8, lost_meters)
-    assert set(list_held_sites(district)) - {5} == {0}
+    assert set(district.list_blocked_sites()) - {5} == {0}
     # The feeder's account also has the meter errors since the neighbour's meter failed.
-    assert district.bills[-1][0].held_micros == district.state.settlement.funds.unexplained_micros[0]
-    assert district.bills[-1][0].held_micros > 0.9 * 1_250 * 2 * 200_000
+    assert district.list_blocks_micros()[0] >= district.get_gap_micros() > 0.9 * 1_250 * 2 * 200_000
 
 
-def test_honest_site_with_a_suspended_meter_has_at_most_its_deposit_held_for_a_thief():
+def test_honest_site_with_a_suspended_meter_pays_nothing_for_a_thief():
     district = MeteredDistrict(create_scenario([5_000, *LOADS_KW[1:]], **NOISE))
     district.publish()
     district.run(8)
     district.physics.start_event(SiteAttack(sites=("site-5",), mode="meter_rollback", at_minute=0))
     attack(district, "meter_scale", 0.75)
     district.run(40)
-    bills = district.bills[-1]
-    assert bills[5].held_micros <= 1.5 * bills[5].deposit_micros
+    check_owes_only_own_lines(district, 5)
     assert (
-        bills[0].held_micros
-        == district.state.settlement.funds.unexplained_micros[0]
-        > 5 * bills[5].held_micros
+        district.list_blocks_micros()[0]
+        >= district.get_gap_micros()
+        > 5 * district.bills[-1][5].deposit_micros
     )
 
 
@@ -417,7 +418,7 @@ def test_theft_behind_late_readings_is_found_when_they_arrive(silent_count):
     attack(district, "meter_scale", 0.75)
     district.run(silent_count, lost_meters=(0,))
     district.run(1)
-    assert (list_findings(district)[-1], list_held_sites(district)) == (("feeder_gap", None), [0])
+    assert (list_findings(district)[-1], district.list_blocked_sites()) == (("feeder_gap", None), [0])
 
 
 def run_with_meter_outages(seed, day_count):
@@ -457,9 +458,7 @@ def test_rebasing_a_lying_check_meter_does_not_hide_the_lie():
     assert district.commit([district.sign(service, district.keys.feeders[0].owner)]) == []
     district.run(2)
     assert list_findings(district) == [("feeder_gap", None)]
-    assert district.state.settlement.funds.unexplained_micros[0] == pytest.approx(
-        2_550 / 4 * 200_000, rel=0.1
-    )
+    assert district.get_gap_micros() == pytest.approx(2_550 / 4 * 200_000, rel=0.1)
 
 
 def test_only_the_flagged_owner_files_a_dispute():

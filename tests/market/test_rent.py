@@ -12,6 +12,7 @@ from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
 from tests.market.metered_district import START_INTERVAL, MeteredDistrict, create_scenario
+from tests.market.test_settlement import create_power_w
 
 GRID = 2
 
@@ -56,16 +57,19 @@ def test_rent_does_not_depend_on_how_many_plans_a_tariff_is_late(seed):
     assert compute_rent([1, 3, 2]) == compute_rent([0, 0, 0]) != 0
 
 
-def test_rent_returns_in_equal_installments_within_a_day():
+def test_rent_returns_by_the_energy_of_the_whole_day():
+    """A refund by the congested interval's own energy would cancel the price that relieves it."""
     district, prices = MeteredDistrict(create_scenario([400, 100])), np.full(VECTOR_SHAPE, 0.2)
     declare_tariff(district, 0.2)
     prices[0, 0] = 1.16
-    district.publish(price=prices)
-    district.run(HORIZON // 2)
+    power_w = create_power_w(100, 400)
+    power_w[:2, 0, 0] = 400_000, 100_000
+    district.publish(power_w, prices)
+    district.run(HORIZON)
     assert district.sum_lines(GRID, LineKind.RENT) == 120_000_000
-    assert district.sum_lines(0, LineKind.RENT) == pytest.approx(-48_000_000, abs=100)
-    district.run(HORIZON // 2)
-    assert district.state.settlement.funds.rent_micros == pytest.approx(0, abs=100)
+    share_micros = 120_000_000 * (400 + 95 * 100) // (96 * 500)
+    assert district.sum_lines(0, LineKind.RENT) == pytest.approx(-share_micros, abs=100)
+    assert sum(district.sum_lines(site, LineKind.RENT) for site in range(3)) == pytest.approx(0, abs=100)
 
 
 def test_single_interval_correction_counts_only_its_own_interval_as_scarce():

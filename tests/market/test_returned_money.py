@@ -15,7 +15,6 @@ from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
-from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
 from tests.market.test_reconciliation import vote
@@ -68,7 +67,7 @@ def test_defaults_cost_nobody_anything_once_all_arrears_are_paid(seed):
     district.run(HORIZON // 4)
     assert not district.state.settlement.clearing.arrears_micros.any()
     assert [district.sum_lines(site, LineKind.DEFAULT) for site in range(5)] == [0] * 5
-    assert district.state.settlement.funds.default_fund_micros == 0
+    assert district.state.settlement.clearing.default_fund_micros == 0
     assert all(abs(district.sum_lines(site, LineKind.BALANCING)) < 10**6 for site in sites)
 
 
@@ -87,9 +86,9 @@ def test_dismissed_gap_is_shared_by_the_energy_of_its_time(seed, feederless_site
     rule_on_cases(district, Verdict.DISMISSED)
     district.run(seed % 2, lost_meters=(1,))
     district.run(4)
-    kind = LineKind.BALANCING if feederless_sites else LineKind.FEEDER_LOSS
+    shares_micros = [district.sum_lines(site, LineKind.FEEDER_LOSS) for site in range(3)]
     expected_micros = 0.3 * loads_kw * 10 * KWH_MICROS
-    assert [district.sum_lines(site, kind) for site in range(3)] == pytest.approx(expected_micros, rel=0.07)
+    assert shares_micros == pytest.approx(expected_micros, rel=0.07)
     check_money_is_conserved(district)
 
 
@@ -123,7 +122,7 @@ def test_restitution_excludes_the_energy_that_late_readings_bill(seed):
     district.run(4)
     assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(2000 * KWH_MICROS, rel=1e-3)
     assert abs(district.sum_lines(2, LineKind.FEEDER_LOSS)) < 10**5
-    assert district.state.settlement.funds.provisional_rulings == ()
+    assert not district.final.history.suspense.balances_micros.any()
     check_money_is_conserved(district)
 
 
@@ -211,14 +210,13 @@ def test_reversal_of_an_older_receipt_of_the_same_amount_makes_no_paid_call_over
 def test_site_whose_every_payment_is_reversed_becomes_overdue(earlier_micros):
     """`earlier_micros` is what it has truly paid before its debt of `debt_micros`."""
     zeros, debt_micros = np.zeros(1, np.int64), np.array([10**8])
-    calls = Calls(zeros, zeros, zeros, zeros, zeros + earlier_micros)
+    calls = Calls(zeros, zeros, zeros, zeros, zeros + earlier_micros, zeros)
     for time_ms in range(0, 10 * DAY_MS, 2 * DAY_MS):
         for payment_micros, uncovered_micros in ((0, debt_micros), (10**8, zeros), (-(10**8), debt_micros)):
             calls = advance_calls(SIX_DAYS, calls, zeros + payment_micros, uncovered_micros, *[time_ms] * 3)
     assert calls.overdue_micros[0] > 0
 
 
-@mark_known_bug("only a reversal of exactly the receipts since a call restores its due date")
 @pytest.mark.parametrize(
     "percents_by_call",
     [[(0, 101, -100)], [(0, 100, -50, -50)], [(0, 100), (0, -100)]],
@@ -227,7 +225,7 @@ def test_site_whose_every_payment_is_reversed_becomes_overdue(earlier_micros):
 def test_site_whose_payments_are_reversed_otherwise_becomes_overdue(percents_by_call):
     """`percents_by_call` has the payments between two calls, in percent of the debt, and is repeated."""
     zeros, debt_micros, is_overdue = np.zeros(1, np.int64), np.array([10**8]), False
-    calls = Calls(zeros, zeros, zeros, zeros, zeros)
+    calls = Calls(zeros, zeros, zeros, zeros, zeros, zeros)
     for index, percents in enumerate(percents_by_call * 10):
         for payment_micros in (zeros + percent * 10**6 for percent in percents):
             debt_micros, time_ms = debt_micros - payment_micros, 2 * DAY_MS * index
@@ -252,7 +250,9 @@ def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
 def test_shorter_grace_period_defaults_no_earlier_invoice():
     district = ClearedDistrict(replace(DAILY, payment_grace_day_count=1))
     district.run_days(1)
+    district.await_invoices()
     district.pay({}, is_complete=True)
+    assert district.state.settlement.clearing.closed_periods
     assert not clear_period(DAILY, district.state.settlement.clearing, 0)[0].arrears_micros.any()
 
 

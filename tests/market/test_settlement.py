@@ -26,14 +26,17 @@ def create_power_w(*loads_kw):
 
 
 def check_money_is_conserved(district):
+    """Each document sums to 0, and the district's accounts have what the final bills have paid them."""
     for summary, bills in zip(district.summaries, district.bills, strict=True):
-        other_micros = sum(summary.feeder_payments_micros) + summary.escrow_payment_micros
-        assert sum(bill.total_micros for bill in bills) + other_micros + summary.balancing_payment_micros == 0
-    funds = district.state.settlement.funds
-    paid_micros = sum(bill.total_micros for bills in district.bills for bill in bills)
-    escrow_micros = sum(funds.held_micros)
-    assert paid_micros == escrow_micros + funds.balancing_micros - sum(funds.unexplained_micros)
-    assert min(funds.held_micros) >= 0
+        assert sum(bill.total_micros for bill in bills) + summary.balancing_payment_micros == 0
+    final, paid_micros = district.final, 0
+    for summary, bills in zip(final.summaries, final.bills, strict=True):
+        total_micros = sum(bill.total_micros for bill in bills.values())
+        other_micros = summary.balancing_payment_micros + summary.default_fund_payment_micros
+        assert total_micros + other_micros + sum(item for _, item in summary.suspense_payments_micros) == 0
+        paid_micros += total_micros
+    accounts_micros = final.history.balancing_micros + district.state.settlement.clearing.default_fund_micros
+    assert paid_micros == accounts_micros - final.history.suspense.balances_micros.sum()
 
 
 def test_site_on_schedule_pays_its_plan():
@@ -43,7 +46,7 @@ def test_site_on_schedule_pays_its_plan():
     amounts = [[(line.kind, line.amount_micros) for line in bills[0].lines] for bills in district.bills]
     assert amounts == [[(LineKind.TRADE, 20_000_000)]] * 2
     assert district.sum_lines(2) == -50_000_000
-    assert district.state.settlement.funds.balancing_micros == 0
+    assert district.final.summaries[0].balancing_pool.amount_micros == 0
 
 
 def test_summary_has_the_scheduled_and_metered_draw_without_the_grid():
@@ -75,7 +78,7 @@ def test_deviation_pays_the_adder_at_any_price(price, delta_kw):
     assert district.sum_lines(0, LineKind.DEVIATION) == round(price * delta_kw / 4 * 1e6)
     assert district.sum_lines(0, LineKind.DEVIATION_ADDER) == 25 * 30_000
     assert district.sum_lines(2, LineKind.DEVIATION_ADDER) == 0
-    assert district.state.settlement.funds.balancing_micros == 25 * 30_000
+    assert district.final.summaries[0].balancing_pool.amount_micros == -25 * 30_000
 
 
 @pytest.mark.parametrize("unused_kw", [8, 200])

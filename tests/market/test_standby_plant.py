@@ -10,6 +10,7 @@ from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
 from tests.market.plant_district import (
@@ -93,7 +94,7 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
 def test_phantom_supply_that_a_provoked_cut_removes_is_charged():
     """The shell bids like the plant of the previous test, but never supplies anything."""
     district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
-    district.physics.start_event(DeviceOutage(("standby",), "generator", at_minute=0))
+    district.physics.meters[STANDBY].adversaries.append(ScaledMeter(0))
     change_forecast(district, 5, WORKS, "load", 30)
     district.run_until(34)
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0

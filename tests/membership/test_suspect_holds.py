@@ -1,7 +1,8 @@
-"""A site has no money held for a gap from before its membership."""
+"""A site has no payouts blocked for a gap from before its membership."""
 
 import pytest
 
+from gridquorum.market.settlement.open_days import sum_open_gaps
 from gridquorum.protocol.changes import SiteJoin
 from gridquorum.protocol.payloads import Reading
 from tests.membership.changing_district import DRAWN_WH, FOUNDER_COUNT, create_site_card, start_district
@@ -10,8 +11,7 @@ BYPASS_WH, JOINER = 40_000, FOUNDER_COUNT
 
 
 def get_gap_micros(district):
-    funds = district.state.settlement.funds
-    return int(funds.unexplained_micros.sum()) + funds.district_gap_micros
+    return int(sum_open_gaps(district.state.settlement.days, 2).sum())
 
 
 def join_during_theft(feeder):
@@ -29,17 +29,24 @@ def join_during_theft(feeder):
 
 
 @pytest.mark.parametrize("feeder", ["feeder", None])
-def test_flagged_joiner_has_no_gap_from_before_its_join_held(feeder):
+def test_flagged_joiner_has_no_gap_from_before_its_join_blocked(feeder):
     district, earlier_gap_micros = join_during_theft(feeder)
     forged_reading = Reading(1, district.time_ms, (0, 0, 0, 0), bytes(32))
     assert [flag.site for flag in district.commit([district.sign(forged_reading, JOINER)]).flags] == [JOINER]
     district.run_intervals(2)
-    assert 0 < district.bills[-1][JOINER].held_micros <= get_gap_micros(district) - earlier_gap_micros
+    bill = district.bills[-1][JOINER]
+    assert (
+        0
+        < bill.account.blocked_micros
+        <= max(get_gap_micros(district) - earlier_gap_micros, bill.deposit_micros)
+    )
 
 
 @pytest.mark.parametrize("feeder", ["feeder", None])
-def test_joiner_has_only_the_gap_since_its_join_held(feeder):
+def test_joiner_has_only_the_gap_since_its_join_blocked(feeder):
     district, earlier_gap_micros = join_during_theft(feeder)
     district.run_intervals(4)
     assert earlier_gap_micros > 0
-    assert district.bills[-1][JOINER].held_micros == get_gap_micros(district) - earlier_gap_micros > 0
+    assert (
+        district.bills[-1][JOINER].account.blocked_micros == get_gap_micros(district) - earlier_gap_micros > 0
+    )

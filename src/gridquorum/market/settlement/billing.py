@@ -23,7 +23,7 @@ from gridquorum.market.settlement.interval_terms import (
     list_gap_rulings,
 )
 from gridquorum.market.settlement.open_days import record_interval
-from gridquorum.market.settlement.payout_blocks import compute_payout_blocks, find_released_sites
+from gridquorum.market.settlement.payout_blocks import block_payouts, find_released_sites
 from gridquorum.market.settlement.peak_charges import record_peaks
 from gridquorum.market.settlement.penalties import post_penalties
 from gridquorum.market.settlement.pools import merge_postings, sum_by_site
@@ -136,7 +136,7 @@ def bill_interval(
     cases = replace(cases, resolutions=())
     clearing = clearing_rules.book_provisional_bills(
         topology,
-        replace(clearing, blocked_micros=compute_payout_blocks(network, days, cases, clearing)),
+        block_payouts(network, days, cases, clearing),
         interval,
         days.days[-1].first_interval > interval,
         totals_micros,

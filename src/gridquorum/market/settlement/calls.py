@@ -2,11 +2,16 @@
 
 An unpaid invoice shows only after its period, payment term and grace, and its site draws all that time. So
 several times a period each site's debt beyond its deposit is called, and is due by the next call.
+
+A reversal does not name its receipt. It may concern one from before the call, which the site has then relied
+on, so what it adds gets the next call's time to pay. A site has that grace once in a period, and not
+for a call that it has paid late.
 """
 
 from typing import Annotated, Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.protocol.encoding import Record
@@ -25,10 +30,12 @@ class Calls(Record, frozen=True):
     carried_micros: Annotated[Int64Array, BY_SITE]
     # Since the call. They are kept apart from it, because a later batch may reverse them.
     receipts_micros: Annotated[Int64Array, BY_SITE]
-    # Their highest sum. A reversal may concern an older receipt, so what it adds gets the next call's time.
+    # The same with the reversals that have had the grace.
     max_receipts_micros: Annotated[Int64Array, BY_SITE]
-    # The sum of those before the call and after the last call with such a reversal, up to MAX_EARLIER_MICROS.
+    # The sum of those before the call, up to MAX_EARLIER_MICROS. No more can have the grace.
     earlier_receipts_micros: Annotated[Int64Array, BY_SITE]
+    # From when a reversal has the grace again.
+    next_grace_ms: Annotated[Int64Array, BY_SITE]
     due_ms: int = 0
 
     @property
@@ -58,25 +65,40 @@ def advance_calls(
 
     `time_ms` is the end of the billed interval, and `issue_ms` is when its bills appear.
     """
-    receipts_micros = (calls.receipts_micros + payments_micros).clip(0)
-    issued_micros = np.minimum(calls.issued_micros, uncovered_micros + receipts_micros).clip(0)
-    carried_micros = np.minimum(calls.carried_micros, issued_micros)
-    # A reversal of exactly the receipts since the call concerns those, unless it could be of earlier ones.
-    earlier_micros = calls.earlier_receipts_micros
-    is_undone = (calls.max_receipts_micros + payments_micros == 0) & (earlier_micros < -payments_micros)
-    max_receipts_micros = np.maximum(calls.max_receipts_micros * ~is_undone, receipts_micros)
-    calls = Calls(
-        issued_micros, carried_micros, receipts_micros, max_receipts_micros, earlier_micros, calls.due_ms
-    )
+    period_ms = parameters.period_day_count * DAY_MS
+    calls = _add_payments(calls, payments_micros, uncovered_micros, time_ms, period_ms)
     # Only a record that is complete past the due date shows that a call is unpaid.
     if calls.due_ms > (complete_until_ms if calls.unpaid_micros.any() else time_ms):
         return calls
     # An empty call must not postpone the next one beyond the bills that a halt has delayed.
     start_ms = issue_ms if (uncovered_micros > 0).any() else time_ms
-    due_ms = start_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
-    zeros = np.zeros_like(receipts_micros)
+    zeros = np.zeros_like(payments_micros)
+    earlier_micros = (calls.earlier_receipts_micros + calls.receipts_micros).clip(max=MAX_EARLIER_MICROS)
+    due_ms = start_ms + period_ms // CALLS_PER_PERIOD
     issued_micros = uncovered_micros.clip(0)
-    earlier_micros = (earlier_micros + max_receipts_micros).clip(max=MAX_EARLIER_MICROS)
-    # Otherwise a site whose every payment is reversed would get the next call's time for ever.
-    earlier_micros *= max_receipts_micros == receipts_micros
-    return Calls(issued_micros, calls.unpaid_micros, zeros, zeros, earlier_micros, due_ms)
+    return Calls(
+        issued_micros, calls.unpaid_micros, zeros, zeros, earlier_micros, calls.next_grace_ms, due_ms
+    )
+
+
+def _add_payments(
+    calls: Calls, payments_micros: Int64Array, uncovered_micros: Int64Array, time_ms: int, period_ms: int
+) -> Calls:
+    reversed_micros = (-payments_micros).clip(0)
+    has_grace = (time_ms >= calls.next_grace_ms) & (calls.carried_micros == 0)
+    graced_micros = np.minimum(reversed_micros, calls.earlier_receipts_micros) * has_grace
+    receipts_micros = (calls.receipts_micros + payments_micros).clip(0)
+    # A reversal beyond the receipts since the call concerns an earlier call, which is past its due date.
+    late_micros = (reversed_micros - graced_micros - calls.receipts_micros).clip(0)
+    issued_micros = np.minimum(calls.issued_micros + late_micros, uncovered_micros + receipts_micros).clip(0)
+    is_grace_used = (graced_micros > 0) & (uncovered_micros > 0)
+    return replace(
+        calls,
+        issued_micros=issued_micros,
+        carried_micros=np.minimum(calls.carried_micros + late_micros, issued_micros),
+        receipts_micros=receipts_micros,
+        max_receipts_micros=np.maximum(
+            calls.max_receipts_micros - reversed_micros + graced_micros, receipts_micros
+        ),
+        next_grace_ms=np.where(is_grace_used, time_ms + period_ms, calls.next_grace_ms),
+    )

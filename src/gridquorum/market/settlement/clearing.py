@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.core.columns import BY_SITE
+from gridquorum.market.core.columns import BY_SITE, Axis, Column
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.membership.approvals import Approvals, add_approval, list_supporters
 from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
@@ -34,7 +34,7 @@ from gridquorum.market.settlement.waterfall import (
 )
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Account, Invoice, LineKind
-from gridquorum.protocol.encoding import PublicKey, Record
+from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import PaymentBatch, PaymentRecord
@@ -83,6 +83,8 @@ class Clearing(Record, frozen=True):
     resettlements_micros: Annotated[Int64Array, BY_SITE]
     # See `payout_blocks.py`.
     blocked_micros: Annotated[Int64Array, BY_SITE]
+    # The parts of its feeder's gap and of the district's that precede the site: their minima since its join.
+    inherited_gaps_micros: Annotated[Int64Array, Column(Axis.SITE, MAX_COUNTER)]
     # On undelivered trades: for the intervals settled since the last invoices, and for the unsettled ones.
     settled_losses_micros: Annotated[Int64Array, BY_SITE]
     open_losses_micros: Annotated[Int64Array, BY_SITE]
@@ -125,12 +127,13 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
         payments_micros=zeros,
         resettlements_micros=zeros,
         blocked_micros=zeros,
+        inherited_gaps_micros=np.zeros((len(zeros), 2), np.int64),
         settled_losses_micros=zeros,
         open_losses_micros=zeros,
         recurring_micros=zeros,
         open_period=period,
         provisional_days=(period,),
-        calls=Calls(zeros, zeros, zeros, zeros, zeros),
+        calls=Calls(zeros, zeros, zeros, zeros, zeros, zeros),
         approvals={},
     )
 

@@ -28,9 +28,9 @@ from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import charge_interval, sum_residuals, value_gaps
 from gridquorum.market.settlement.failed_solves import charge_claims
-from gridquorum.market.settlement.interval_terms import IntervalTerms
+from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
-from gridquorum.market.settlement.suspense import SuspenseAccounts, settle_gaps
+from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_rulings, settle_gaps
 from gridquorum.market.settlement.utility_accounts import UtilityAccounts, record_imports
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.feeder_tree import get_feeder
@@ -69,6 +69,8 @@ class FinalRun(Record, frozen=True):
     # By site and market: its draw plus supply, and whether it had a meter at any time.
     weights_wh: Int64Array
     is_present: Mask
+    # Those of the charged intervals that have not taken effect yet.
+    rulings: tuple[GapRuling, ...] = ()
     # The numbers of intervals that are charged, and of sites whose bills are written.
     charged_count: int = 0
     billed_count: int = 0
@@ -140,7 +142,7 @@ def _charge_intervals(
     network, sites = day.network, slice(day.network.site_count)
     series = gather_series(day.chunks, np.arange(network.meter_count), indexes)
     postings, rent_micros, losses_micros = list(run.postings), run.rent_micros, run.losses_micros
-    suspense, utility = run.suspense, history.utility
+    suspense, utility, rulings = run.suspense, history.utility, run.rulings
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
@@ -151,9 +153,13 @@ def _charge_intervals(
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
             values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
-        gaps = settle_gaps(
-            network, suspense, values, day.is_in_doubt[:, index], energy.gross_wh[sites], terms[index].rulings
-        )
+        rulings += terms[index].rulings
+        is_in_doubt = day.is_in_doubt[:, index].copy()
+        is_in_doubt[[ruling.node for ruling in rulings]] = True
+        is_last = index + 1 == day.window.billed_count
+        due_rulings = rulings if is_last else select_due_rulings(network, energy, rulings)
+        gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
+        rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
         postings += (*charges.postings, *penalties, *gaps.postings, advances)
         suspense, rent_micros, losses_micros = (
@@ -169,6 +175,7 @@ def _charge_intervals(
         suspense=suspense,
         weights_wh=run.weights_wh + series.gross_wh[sites].sum(2),
         is_present=run.is_present | (series.quality[sites] != Quality.ABSENT).any(2),
+        rulings=rulings,
         charged_count=indexes.stop,
     ), replace(history, utility=utility)
 

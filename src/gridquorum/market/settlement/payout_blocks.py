@@ -4,7 +4,10 @@ A suspect may be honest, so a case asks it to pay nothing. It only blocks its pa
 gap. A ruling moves the money in the final run of its own day, so the liable site's block lasts until then.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.cases import (
@@ -17,36 +20,39 @@ from gridquorum.market.credit.cases import (
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
-from gridquorum.market.topology.feeder_tree import get_node
+from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.outcome import Clearance
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import ELECTRICITY
 
 
-def compute_payout_blocks(
-    network: MeterNetwork, days: OpenDays, cases: Cases, clearing: Clearing
-) -> Int64Array:
-    """Return by site the amount that it cannot withdraw. `days` has the rulings on the closed cases."""
+def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clearing) -> Clearing:
+    """Return `old` with today's blocks. `days` has the rulings on the closed cases."""
     gaps_micros = sum_open_gaps(days, network.node_count)
+    nodes = np.column_stack((network.site_nodes[:, ELECTRICITY], np.full(network.site_count, ROOT)))
     blocks_micros = np.zeros(network.site_count, np.int64)
 
-    def block_sites(sites: list[int], amounts_micros: Int64Array) -> None:
+    def block_gap(sites: list[int], node: int, unmatched_sites: Sequence[int] = ()) -> None:
+        amounts_micros = gaps_micros[node] - old.inherited_gaps_micros[sites, int(node == ROOT)]
+        # Most suspects whose readings do not match the gap are honest, so their collateral counts towards it.
+        amounts_micros -= old.required_micros[sites] * np.isin(sites, unmatched_sites)
         blocks_micros[sites] = np.maximum(blocks_micros[sites], amounts_micros)
 
     for case in cases.open_cases.values():
         flag = case.flag
         named_sites = [] if flag.site is None else [flag.site]
         if has_gap_account(flag):
-            block_sites([*named_sites, *case.suspects], gaps_micros[get_node(flag.feeder)])
+            block_gap([*named_sites, *case.suspects], get_node(flag.feeder), case.unmatched_suspects)
         # A site that may have lied is paid nothing. Silence and a debt are no lies.
         if flag.clearance != Clearance.COMPLETE_READINGS and flag.rule != RULE_OVERDUE_CALL:
-            block_sites(named_sites, clearing.deposits_micros[named_sites])
+            blocks_micros[named_sites] = np.maximum(blocks_micros, old.deposits_micros)[named_sites]
     for terms in days.terms.values():
         for ruling in terms.rulings:
             if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:
-                block_sites([ruling.liable_site], gaps_micros[ruling.node])
-    return blocks_micros
+                block_gap([ruling.liable_site], ruling.node)
+    inherited_micros = gaps_micros[nodes].clip(0, old.inherited_gaps_micros)
+    return replace(old, blocked_micros=blocks_micros, inherited_gaps_micros=inherited_micros)
 
 
 def find_released_sites(topology: Topology, days: OpenDays, cases: Cases, clearing: Clearing) -> Mask:

@@ -2,6 +2,9 @@
 
 Each balance has a *suspense account*. A ruling empties it in the final run of the ruling's own interval, when
 every reading that the ruling has judged is final. Amounts are in micros.
+
+Interpolated energy is right only in its sum. So if a meter of the balance lacks readings at that time, the
+ruling takes effect with its next reading, or at the end of the day.
 """
 
 from collections.abc import Sequence
@@ -13,6 +16,7 @@ from msgspec import field
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.charges import GapValues
 from gridquorum.market.settlement.interval_terms import GapRuling
@@ -20,6 +24,7 @@ from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 
@@ -39,6 +44,17 @@ class GapSettlement(NamedTuple):
     # By node and market: what the sites below it share as losses.
     losses_micros: Int64Array
     postings: list[Posting]
+
+
+def select_due_rulings(
+    network: MeterNetwork, energy: Series, rulings: Sequence[GapRuling]
+) -> list[GapRuling]:
+    """Return those whose balance has no meter amid an interpolation at the end of `energy`'s interval."""
+    if not rulings:
+        return []
+    is_open = energy.is_open & (energy.quality == Quality.INTERPOLATED)
+    open_nodes = {*network.downstream_nodes[is_open].tolist(), *network.upstream_nodes[is_open].tolist()}
+    return [ruling for ruling in rulings if ruling.node not in open_nodes]
 
 
 def settle_gaps(

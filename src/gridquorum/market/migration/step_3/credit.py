@@ -16,7 +16,9 @@ def migrate_credit(old: layout_3.State) -> CreditState:
     accounts = old.accounts
     # Existing losses count in both directions.
     ranges = copy_record(accounts.credit, Credit, buyback_losses_micros=0 * accounts.credit.available_micros)
-    return copy_record(accounts, CreditState, ranges=ranges, cases=_migrate_cases(accounts), charged_solves=())
+    return copy_record(
+        accounts, CreditState, ranges=ranges, cases=_migrate_cases(accounts), charged_solves=()
+    )
 
 
 def _migrate_cases(accounts: layout_3.Accounts) -> Cases:

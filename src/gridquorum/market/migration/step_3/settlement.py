@@ -1,8 +1,12 @@
 """Positions, funds and clearing. The total of every account must stay the same."""
 
+from msgspec.structs import replace
+
+from gridquorum.market.credit.ranges import SUPPLY
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_3.open_days import migrate_open_days
+from gridquorum.market.settlement.calls import Calls
 from gridquorum.market.settlement.clearing import Clearing, create_clearing
 from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.positions import Position
@@ -15,11 +19,14 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
     accounts = old.accounts
     interval, zeros = accounts.unsettled_interval, 0 * accounts.clearing.deposits_micros
     days = migrate_open_days(topology, accounts)
+    days = replace(days, history=replace(days.history, max_supply_w=accounts.credit.envelope_w[..., SUPPLY]))
     clearing = copy_record(
         accounts.clearing,
         Clearing,
+        calls=copy_record(accounts.clearing.calls, Calls, next_grace_ms=zeros),
         resettlements_micros=zeros,
-        blocked_micros=zeros,
+        blocked_micros=accounts.funds.held_micros,
+        inherited_gaps_micros=accounts.funds.inherited_gaps_micros,
         provisional_days=create_clearing(zeros, interval).provisional_days,
         default_fund_micros=accounts.funds.default_fund_micros,
     )
