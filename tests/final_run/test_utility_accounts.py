@@ -6,8 +6,12 @@ from msgspec.structs import replace
 
 from gridquorum.market.settlement.rent import GridTerms, trade_rent
 from gridquorum.market.settlement.utility_accounts import (
+    MAX_DAILY_WEIGHT_COUNT,
     MAX_UNINVOICED_INTERVAL_COUNT,
+    EnergySpan,
+    UtilityAccounts,
     check_invoice,
+    record_energy,
     settle_invoice,
 )
 from gridquorum.protocol.outcome import Reason
@@ -16,7 +20,7 @@ from gridquorum.protocol.units import HORIZON, MAX_POWER_W
 from tests.final_run.districts import FIRST_INTERVAL, District, start_ledger
 
 GRID, TRUE_PRICE = 6, 50_000
-WEIGHTS = np.array([1, 2, 3, 4, 5, 6, 0])
+IS_MEMBER = np.arange(GRID + 1) != GRID
 END_INTERVAL = FIRST_INTERVAL + HORIZON
 
 
@@ -38,32 +42,28 @@ def settle_with_tariff(declared_price):
     )
 
 
-def sum_amounts_micros(postings):
-    return sum(posting.amounts_micros for posting in postings)
-
-
 @pytest.mark.parametrize("declared_price", [60_000, 150_000, 2_000_000])
 def test_false_tariff_gains_the_holder_nothing_after_the_invoice(declared_price):
     (honest, invoice), (ledger, _) = settle_with_tariff(TRUE_PRICE), settle_with_tariff(declared_price)
-    assert not sum_amounts_micros(settle_invoice(honest.days.history.utility, invoice, WEIGHTS)[1]).any()
-    amounts_micros = sum_amounts_micros(settle_invoice(ledger.days.history.utility, invoice, WEIGHTS)[1])
+    assert not settle_invoice(honest.days.history.utility, invoice, IS_MEMBER)[1].any()
+    amounts_micros = settle_invoice(ledger.days.history.utility, invoice, IS_MEMBER)[1]
     gain_micros = honest.sum_lines()[GRID] - ledger.sum_lines()[GRID]
     assert gain_micros > 100_000_000
     assert amounts_micros[GRID] == pytest.approx(gain_micros, abs=2 * HORIZON)
     assert amounts_micros.sum() == 0
+    weights_wh = np.array([sum(item.weight_wh for item in bill.energies) for bill in ledger.bills[:GRID]])
     assert amounts_micros[:GRID] == pytest.approx(
-        -amounts_micros[GRID] * WEIGHTS[:GRID] / WEIGHTS.sum(), abs=1
+        -amounts_micros[GRID] * weights_wh / weights_wh.sum(), abs=1
     )
 
 
 def test_invoice_with_the_holders_own_draw_counts_at_its_mean_price():
     ledger, invoice = settle_with_tariff(150_000)
     larger = replace(
-        invoice, energy_wh=3 * invoice.energy_wh, energy_cost_micros=3 * invoice.energy_cost_micros
+        invoice, import_wh=3 * invoice.import_wh, import_cost_micros=3 * invoice.import_cost_micros
     )
     amounts_micros = [
-        sum_amounts_micros(settle_invoice(ledger.days.history.utility, item, WEIGHTS)[1])
-        for item in (invoice, larger)
+        settle_invoice(ledger.days.history.utility, item, IS_MEMBER)[1] for item in (invoice, larger)
     ]
     assert np.array_equal(*amounts_micros)
 
@@ -83,13 +83,60 @@ def test_invoice_settles_only_final_intervals_of_a_grid_connection_and_each_once
         replace(invoice, end_interval=END_INTERVAL - 40),
         replace(invoice, first_interval=END_INTERVAL - 40),
     )
-    whole_micros = sum_amounts_micros(settle_invoice(accounts, invoice, WEIGHTS)[1])
-    accounts, first_postings = settle_invoice(accounts, first, WEIGHTS)
+    whole_micros = settle_invoice(accounts, invoice, IS_MEMBER)[1]
+    accounts, first_micros = settle_invoice(accounts, first, IS_MEMBER)
     assert [check_invoice(accounts, (GRID,), item, END_INTERVAL) for item in (first, invoice, second)] == [
         Reason.REPLAY,
         Reason.REPLAY,
         None,
     ]
-    accounts, second_postings = settle_invoice(accounts, second, WEIGHTS)
-    assert sum_amounts_micros(first_postings + second_postings) == pytest.approx(whole_micros, abs=2)
-    assert len(accounts.imports) == 0
+    accounts, second_micros = settle_invoice(accounts, second, IS_MEMBER)
+    assert first_micros + second_micros == pytest.approx(whole_micros, abs=3)
+    assert len(accounts.flows) == 0
+
+
+@pytest.mark.parametrize("declared_price", [0, 40_000])
+def test_false_export_price_gains_the_holder_nothing_after_the_invoice(declared_price):
+    """The members export, and the district's price is 0. The utility pays TRUE_PRICE."""
+    district = District(0)
+    district.true_wh, district.rows_wh, district.prices = (
+        -np.abs(district.true_wh),
+        -np.abs(district.rows_wh),
+        0 * district.prices,
+    )
+    district.rows_wh[GRID] = -district.rows_wh[:GRID].sum(0)
+    district.update_flows()
+    ledger, terms = start_ledger(district), GridTerms(TRUE_PRICE, declared_price, 0, MAX_POWER_W)
+    ledger.add_readings(district.sign_all_readings())
+    for index in range(district.interval_count):
+        position = district.create_position(index)
+        ledger.record_interval(
+            replace(position, rents={GRID: trade_rent(None, terms, 1, 0, 0, int(position.power_w[GRID, 0]))})
+        )
+    ledger.finish_runs()
+    export_wh = int(ledger.sum_billed_wh()[GRID, 0])
+    invoice = UtilityInvoice(
+        0, GRID, FIRST_INTERVAL, END_INTERVAL, 0, 0, 0, export_wh, export_wh * TRUE_PRICE // 1000
+    )
+    amounts_micros = settle_invoice(ledger.days.history.utility, invoice, IS_MEMBER)[1]
+    assert invoice.export_credit_micros > 100_000_000
+    assert ledger.sum_lines()[GRID] + amounts_micros[GRID] == pytest.approx(
+        invoice.export_credit_micros, abs=2 * HORIZON
+    )
+
+
+@pytest.mark.parametrize("site_count", [3, 3 * MAX_DAILY_WEIGHT_COUNT])
+def test_members_share_by_their_energy_in_the_invoiced_days(site_count):
+    """Site 1 draws only in the first 30 days, and site 2 only in the next 30."""
+    accounts = UtilityAccounts()
+    for day in range(200):
+        weights_wh = np.zeros(site_count, np.int64)
+        weights_wh[1:3] = 120 <= day < 150, 150 <= day < 180
+        accounts = record_energy(accounts, EnergySpan(day * HORIZON, (day + 1) * HORIZON, weights_wh))
+    assert sum(len(span.weights_wh) for span in accounts.energy_spans) <= 130 * MAX_DAILY_WEIGHT_COUNT
+    invoice = UtilityInvoice(0, 0, 120 * HORIZON, 156 * HORIZON, 0, 0, 36_000)
+    assert settle_invoice(accounts, invoice, np.arange(site_count) > 0)[1][:3].tolist() == [
+        -36_000,
+        30_000,
+        6_000,
+    ]

@@ -9,7 +9,6 @@ from gridquorum.simulation.events import DeviceOutage
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.attacks.test_money import sum_lines
-from tests.known_bugs import mark_known_bug
 from tests.market import limited_district
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_correction_retries import run_step
@@ -18,7 +17,7 @@ from tests.market.test_corrections import create_step, list_corrections, restart
 
 def get_peak_w(district):
     """Return by how much the month's import has exceeded the base peak."""
-    (peak,) = district.state.settlement.peak_charges.peaks.values()
+    (peak,) = district.state.settlement.peaks.values()
     return peak.excess_w
 
 
@@ -92,7 +91,6 @@ def test_generator_that_a_missed_row_starts_within_its_interval_counts_with_its_
     assert get_peak_w(district) == pytest.approx(120_000, abs=5_000)
 
 
-@mark_known_bug("a restarted agent does not know whether its last tariff has reached the ledger")
 def test_generator_is_no_import_after_a_stop_between_the_stored_row_and_its_tariff():
     district, _ = run_until_restart(is_row_stored=True)
     district.run_until(31)

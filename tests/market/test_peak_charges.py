@@ -4,24 +4,22 @@ import asyncio
 
 import numpy as np
 import pytest
-from gridquorum.market.settlement.peak_imports import MAX_WAIT_INTERVAL_COUNT
 from msgspec.structs import replace
 
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
-from gridquorum.market.settlement.peak_charges import PeakCharges
+from gridquorum.market.settlement.utility_accounts import check_invoice, settle_invoice
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
-from gridquorum.protocol.encoding import decode, encode, encode_power_vector, encode_vector32
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
-from gridquorum.protocol.payments import PeakCharge, Tariff
+from gridquorum.protocol.payments import PeakCharge, Tariff, UtilityInvoice
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, QWH_PER_WH, VECTOR_SHAPE
 from tests.attacks.test_money import sum_lines
 from tests.audit.ledgers import seal_run, write_copy
-from tests.known_bugs import mark_known_bug
 from tests.market import plant_district
 from tests.market.metered_district import START_INTERVAL
 from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
@@ -60,6 +58,16 @@ def compute_cost_micros(district, months=(slice(6), slice(6, INTERVAL_COUNT))):
     return sum(max(peak_w - BASE_PEAK_W, 0) * PRICE_MICROS_PER_KW // 1000 for peak_w in peaks_w)
 
 
+def sum_invoiced_peaks(district, cost_micros):
+    """Return what the holder has received for its peaks, once the owners have recorded `cost_micros`."""
+    utility, end_interval = district.final.history.utility, START_INTERVAL + len(district.summaries)
+    invoice = UtilityInvoice(0, GRID, START_INTERVAL, end_interval, 0, 0, cost_micros)
+    assert check_invoice(utility, [GRID], invoice, end_interval) is None
+    _, amounts_micros = settle_invoice(utility, invoice, np.arange(GRID + 1) != GRID)
+    assert amounts_micros.sum() == 0
+    return -district.sum_lines(GRID, LineKind.PEAK_CHARGE) - amounts_micros[GRID]
+
+
 def run_intervals(district, late_count=0):
     for index in range(INTERVAL_COUNT):
         district.run_interval({GRID: 0} if index < late_count else {})
@@ -70,20 +78,19 @@ def run_intervals(district, late_count=0):
 def test_each_months_metered_peak_is_paid_once_whenever_its_readings_arrive(seed, late_count):
     district = start_district(seed, PRICE_MICROS_PER_KW)
     run_intervals(district, late_count)
-    assert district.list_totals(LineKind.PEAK_CHARGE) == [0, 0, 0, -compute_cost_micros(district)]
-    assert compute_cost_micros(district) > 0
+    cost_micros = compute_cost_micros(district)
+    assert [district.sum_lines(site, LineKind.PEAK_CHARGE) for site in range(4)] == [0, 0, 0, -cost_micros]
+    assert sum_invoiced_peaks(district, cost_micros) == cost_micros > 0
 
 
 @pytest.mark.parametrize("approved_micros_per_kw", [0, PRICE_MICROS_PER_KW])
 @pytest.mark.parametrize("is_congested", [False, True])
-def test_false_charge_gains_only_the_approved_rate_and_the_holders_own_rent(
-    approved_micros_per_kw, is_congested
-):
+def test_false_charge_gains_only_the_approved_rate(approved_micros_per_kw, is_congested):
     district = start_district(0, approved_micros_per_kw, 1 << 59, is_congested)
     run_intervals(district)
     approved_micros = compute_cost_micros(district) * bool(approved_micros_per_kw)
     assert (district.sum_lines(GRID, LineKind.RENT) > 0) == is_congested
-    assert district.sum_lines(GRID, LineKind.PEAK_CHARGE, LineKind.RENT) == -approved_micros
+    assert district.sum_lines(GRID, LineKind.PEAK_CHARGE) == -approved_micros
 
 
 def test_false_months_do_not_bill_a_peak_again():
@@ -117,8 +124,6 @@ def test_import_that_late_readings_refute_is_no_peak(check_late_count, grid_late
     late_counts = {CHECK_METER: check_late_count, 0: check_late_count - 1, GRID: grid_late_count}
     for index in range(INTERVAL_COUNT):
         district.run_interval({meter: 0 for meter, count in late_counts.items() if index < count})
-        peak_charges = district.state.settlement.peak_charges
-        assert decode(encode(peak_charges), PeakCharges) == peak_charges
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
 
 
@@ -128,20 +133,20 @@ def test_import_that_late_readings_refute_is_no_peak(check_late_count, grid_late
         (CHECK_METER, 0),
         (CHECK_METER, 200_000),
         (0, 0),
-        pytest.param(
-            0, 200_000, marks=mark_known_bug("a dead site meter refutes no import within its range")
-        ),
+        (0, 200_000),
     ],
 )
 def test_true_peak_is_paid_beside_a_dead_meter(dead_meter, glitch_wh):
     """If site 0 has the dead meter, it is on no feeder."""
     district = start_district(0, PRICE_MICROS_PER_KW, has_direct_site=dead_meter == 0)
-    cost_micros, district.true_wh[:, INTERVAL_COUNT:] = compute_cost_micros(district), 0
+    cost_micros = compute_cost_micros(district)
     district.true_wh[GRID, 0] += glitch_wh
-    for _ in range(INTERVAL_COUNT + MAX_WAIT_INTERVAL_COUNT):
+    for _ in range(INTERVAL_COUNT):
         district.run_interval(dead_meters=[dead_meter])
-    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros
-    assert district.state.settlement.peak_charges.imports.queue == ()
+    # A dead site meter refutes no import within its range, so only the invoice shows that glitch.
+    is_hidden = dead_meter == 0 and glitch_wh > 0
+    assert (-district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros) != is_hidden
+    assert sum_invoiced_peaks(district, cost_micros) == cost_micros
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -193,14 +198,19 @@ def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak(lasting_min
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
 
 
-@mark_known_bug("members' meters that read low have the readings of a grid meter that reads high")
-def test_meters_that_read_low_refute_no_true_peak():
+def test_invoice_pays_a_peak_that_low_meters_refute():
+    """They have the readings of a grid meter that reads high."""
     district = start_district(0, PRICE_MICROS_PER_KW)
     is_member = np.arange(len(district.meters)) != GRID
     district.true_wh[is_member] = district.true_wh[is_member] * 9 // 10
     for _ in range(INTERVAL_COUNT):
         district.run_interval()
-    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+    cost_micros = compute_cost_micros(district)
+    assert (
+        -district.sum_lines(GRID, LineKind.PEAK_CHARGE)
+        < sum_invoiced_peaks(district, cost_micros)
+        == cost_micros
+    )
 
 
 def declare_base_peak(district, base_peak_w, own_draw_w):
@@ -271,8 +281,9 @@ def test_planned_peak_is_paid_from_its_rent(own_load_kw, tmp_path):
         assert any(row["line"] == "peak_charge" for row in statement.rows) == (site == 0)
 
 
-@mark_known_bug("without an approved rate, a declared peak charge is paid only from the holder's rent")
-def test_peak_without_rent_is_paid_under_the_default_parameters():
+def test_invoice_pays_a_peak_without_rent_under_the_default_parameters():
     district = start_district(0, BillingParameters().peak_charge_micros_per_kw)
     run_intervals(district)
-    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
+    cost_micros = compute_cost_micros(district)
+    assert district.sum_lines(GRID, LineKind.PEAK_CHARGE) == 0
+    assert sum_invoiced_peaks(district, cost_micros) == cost_micros

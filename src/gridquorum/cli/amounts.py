@@ -10,6 +10,11 @@ from gridquorum.protocol.errors import InputError
 _AMBIGUOUS_PATTERN: Final = re.compile(r"\+?[1-9]\d{0,2}\.\d{3}")
 
 
+def parse_signed_amount_micros(option: str, text: str, digit_count: int, max_micros: int) -> int:
+    sign = -1 if (text := text.strip()).startswith("-") else 1
+    return sign * parse_amount_micros(option, text.removeprefix("-"), digit_count, max_micros)
+
+
 def parse_amount_micros(option: str, text: str, digit_count: int, max_micros: int) -> int:
     """`digit_count` is the number of decimals that the district's unit of account resolves."""
     if _AMBIGUOUS_PATTERN.fullmatch(text := text.strip()):

@@ -26,6 +26,7 @@ from gridquorum.cli import (
     site,
     statement,
     trial,
+    utility_invoice,
     validator,
 )
 from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE, SAFETY_EXIT_CODE
@@ -100,6 +101,7 @@ app.command("audit")(audit.run_audit)
 app.command("statement")(statement.run_statement)
 app.command("account")(payments.run_account)
 app.command("payment")(payments.run_payment)
+app.command("utility-invoice")(utility_invoice.run_utility_invoice)
 app.command("dispute")(cases.run_dispute)
 app.command("ruling")(cases.run_ruling)
 app.command("restrict")(restrict.run_restrict)

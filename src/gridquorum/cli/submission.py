@@ -16,9 +16,11 @@ if TYPE_CHECKING:
     from gridquorum.protocol.entries import Entry
     from gridquorum.protocol.keys import SigningKey
     from gridquorum.protocol.payloads import FeederRestriction, ProposalApproval
-    from gridquorum.protocol.payments import PaymentBatch
+    from gridquorum.protocol.payments import PaymentBatch, UtilityInvoice
 
-    OwnerPayload = Dispute | FeederRestriction | MeterService | PaymentBatch | ProposalApproval | Ruling
+    OwnerPayload = (
+        Dispute | FeederRestriction | MeterService | PaymentBatch | ProposalApproval | Ruling | UtilityInvoice
+    )
 
 RECEIPT_TIMEOUT_S: Final = 30.0
 # More are needed only while another process signs with the same key.

@@ -20,7 +20,7 @@ from gridquorum.protocol.final_bills import FinalDayReference
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.index_sets import IndexSet, list_indexes
 from gridquorum.protocol.merkle import Salt
-from gridquorum.protocol.payments import PaymentRecord
+from gridquorum.protocol.payments import InvoiceRecord, PaymentRecord
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.steps import StepVector
 from gridquorum.protocol.units import Int64Array
@@ -273,6 +273,8 @@ class Outcome(Record, frozen=True):
     # has those of all unsettled intervals; see `select_horizon`.
     capped_prices: tuple[CappedPrice, ...] = ()
     final_day: FinalDayReference | None = None
+    # As `applied_payment_records`, for the utility's invoice.
+    applied_invoice_records: tuple[InvoiceRecord, ...] = ()
 
     @property
     def document_heights(self) -> tuple[range, ...]:

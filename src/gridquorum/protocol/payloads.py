@@ -9,7 +9,7 @@ from gridquorum.protocol.cases import Dispute, MeteredService, MeterService, Rul
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import MAX_COUNTER, Counter, Digest, Index, PowerVector, Record
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.payments import PaymentBatch, Tariff
+from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 from gridquorum.protocol.registers import Registers
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.protocol.votes import Vote
@@ -194,6 +194,7 @@ Payload = (
     | ProposalApproval
     | PaymentBatch
     | Tariff
+    | UtilityInvoice
     | FeederRestriction
     | ResendRequest
 )

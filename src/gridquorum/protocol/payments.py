@@ -1,4 +1,4 @@
-"""The entries that tell the ledger of money outside it: bank transfers, and the grid's tariff."""
+"""The entries that tell the ledger of money outside it: bank transfers, the tariff and its invoice."""
 
 from typing import Annotated, Final
 
@@ -15,6 +15,7 @@ MAX_PEAK_PRICE_SIXTEENTHS: Final = 15
 MAX_OFFER_STEP_COUNT: Final = 16
 MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
+_Amount = Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
 _Price = Annotated[int, Meta(ge=-MAX_PRICE_MICROS_PER_KWH, le=MAX_PRICE_MICROS_PER_KWH)]
 _RunLength = Annotated[int, Meta(ge=1, le=HORIZON)]
 
@@ -22,7 +23,7 @@ _RunLength = Annotated[int, Meta(ge=1, le=HORIZON)]
 class Payment(Record, frozen=True):
     site: Index
     # Positive from the site to the district, negative for a payout.
-    amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+    amount_micros: _Amount
     # The negative amount cancels a receipt that was recorded in error, so it may take collateral.
     is_reversal: bool = False
 
@@ -102,7 +103,14 @@ class UtilityInvoice(Record, frozen=True, tag=32):
     first_interval: Counter
     end_interval: Counter
     # What the connection has imported, and what that has cost without the peak charge.
-    energy_wh: Counter
-    energy_cost_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+    import_wh: Counter
+    import_cost_micros: _Amount
     # Without the charge on the holder's own base peak.
     peak_charge_micros: Annotated[int, Meta(ge=0, le=MAX_PAYMENT_MICROS)]
+    # What it has exported, and what the utility has paid for that.
+    export_wh: Counter = 0
+    export_credit_micros: _Amount = 0
+
+
+# The signer and `sequence` of a UtilityInvoice.
+InvoiceRecord = tuple[PublicKey, Counter]

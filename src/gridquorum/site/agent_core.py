@@ -96,8 +96,9 @@ class AgentCore:
         self._tariff_solve = 0
         self._offer_controls_kw: dict[int, FloatArray] = {}
         self._tariff_forecast: Forecast | None = None
-        # The published plan of `_tariff_solve`, until `revise_tariff` has checked it.
-        self._published_plan: LocalPlan | None = None
+        # The ledger may lack the stored tariff, unless a later solve's has replaced it.
+        stored_tariff = controller.record.revised_tariff
+        self._is_revision_due = stored_tariff is not None and stored_tariff.solve == stored_solve
         self._correction_plan: LocalPlan | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = self._is_outage_announced = False
@@ -232,13 +233,13 @@ class AgentCore:
         if self._history is not None and self._history.solve == schedule.solve:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
-            self._published_plan = plan if schedule.solve == self._tariff_solve else None
             if plan is not None and plan.problem.remainder is not None and self.planner.has_grid:
                 self._correction_plan = plan
         if not (row.is_held or self._has_current_devices(plan)) and has_own_devices(self.planner):
             # `revise_tariff` has no plan to declare, so a new solve must replace the terms of the first bid.
             self.controller.record.needs_solve = True
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
+            self._record_revised_tariff(plan if schedule.solve == self._tariff_solve else None)
             commitment = create_commitment(schedule, row, plan, self.controller)
             self.controller.adopt_commitment(commitment, plan)
         power_w, prices = decode_power_vector(row.power_w), None if plan is None else plan.prices
@@ -301,34 +302,54 @@ class AgentCore:
 
     def update_tariff(self) -> Entry | None:
         """Return a grid connection's tariff if the open solve has a new one. Call after `answer_request`."""
+        if self._is_revision_due:
+            return self.revise_tariff()
         if self._unsigned_plan is None:
             return None
         (solve, _, _), _, plan = self._unsigned_plan
         if solve == self._tariff_solve or not self._has_current_devices(plan):
             return None
-        self._tariff_solve, self._published_plan = solve, None
+        self._tariff_solve = solve
         self._offer_controls_kw = select_own_controls(self.planner, plan) if self.planner.has_grid else {}
         return self._sign_tariff(plan, solve)
 
     def revise_tariff(self) -> Entry | None:
-        """Return the tariff of the published bid if its own devices differ from the first bid's.
-
-        Call after `adopt_row`. No later solve may cover that plan's first interval, whose peak and rent would
-        otherwise count their power as the utility's.
-        """
-        plan, self._published_plan = self._published_plan, None
-        is_changed = plan is not None and has_changed_controls(plan, self._offer_controls_kw)
-        if not (is_changed and self._has_current_devices(plan)):
+        """Return the tariff of the published bid, once. Call after `adopt_row`."""
+        tariff, is_due, self._is_revision_due = (
+            self.controller.record.revised_tariff,
+            self._is_revision_due,
+            False,
+        )
+        if tariff is None or not is_due:
             return None
-        entry = self._sign_tariff(plan, self._tariff_solve)
-        self._tariff_forecast = None  # `declare_limits` then declares a forecast that is newer than `plan`.
-        return entry
+        # `declare_limits` then declares a forecast that is newer than the bid's.
+        self._tariff, self._tariff_forecast = replace(tariff, solve=None), None
+        return self.sign_payload(replace(tariff, sequence=self.take_sequence()))
+
+    def _record_revised_tariff(self, plan: LocalPlan | None) -> None:
+        """Keep the tariff of the published `plan` if its own devices differ from the first bid's.
+
+        No later solve may cover that plan's first interval, whose peak and rent would otherwise count their
+        power as the utility's. It is stored with the row, so a restarted agent can still declare it.
+        """
+        tariff = None
+        if (
+            plan is not None
+            and has_changed_controls(plan, self._offer_controls_kw)
+            and self._has_current_devices(plan)
+        ):
+            interval = self.controller.interval
+            tariff = create_tariff(self.planner, self.site, plan, interval, self.key, self._correction_plan)
+        self._is_revision_due = tariff is not None and tariff != self._tariff
+        self.controller.record.revised_tariff = replace(tariff, solve=self._tariff_solve) if tariff else None
 
     def declare_limits(self, header: Header) -> Entry | None:
         """Return the tariff of a newer forecast, so that corrections keep its limits even without a solve.
 
         An open solve keeps the tariff on which the site's bids are based.
         """
+        if self._is_revision_due:
+            return self.revise_tariff()
         schedule, planner = header.outcome.schedule, self.planner
         if schedule is None or self.row is None or header.outcome.open_solve is not None or planner.has_left:
             return None

@@ -13,7 +13,7 @@ from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_
 from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import CappedPrice, DocumentKind, Flag, Reason, Rejection, SolveEnd
-from gridquorum.protocol.payments import PaymentRecord
+from gridquorum.protocol.payments import InvoiceRecord, PaymentRecord
 
 # For one reason in one block. Each takes 10 to 18 bytes of the header.
 MAX_LISTED_REJECTION_COUNT: Final = 128
@@ -45,6 +45,7 @@ class Findings:
     handover: Handover | None = None
     documents: dict[DocumentKind, Document] = field(default_factory=dict)
     applied_payment_records: list[PaymentRecord] = field(default_factory=list)
+    applied_invoice_records: list[InvoiceRecord] = field(default_factory=list)
     capped_prices: tuple[CappedPrice, ...] = ()
 
     def reject(self, entry_index: int, site: int | None, reason: Reason) -> None:

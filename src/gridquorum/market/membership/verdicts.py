@@ -24,7 +24,7 @@ from gridquorum.protocol.encoding import MAX_COUNTER, Digest, PublicKey, Record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason, Rejection
 from gridquorum.protocol.payloads import FeederRestriction, Payload, ProposalApproval
-from gridquorum.protocol.payments import PaymentBatch, Tariff
+from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 from gridquorum.protocol.units import MARKET_COUNT
 
 # By key and type. A site has one subject, and one entry under way. An owner may have many of both.
@@ -133,6 +133,8 @@ def _get_position(payload: Payload) -> tuple[int, int] | None:
             return payload.meter, payload.sequence
         case PaymentBatch():
             return payload.number, payload.sequence
+        case UtilityInvoice():
+            return payload.site, payload.sequence
         case FeederRestriction():
             return payload.feeder * MARKET_COUNT + payload.market, payload.sequence
         case ProposalApproval():

@@ -31,6 +31,7 @@ from gridquorum.market.settlement.positions import Position, create_empty_positi
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
 from gridquorum.market.settlement.settlement import Settlement, update_collateral
+from gridquorum.market.settlement.utility_invoices import post_invoices
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
@@ -112,6 +113,7 @@ def bill_interval(
         *(Posting(LineKind.TRADE, *item) for item in enumerate(position.traded_micros.T)),
         post_penalties(topology, old.penalties, cases.resolutions),
         post_adjustments(topology.members, interval),
+        post_invoices(topology, old.invoices),
     ]
 
     gaps = value_gaps(network, terms, energy.net_wh, energy.gross_wh)
@@ -153,6 +155,7 @@ def bill_interval(
         clearing=clearing,
         positions={key: item for key, item in old.positions.items() if key != interval},
         penalties=replace(old.penalties, due_micros={}),
+        invoices=replace(old.invoices, due_micros=None),
         price_history=price_history,
         peaks=record_peaks(old.peaks, interval, position, metered_w),
     )

@@ -18,7 +18,12 @@ from msgspec.structs import astuple, replace
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_SITE, Axis, Column
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.membership.approvals import Approvals, add_approval, list_supporters
+from gridquorum.market.membership.approvals import (
+    Approvals,
+    add_approval,
+    has_honest_witness,
+    list_supporters,
+)
 from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.pools import sum_by_site
@@ -166,8 +171,7 @@ def apply_payment_batch(
     topology: Topology, clearing: Clearing, signer: PublicKey, batch: PaymentBatch, time_ms: int
 ) -> tuple[Clearing, list[PaymentRecord]] | Reason:
     """Also return the records by which the batch takes effect, if it does."""
-    owner_keys = topology.validator_owner_keys
-    if signer not in owner_keys:
+    if signer not in topology.validator_owner_keys:
         return Reason.WRONG_KEY
     if batch.number != clearing.batch_number + 1:
         return Reason.REPLAY if batch.number <= clearing.batch_number else Reason.WRONG_BATCH
@@ -187,8 +191,7 @@ def apply_payment_batch(
     fields = tuple(astuple(payment)[: 2 + payment.is_reversal] for payment in batch.payments)
     approvals = add_approval(clearing.approvals, signer, replace(batch, payments=fields))
     supporters = list_supporters(approvals, signer)
-    # A transfer is a fact and not a decision, so one honest witness suffices.
-    if 3 * sum(key in supporters for key in owner_keys) <= len(owner_keys):
+    if not has_honest_witness(topology, supporters):
         return replace(clearing, approvals=approvals), []
     return replace(
         clearing,

@@ -31,7 +31,12 @@ from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
 from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_rulings, settle_gaps
-from gridquorum.market.settlement.utility_accounts import UtilityAccounts, record_imports
+from gridquorum.market.settlement.utility_accounts import (
+    EnergySpan,
+    UtilityAccounts,
+    record_energy,
+    record_imports,
+)
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
@@ -204,6 +209,8 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
     pooled_micros = sum_postings(item for item in run.postings if item.kind != LineKind.DEFAULT)
     surplus_micros = history.balancing_micros + pooled_micros + sum_amounts(payments_micros)
     shares = share_pools(network, run.rent_micros, run.losses_micros, weights_wh, surplus_micros)
+    span = EnergySpan(window.first_interval, window.first_interval + window.billed_count, weights_wh.sum(1))
+    utility = record_energy(history.utility, span)
     summary = DaySummary(
         window.first_interval,
         window.billed_count,
@@ -222,7 +229,7 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
         weights_wh=weights_wh,
         summary=summary,
         loss_weights_wh=shares.loss_weights_wh,
-    ), replace(history, suspense=run.suspense, balancing_micros=shares.remainder_micros)
+    ), replace(history, utility=utility, suspense=run.suspense, balancing_micros=shares.remainder_micros)
 
 
 def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) -> list[FinalBill]:

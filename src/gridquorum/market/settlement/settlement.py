@@ -40,6 +40,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import apply_tariff
+from gridquorum.market.settlement.utility_invoices import UtilityInvoices
 from gridquorum.market.settlement.withdrawn_supply import record_baselines
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
@@ -68,6 +69,7 @@ class Settlement(Record, frozen=True):
     # By a month's first interval, from the provisional runs. A silent grid connection's offer reads them.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
     final_bills: FinalBillsLog = FinalBillsLog()
+    invoices: UtilityInvoices = field(default_factory=UtilityInvoices)
 
     @property
     def unsettled_interval(self) -> int:

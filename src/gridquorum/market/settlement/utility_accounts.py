@@ -3,23 +3,24 @@
 The holder only declares its tariff and its peak charge. So a final run pays a new monthly peak as an
 *advance*, at no more than the rate that the district has approved. Where the owners record the utility's
 invoice, its peak charge replaces the advances of its period. The holder also returns what its declared tariff
-has earned it beyond the invoiced one, since that was congestion rent.
+has earned it beyond the invoiced one, since that was congestion rent. The members share both by their energy.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Final
 
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM, clip_magnitude
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.tariffs import GridTerms
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.reconciliation.residuals import get_band_ppm
-from gridquorum.market.settlement.amounts import split_amount
+from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.peak_charges import (
     MAX_MONTH_COUNT,
@@ -34,24 +35,36 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payments import UtilityInvoice
-from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, UtilityInvoice
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 # For this long after an interval, an invoice can still settle it.
 MAX_UNINVOICED_INTERVAL_COUNT: Final = MAX_MONTH_COUNT * MAX_MONTH_INTERVAL_COUNT
-# The columns of an import: what the connection has bought from the utility, what it has kept of its price
-# after the rent, and its advance.
-_SITE, _INTERVAL, _ENERGY_QWH, _REVENUE_MICROS, _ADVANCE_MICROS = range(5)
+# Above this many sites, the members' energy is kept for several days together.
+MAX_DAILY_WEIGHT_COUNT: Final = 4_000
+# The columns of an interval: its advance; then for its import and for its export, the energy under the
+# utility's contract, and its value at the price that the connection has kept after the rent.
+_SITE, _INTERVAL, _ADVANCE_MICROS, _IMPORT_QWH, _IMPORT_MICROS, _EXPORT_QWH, _EXPORT_MICROS = range(7)
+_COLUMN_COUNT: Final = _EXPORT_MICROS + 1
 _W_PER_KW: Final = 1000
+
+
+class EnergySpan(Record, frozen=True):
+    first_interval: int
+    end_interval: int
+    # By site that had joined by then: its weight in the pools.
+    weights_wh: Int64Array
 
 
 class UtilityAccounts(Record, frozen=True):
     # Of the final intervals that no invoice has settled.
-    imports: Int64Array = field(default_factory=lambda: np.zeros((0, _ADVANCE_MICROS + 1), np.int64))
+    flows: Int64Array = field(default_factory=lambda: np.zeros((0, _COLUMN_COUNT), np.int64))
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
     # By grid connection: the end of its last invoice.
     invoiced_intervals: dict[int, int] = field(default_factory=dict)
+    # Of the final days that an invoice can still settle, oldest first.
+    energy_spans: tuple[EnergySpan, ...] = ()
 
 
 def record_imports(
@@ -71,14 +84,35 @@ def record_imports(
         advances_micros[site] = advance_peak_charge(
             peaks, interval, rent.terms, import_w, terms.approved_peak_micros_per_kw
         )
-        energy_qwh = compute_utility_flow_w(
-            rent.terms, min(QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY]), 0)
+        power_w, price = (
+            QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY]),
+            terms.position.prices_micros_per_kwh[ELECTRICITY],
         )
-        price = min(rent.terms.import_price, terms.position.prices_micros_per_kwh[ELECTRICITY])
-        rows.append((site, interval, energy_qwh, energy_qwh * price // QWH_PER_KWH, advances_micros[site]))
-    is_kept = old.imports[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
-    imports, peaks = np.vstack((old.imports[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
-    return replace(old, imports=imports, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
+        import_qwh, export_qwh = (
+            compute_utility_flow_w(rent.terms, limit(power_w, 0)) for limit in (min, max)
+        )
+        import_micros = import_qwh * min(rent.terms.import_price, price) // QWH_PER_KWH
+        export_micros = export_qwh * max(rent.terms.export_price, price) // QWH_PER_KWH
+        rows.append(
+            (site, interval, advances_micros[site], import_qwh, import_micros, export_qwh, export_micros)
+        )
+    is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
+    flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
+    return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
+
+
+def record_energy(old: UtilityAccounts, span: EnergySpan) -> UtilityAccounts:
+    """Add the next final days."""
+    oldest_interval = span.end_interval - MAX_UNINVOICED_INTERVAL_COUNT
+    spans = [item for item in old.energy_spans if item.end_interval > oldest_interval]
+    day_count = -(-len(span.weights_wh) // MAX_DAILY_WEIGHT_COUNT)
+    if spans and span.end_interval - spans[-1].first_interval <= day_count * HORIZON:
+        last = spans.pop()
+        weights_wh = span.weights_wh + np.pad(
+            last.weights_wh, (0, len(span.weights_wh) - len(last.weights_wh))
+        )
+        span = EnergySpan(last.first_interval, span.end_interval, weights_wh)
+    return replace(old, energy_spans=(*spans, span))
 
 
 def advance_peak_charge(
@@ -95,13 +129,15 @@ def advance_peak_charge(
 def add_advances(old: UtilityAccounts, advances: Iterable[tuple[int, int, int]]) -> UtilityAccounts:
     """Add a site, an interval and an amount for each advance that no final run has made."""
     rows = [
-        (site, interval, 0, 0, amount_micros) for site, interval, amount_micros in advances if amount_micros
+        (site, interval, amount_micros, 0, 0, 0, 0)
+        for site, interval, amount_micros in advances
+        if amount_micros
     ]
-    return replace(old, imports=np.vstack((old.imports, *rows)))
+    return replace(old, flows=np.vstack((old.flows, *rows)))
 
 
 def check_invoice(
-    accounts: UtilityAccounts, grid_sites: tuple[int, ...], invoice: UtilityInvoice, final_interval: int
+    accounts: UtilityAccounts, grid_sites: Collection[int], invoice: UtilityInvoice, final_interval: int
 ) -> Reason | None:
     """The intervals before `final_interval` are final. Each can be settled once, and in order."""
     if invoice.first_interval < accounts.invoiced_intervals.get(invoice.site, 0):
@@ -112,27 +148,53 @@ def check_invoice(
 
 
 def settle_invoice(
-    old: UtilityAccounts, invoice: UtilityInvoice, weights: Int64Array
-) -> tuple[UtilityAccounts, list[Posting]]:
-    """`check_invoice` has accepted `invoice`. The members share its result by `weights`, which is by site."""
-    if not weights.any():
-        raise ValueError("`weights` are all 0, so nobody can share the invoice")
-    is_ended = (old.imports[:, _SITE] == invoice.site) & (old.imports[:, _INTERVAL] < invoice.end_interval)
-    rows = old.imports[is_ended & (old.imports[:, _INTERVAL] >= invoice.first_interval)]
-    energy_qwh, revenue_micros, advance_micros = map(sum, rows[:, _ENERGY_QWH:].T.tolist())
-    # The invoice also has the holder's own draw, so it counts with its mean price.
-    cost_micros = invoice.energy_cost_micros * energy_qwh // max(QWH_PER_WH * invoice.energy_wh, 1)
-    excess_micros = revenue_micros - cost_micros
-    excess_micros *= invoice.energy_wh > 0 and TARIFF_TOLERANCE_DIVISOR * excess_micros > abs(cost_micros)
-    is_holder, postings = np.arange(len(weights)) == invoice.site, []
-    for own_kind, market, shared_kind, amount_micros in (
-        (LineKind.PEAK_CHARGE, None, LineKind.BALANCING, advance_micros - invoice.peak_charge_micros),
-        (LineKind.RENT, ELECTRICITY, LineKind.RENT, excess_micros),
-    ):
-        postings.append(Posting(own_kind, market, amount_micros * is_holder))
-        postings.append(Posting(shared_kind, None, split_amount(-amount_micros, weights)))
+    old: UtilityAccounts, invoice: UtilityInvoice, is_member: Mask
+) -> tuple[UtilityAccounts, Int64Array]:
+    """`check_invoice` has accepted `invoice`. Also return by site its amount, which sums to 0.
+
+    The sites of `is_member` share the result. Without any, the holder keeps what it has.
+    """
+    is_ended = (old.flows[:, _SITE] == invoice.site) & (old.flows[:, _INTERVAL] < invoice.end_interval)
+    rows = old.flows[is_ended & (old.flows[:, _INTERVAL] >= invoice.first_interval)]
+    sums = [sum(column) for column in rows.T.tolist()]
+    holder_micros = sums[_ADVANCE_MICROS] - invoice.peak_charge_micros
+    holder_micros += _compute_excess_micros(
+        sums[_IMPORT_QWH], sums[_IMPORT_MICROS], invoice.import_wh, invoice.import_cost_micros
+    )
+    holder_micros += _compute_excess_micros(
+        sums[_EXPORT_QWH], -sums[_EXPORT_MICROS], invoice.export_wh, -invoice.export_credit_micros
+    )
+    holder_micros = clip_magnitude(holder_micros, MAX_PAYMENT_MICROS)
+    amounts_micros = split_amount(-holder_micros, _sum_weights(old.energy_spans, invoice, is_member))
+    amounts_micros[invoice.site] -= sum_amounts(amounts_micros)
     invoiced_intervals = old.invoiced_intervals | {invoice.site: invoice.end_interval}
-    return replace(old, imports=old.imports[~is_ended], invoiced_intervals=invoiced_intervals), postings
+    return replace(old, flows=old.flows[~is_ended], invoiced_intervals=invoiced_intervals), amounts_micros
+
+
+def _compute_excess_micros(
+    energy_qwh: int, income_micros: int, invoiced_wh: int, invoiced_micros: int
+) -> int:
+    """Return what `energy_qwh` has earned the holder beyond its cost, or 0 within the tolerance."""
+    if not invoiced_wh:
+        return 0
+    # The invoice also has the holder's own flow, so it counts with its mean price.
+    cost_micros = invoiced_micros * energy_qwh // (QWH_PER_WH * invoiced_wh)
+    excess_micros = income_micros - cost_micros
+    return excess_micros if TARIFF_TOLERANCE_DIVISOR * excess_micros > abs(cost_micros) else 0
+
+
+def _sum_weights(spans: Iterable[EnergySpan], invoice: UtilityInvoice, is_member: Mask) -> Int64Array:
+    """Return by site its energy in the invoice's period. Without any, the members have equal weights."""
+    weights_wh = np.zeros(len(is_member), np.int64)
+    for span in spans:
+        count = min(span.end_interval, invoice.end_interval) - max(
+            span.first_interval, invoice.first_interval
+        )
+        weights_wh[: len(span.weights_wh)] += (
+            span.weights_wh * max(count, 0) // (span.end_interval - span.first_interval)
+        )
+    weights_wh *= is_member
+    return weights_wh if weights_wh.any() else is_member.astype(np.int64)
 
 
 def _confirm_import_wh(network: MeterNetwork, site: int, energy: Series, rounding_wh: Int64Array) -> int:

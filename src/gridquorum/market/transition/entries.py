@@ -17,6 +17,7 @@ from gridquorum.market.metering.metering import is_reading_pending
 from gridquorum.market.metering.services import approve_service
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.settlement import record_tariff
+from gridquorum.market.settlement.utility_invoices import apply_invoice
 from gridquorum.market.state import State
 from gridquorum.market.transition.installations import exchange_meter, record_readings
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
@@ -26,7 +27,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import ProposalApproval, Reading
-from gridquorum.protocol.payments import PaymentBatch, Tariff
+from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 
 ACCOUNT_PAYLOAD_TYPES: Final = (
     Reading,
@@ -37,6 +38,7 @@ ACCOUNT_PAYLOAD_TYPES: Final = (
     ProposalApproval,
     PaymentBatch,
     Tariff,
+    UtilityInvoice,
 )
 
 
@@ -100,6 +102,8 @@ def _apply_entry(state: State, entry: Entry, findings: Findings, time_ms: int, h
             return membership if isinstance(membership, Reason) else replace(state, membership=membership)
         case PaymentBatch():
             return _apply_payments(state, signer, payload, findings, time_ms)
+        case UtilityInvoice():
+            return _apply_invoice(state, signer, payload, findings)
         case Tariff():
             settlement = record_tariff(topology, state.settlement, signer, payload)
             return settlement if isinstance(settlement, Reason) else replace(state, settlement=settlement)
@@ -115,6 +119,19 @@ def _apply_payments(
     clearing, records = result
     findings.applied_payment_records += records
     return state.replace_clearing(clearing)
+
+
+def _apply_invoice(
+    state: State, signer: PublicKey, invoice: UtilityInvoice, findings: Findings
+) -> State | Reason:
+    old = state.settlement
+    if isinstance(
+        result := apply_invoice(state.roster.topology, old.days, old.invoices, signer, invoice), Reason
+    ):
+        return result
+    days, invoices, records = result
+    findings.applied_invoice_records += records
+    return replace(state, settlement=replace(old, days=days, invoices=invoices))
 
 
 def _apply_service(

@@ -99,4 +99,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         open_case_count=len(state.credit.cases.open_cases),
         capped_prices=findings.capped_prices,
         final_day=state.settlement.final_bills.reference,
+        applied_invoice_records=tuple(findings.applied_invoice_records),
     )

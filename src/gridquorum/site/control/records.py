@@ -16,6 +16,7 @@ from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_ve
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
@@ -170,6 +171,8 @@ class SiteRecord(msgspec.Struct):
     rewound: tuple[int, dict[int, tuple[float, float]]] | None = None
     # By interval of the last day, and by device: its state and elapsed fraction when the time left that.
     earlier_states: dict[int, dict[str, tuple[float, float]]] = {}
+    # A grid connection's terms for the latest commitment, if they differ from those of its first bid.
+    revised_tariff: Tariff | None = None
 
     @property
     def height(self) -> int:

@@ -11,6 +11,7 @@ from gridquorum.market.settlement.clearing import Clearing, create_clearing
 from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.settlement.utility_invoices import UtilityInvoices
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.payments import Tariff
 
@@ -39,6 +40,7 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         },
         tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
         days=days,
+        invoices=UtilityInvoices(),
         final_bills=FinalBillsLog(),
         clearing=clearing,
         peaks=days.history.utility.peaks,

@@ -11,13 +11,15 @@ from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.settlement.peak_charges import MAX_MONTH_COUNT, MonthPeak
 from gridquorum.market.settlement.utility_accounts import (
+    EnergySpan,
     UtilityAccounts,
     add_advances,
     advance_peak_charge,
+    record_energy,
 )
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, QWH_PER_WH
 
 _W_PER_KW: Final = 1000
 # From a month's start to an interval that its invoice covers in any time zone.
@@ -45,6 +47,10 @@ def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tup
         advances_micros[item.site] += amount_micros
         advances.append((item.site, item.interval, amount_micros))
     utility = add_advances(UtilityAccounts(peaks=dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])), advances)
+    for period in (*accounts.clearing.closed_periods, accounts.clearing.open_period):
+        if (end_interval := period.end_interval or accounts.unsettled_interval) > period.first_interval:
+            span = EnergySpan(period.first_interval, end_interval, period.energy_qwh // QWH_PER_WH)
+            utility = record_energy(utility, span)
     return utility, Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
 
 
