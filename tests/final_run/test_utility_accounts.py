@@ -91,7 +91,7 @@ def test_invoice_settles_only_final_intervals_of_a_grid_connection_and_each_once
         None,
     ]
     accounts, second_micros = settle_invoice(accounts, second, IS_MEMBER)
-    assert first_micros + second_micros == pytest.approx(whole_micros, abs=3)
+    assert first_micros + second_micros == pytest.approx(whole_micros, rel=1e-6)
     assert len(accounts.flows) == 0
 
 

@@ -2,12 +2,8 @@
 
 from collections import Counter
 
-from msgspec.structs import replace
-
-from gridquorum.market.metering.network import create_network
-from gridquorum.market.settlement import open_days
-from gridquorum.market.settlement.billing import freeze_interval, get_position
 from gridquorum.protocol.final_bills import Quality
+from gridquorum.simulation.bills import project_open_days
 
 
 class FinalDays:
@@ -62,21 +58,9 @@ def finalize_days(state, published=None):
 
     The result begins with `published`, which has the outputs of the steps that `state` has done.
     """
-    topology, settlement = state.roster.topology, state.settlement
-    network, days = create_network(topology), settlement.days
     result = published.copy() if published else FinalDays()
-    *full_days, last = days.days
-    if days.next_interval > last.first_interval:
-        full_days.append(replace(last, end_interval=days.next_interval))
-    days = replace(days, days=(*full_days, open_days.OpenDay(days.next_interval, days.next_interval + 1000)))
-    for _ in range(open_days.REPORTED_INTERVAL_COUNT):
-        settlement = replace(settlement, days=days)
-        position, height = get_position(topology, settlement), state.checkpoint_height
-        credit = replace(state.credit, cases=replace(state.credit.cases, resolutions=()))
-        terms = freeze_interval(topology, network, settlement, credit, position, height)
-        days = open_days.record_interval(days, network, terms, (), state.time_ms)
-    while days.run is not None or len(days.days) > 1:
-        days, output = open_days.advance_days(days, network)
+    result.history = state.settlement.days.history
+    for days, output in project_open_days(state):
         result.add_output(output)
-    result.history = days.history
+        result.history = days.history
     return result

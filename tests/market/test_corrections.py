@@ -55,10 +55,11 @@ def list_corrections(district):
 
 
 def restart_agent(district, site, record):
-    old, agent, record = district.agents[site], district._create_agent(site), copy.deepcopy(record)
-    agent.controller = Controller(agent.planner, list(record.devices), record, old.controller.interval)
-    agent.controller.on_change = lambda: district._changed_sites.add(site)
-    agent.store, district.agents[site] = old.store, agent
+    old, planner, record = district.agents[site], district._create_agent(site).planner, copy.deepcopy(record)
+    controller = Controller(planner, list(record.devices), record, old.controller.interval)
+    controller.on_change = lambda: district._changed_sites.add(site)
+    arguments = old.genesis, site, old.key, controller, old.store, district, district._scenario.seed
+    district.agents[site] = type(old)(*arguments)
 
 
 def sum_lines(bill, *kinds):

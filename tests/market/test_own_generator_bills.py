@@ -8,8 +8,8 @@ from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
-from tests.attacks.test_money import sum_lines
 from tests.market import limited_district
+from tests.market.final_days import finalize_days
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_correction_retries import run_step
 from tests.market.test_corrections import create_step, list_corrections, restart_agent
@@ -38,7 +38,8 @@ def test_generator_that_a_solve_starts_is_no_import():
     district.run_until(31)
     assert district.bills[-1][1][0].metered_wh[0] == pytest.approx(-700_000 / 4, rel=0.01)
     assert get_peak_w(district) == pytest.approx(0, abs=5_000)
-    rent = sum_lines(district, 0, LineKind.RENT, bills=slice(-1, None))
+    # The connection has no rent in the first interval.
+    rent = finalize_days(district.state).sum_lines(0, LineKind.RENT) / 1e6
     assert rent == pytest.approx(100 / 4 * (0.5 - 0.2), rel=0.05)
 
 

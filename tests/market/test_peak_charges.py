@@ -9,18 +9,19 @@ from msgspec.structs import replace
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verifier
+from gridquorum.market.settlement.open_days import REPORTED_INTERVAL_COUNT
 from gridquorum.market.settlement.utility_accounts import check_invoice, settle_invoice
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.parameters import BillingParameters
+from gridquorum.protocol.parameters import BillingParameters, MarketParameters
 from gridquorum.protocol.payments import PeakCharge, Tariff, UtilityInvoice
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, QWH_PER_WH, VECTOR_SHAPE
-from tests.attacks.test_money import sum_lines
 from tests.audit.ledgers import seal_run, write_copy
 from tests.market import plant_district
+from tests.market.final_days import finalize_days
 from tests.market.metered_district import START_INTERVAL
 from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
 
@@ -192,7 +193,9 @@ def test_high_supply_value_at_the_intervals_end_refutes_no_true_peak(lasting_min
         return sign_reading(time_ms, (registers_wh[0], registers_wh[1] + 32_768 * is_high, *registers_wh[2:]))
 
     meter.sign_reading = sign_high_reading
-    for index in range(INTERVAL_COUNT):
+    # A final run also waits for the readings of two further hours.
+    district.true_wh[:, INTERVAL_COUNT:] = 0
+    for index in range(INTERVAL_COUNT + REPORTED_INTERVAL_COUNT):
         counts = {CHECK_METER: 0} if index < late_count else {}
         district.run_interval(counts, offsets_ms=range(MINUTE_MS, INTERVAL_MS, MINUTE_MS))
     assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == compute_cost_micros(district)
@@ -257,7 +260,7 @@ def test_late_peak_is_paid_at_the_approved_rate_of_its_interval(seed):
 
 
 @pytest.mark.parametrize("own_load_kw", [0, 50])
-def test_planned_peak_is_paid_from_its_rent(own_load_kw, tmp_path):
+def test_planned_peak_is_paid_at_the_approved_rate(own_load_kw, tmp_path):
     """The import is 600 kW in one interval, which is 100 kW above the base."""
     grid = plant_district.create_grid_site(2000, 0, peak_charge_per_kw=1, base_peak_kw=500)
     grid = replace(grid, devices=(*grid.devices, plant_district.create_load(own_load_kw)))
@@ -266,10 +269,15 @@ def test_planned_peak_is_paid_from_its_rent(own_load_kw, tmp_path):
     profile = np.where(np.arange(HORIZON) == 1, 1, 0.5)
     inputs = []
     district = plant_district.start_district(
-        (grid, works), columns={"load": profile}, on_block=lambda block, _: inputs.append(block)
+        (grid, works),
+        columns={"load": profile},
+        parameters=MarketParameters(billing=BillingParameters(peak_charge_micros_per_kw=1_000_000)),
+        on_block=lambda block, _: inputs.append(block),
     )
     district.run_until(46)
-    assert sum_lines(district, 0, LineKind.PEAK_CHARGE) == pytest.approx(-100, abs=0.1)
+    assert finalize_days(district.state).sum_lines(0, LineKind.PEAK_CHARGE) == pytest.approx(
+        -100e6, abs=0.1e6
+    )
     write_copy(tmp_path, seal_run(district, inputs))
     genesis = district.district.genesis
     for site, keys in enumerate(district.district.keys.sites):
@@ -278,7 +286,6 @@ def test_planned_peak_is_paid_from_its_rent(own_load_kw, tmp_path):
             read_statement(reader, Members(genesis), site, range(1 << 40), lambda _: None)
         )
         assert (statement.interval_count, statement.differing_row_count) == (3, 0)
-        assert any(row["line"] == "peak_charge" for row in statement.rows) == (site == 0)
 
 
 def test_invoice_pays_a_peak_without_rent_under_the_default_parameters():

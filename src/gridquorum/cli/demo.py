@@ -64,7 +64,9 @@ def run_demo(
     # Solve 3 is the one that the load step triggers.
     crash = ValidatorFault(at_solve=3, at_round=3, duration_minutes=5, mode="crash", count=1)
     scenario = add_events(directory / "scenario", [load_step, crash])
-    options = RunOptions(directory, validator_count, minute_count=MINUTE_COUNT, reports_savings=True)
+    options = RunOptions(
+        directory, validator_count, minute_count=MINUTE_COUNT, reports_savings=True, reports_bills=True
+    )
     shown_site = max(scenario.sites, key=lambda site: len(site.devices))
     with closing(DemoDashboard(console, directory, shown_site.id)) as dashboard:
         with console.status("starting") as status:

@@ -79,6 +79,7 @@ def run_simulate(
         records_history,
         resumes=resumes,
         reports_savings=True,
+        reports_bills=True,
     )
     scenario = load_scenario(directory)
     print_warnings(scenario.warnings)
@@ -88,6 +89,11 @@ def run_simulate(
             f"Planned for {24 * savings.day_count} hours, with and without cooperation (see savings.csv): "
             f"cost {savings.cost:,.2f} and {savings.standalone_cost:,.2f}; "
             f"peak {savings.peak_kw:,.0f} kW and {savings.standalone_peak_kw:,.0f} kW"
+        )
+    if (bills := report.bills) and bills.total_by_site:
+        typer.echo(
+            f"Billed {bills.final_interval_count} final intervals, and projected the final bills of "
+            f"{bills.projected_interval_count} more (see bills.csv)"
         )
     published_count = sum(solve.outcome == "published" for solve in report.solves)
     typer.echo(

@@ -124,6 +124,10 @@ class GetUsage(Message, frozen=True):
     pass
 
 
+class GetBills(Message, frozen=True):
+    pass
+
+
 class StartFault(Message, frozen=True):
     event: int
     mode: str
@@ -181,6 +185,7 @@ ProcessRequest = (
     | SetClock
     | GetStatus
     | GetUsage
+    | GetBills
     | StartFault
     | StartEvent
     | EndEvent
@@ -269,6 +274,22 @@ class ReplicaHash(Message, frozen=True):
     error: str | None = None
 
 
+# A site, a LineKind, a market and an amount in micros.
+BillLine = tuple[int, int, int | None, int]
+
+
+class DayBills(msgspec.Struct, frozen=True):
+    first_interval: int
+    end_interval: int
+    # Otherwise the day is projected; see `bills.py`.
+    is_final: bool
+    lines: list[BillLine]
+
+
+class Bills(Message, frozen=True):
+    days: list[DayBills]
+
+
 Result = (
     Ports
     | ValidatorStatus
@@ -278,6 +299,7 @@ Result = (
     | ProjectedStates
     | ComparedCosts
     | ReplicaHash
+    | Bills
     | None
 )
 

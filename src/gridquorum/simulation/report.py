@@ -156,6 +156,15 @@ class SavingsReport(Struct):
     members: list[MemberSavings]
 
 
+class BillsReport(Struct):
+    """The ledger's final days, and then the projected final bills of its other settled intervals."""
+
+    final_interval_count: int
+    projected_interval_count: int
+    # In the district's currency. A site pays a positive amount.
+    total_by_site: dict[str, float]
+
+
 class Report(Struct, kw_only=True):
     site_count: int
     validator_count: int
@@ -177,3 +186,4 @@ class Report(Struct, kw_only=True):
     wall_seconds: float
     sample_spacing: int = 1
     savings: SavingsReport | None = None
+    bills: BillsReport | None = None

@@ -239,7 +239,8 @@ class AgentCore:
             # `revise_tariff` has no plan to declare, so a new solve must replace the terms of the first bid.
             self.controller.record.needs_solve = True
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            self._record_revised_tariff(plan if schedule.solve == self._tariff_solve else None)
+            if plan is not None and schedule.solve == self._tariff_solve:
+                self._record_revised_tariff(plan)
             commitment = create_commitment(schedule, row, plan, self.controller)
             self.controller.adopt_commitment(commitment, plan)
         power_w, prices = decode_power_vector(row.power_w), None if plan is None else plan.prices
@@ -315,29 +316,21 @@ class AgentCore:
 
     def revise_tariff(self) -> Entry | None:
         """Return the tariff of the published bid, once. Call after `adopt_row`."""
-        tariff, is_due, self._is_revision_due = (
-            self.controller.record.revised_tariff,
-            self._is_revision_due,
-            False,
-        )
-        if tariff is None or not is_due:
+        if not self._is_revision_due or (tariff := self.controller.record.revised_tariff) is None:
             return None
+        self._is_revision_due = False
         # `declare_limits` then declares a forecast that is newer than the bid's.
         self._tariff, self._tariff_forecast = replace(tariff, solve=None), None
         return self.sign_payload(replace(tariff, sequence=self.take_sequence()))
 
-    def _record_revised_tariff(self, plan: LocalPlan | None) -> None:
+    def _record_revised_tariff(self, plan: LocalPlan) -> None:
         """Keep the tariff of the published `plan` if its own devices differ from the first bid's.
 
         No later solve may cover that plan's first interval, whose peak and rent would otherwise count their
         power as the utility's. It is stored with the row, so a restarted agent can still declare it.
         """
         tariff = None
-        if (
-            plan is not None
-            and has_changed_controls(plan, self._offer_controls_kw)
-            and self._has_current_devices(plan)
-        ):
+        if has_changed_controls(plan, self._offer_controls_kw) and self._has_current_devices(plan):
             interval = self.controller.interval
             tariff = create_tariff(self.planner, self.site, plan, interval, self.key, self._correction_plan)
         self._is_revision_due = tariff is not None and tariff != self._tariff

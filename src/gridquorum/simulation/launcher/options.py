@@ -41,6 +41,8 @@ class RunOptions:
     sample_spacing: int = 1
     # It costs two local solves per site and day after the run, which benchmarks do not need.
     reports_savings: bool = False
+    # It costs a final run of each open day after the run.
+    reports_bills: bool = False
     # Use active sets at any size, and in the rounds that `min_round_count` forces.
     forces_active_sets: bool = False
 

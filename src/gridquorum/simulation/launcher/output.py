@@ -24,12 +24,14 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
-from gridquorum.simulation.control import CorrectionInputs, DeviceState
+from gridquorum.simulation.control import CorrectionInputs, DayBills, DeviceState
 from gridquorum.simulation.founding import DistrictKeys, list_feeder_ids
-from gridquorum.simulation.report import MemberSavings, Report
+from gridquorum.simulation.launcher.bill_tables import iterate_bill_rows, sum_bills
+from gridquorum.simulation.report import BillsReport, MemberSavings, Report
 from gridquorum.simulation.scenario import Scenario
 
 REPORT_FILE_NAME: Final = "report.json"
+BILLS_FILE_NAME: Final = "bills.csv"
 SAVINGS_FILE_NAME: Final = "savings.csv"
 CHECKPOINT_FILE_NAME: Final = "checkpoint.bin"
 SCHEDULES: Final = "schedules"
@@ -168,6 +170,11 @@ class Output:
             rows = [MemberSavings.__struct_fields__, *map(msgspec.structs.astuple, report.savings.members)]
             with (self._directory / SAVINGS_FILE_NAME).open("w", encoding="utf-8", newline="") as file:
                 write_csv(file, rows)
+
+    def write_bills(self, days: Sequence[DayBills]) -> BillsReport:
+        with (self._directory / BILLS_FILE_NAME).open("w", encoding="utf-8", newline="") as file:
+            write_csv(file, iterate_bill_rows(days, self._site_ids, self._unit, self.format_interval))
+        return sum_bills(days, self._site_ids, self._unit)
 
     def write_schedule(self, schedule: Schedule) -> None:
         summary = schedule.summary

@@ -31,7 +31,14 @@ from gridquorum.simulation.launcher.pacer import Pacer, compute_end_time_ms
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.launcher.replicas import compare_replicas
 from gridquorum.simulation.launcher.savings import compute_savings
-from gridquorum.simulation.report import HaltReport, ProcessUsage, Report, convert_to_minute
+from gridquorum.simulation.report import (
+    BillsReport,
+    HaltReport,
+    ProcessUsage,
+    Report,
+    ValidatorReport,
+    convert_to_minute,
+)
 from gridquorum.simulation.scenario import Scenario
 
 # The clock starts this long before the interval of the first solve, so that start-up cannot overrun it.
@@ -248,6 +255,7 @@ class _Run:
         savings = (
             await compute_savings(self._scenario, fleet, time_ms) if self._options.reports_savings else None
         )
+        bills = await self._write_bills(validators) if self._options.reports_bills else None
         return Report(
             site_count=len(self._scenario.sites),
             validator_count=self._options.validator_count,
@@ -267,7 +275,16 @@ class _Run:
             wall_seconds=round(self._get_wall_seconds(), 3),
             sample_spacing=spacing,
             savings=savings,
+            bills=bills,
         )
+
+    async def _write_bills(self, validators: list[ValidatorReport]) -> BillsReport | None:
+        """Ask the running honest `validators` in turn, since one that was wiped may lack the earlier days."""
+        for validator in validators:
+            remote = self._fleet.validators[validator.index].remote
+            if remote and isinstance(result := await remote.request(control.GetBills()), control.Bills):
+                return self._output.write_bills(result.days)
+        return None
 
     def _get_wall_seconds(self) -> float:
         return (self._clock.get_monotonic_ms() - self._start_ms) / 1000

@@ -12,6 +12,7 @@ from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ServerMessage, Update
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
+from gridquorum.simulation.bills import list_day_bills
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
@@ -111,6 +112,9 @@ class ValidatorHost(ControlledProcess):
             case control.GetStatus():
                 due_time_ms = market.get_due_time_ms(validator.node.chain.tip.state)
                 return control.ValidatorStatus(validator.get_status(), due_time_ms)
+            case control.GetBills():
+                days = list_day_bills(validator.node.chain.tip.state, validator.node.store)
+                return None if days is None else control.Bills(days)
             case control.GetUsage():
                 statistics = validator.get_statistics()
                 return structs.replace(

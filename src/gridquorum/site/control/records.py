@@ -171,7 +171,7 @@ class SiteRecord(msgspec.Struct):
     rewound: tuple[int, dict[int, tuple[float, float]]] | None = None
     # By interval of the last day, and by device: its state and elapsed fraction when the time left that.
     earlier_states: dict[int, dict[str, tuple[float, float]]] = {}
-    # A grid connection's terms for the latest commitment, if they differ from those of its first bid.
+    # A grid connection's terms for its latest published bid, if they differ from those of that solve's first.
     revised_tariff: Tariff | None = None
 
     @property
