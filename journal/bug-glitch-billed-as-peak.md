@@ -14,6 +14,8 @@
 
 **Third fix.** A check meter without readings now counts with its sites' meters and their tolerance. Its cost: a theft on that feeder in the peak's interval, or a site's glitch that ends in it, can [refute a true peak](bug-low-meters-refute-true-peak.md).
 
-**Still open.** A site that stays silent, has lost the interval's readings, or has [a glitch of its own](bug-glitch-refutes-true-peak.md) still counts with its whole connection, unless a check meter has measured it. Its energy in that interval is then unknown, so a jump of the grid's register has the readings of that site's true peak. Only a register that later falls would tell them apart, and that rule was not built.
+**What readings cannot decide.** A site that stays silent, has lost the interval's readings, or has [a glitch of its own](bug-glitch-refutes-true-peak.md) counts with its whole connection, unless a check meter has measured it. A jump of the grid's register then has the readings of that site's true peak.
 
-**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the two tests after it. The case of a glitch beside a site's dead meter is expected to fail.
+**Closed** by the [utility's invoice](utility-invoice.md), which replaces such a charge. The [final run](final-run.md) has also replaced the wait of the second fix.
+
+**Tests.** `tests/market/test_peak_charges.py`: `test_import_that_the_other_meters_refute_is_no_peak` and the three tests after it.

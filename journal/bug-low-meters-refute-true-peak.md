@@ -6,8 +6,10 @@
 
 **Cause.** An import counts only as far as the other meters confirm it.
 
-**Still open.** Low members' meters have the same readings as a high grid meter, so any rule on readings bills one of the two wrongly. Believing the grid's meter was the earlier rule. It was worse: a glitch at any time of the month, or the holder's own lie, charged every member. A ruling could decide it, but does not state a true import. Paying the refuted imports once a ruling names a thief would let the holder lie while any such case is open.
+**What readings cannot decide.** Low members' meters have the same readings as a high grid meter, so any rule on readings bills one of the two wrongly. Believing the grid's meter was the earlier rule. It was worse: a glitch at any time of the month, or the holder's own lie, charged every member. A ruling could decide it, but does not state a true import. Paying the refuted imports once a ruling names a thief would let the holder lie while any such case is open.
 
-**Test.** `tests/market/test_peak_charges.py`, `test_meters_that_read_low_refute_no_true_peak`, which is expected to fail.
+**Closed** by the [utility's invoice](utility-invoice.md), which pays the rest.
+
+**Test.** `test_invoice_pays_a_peak_that_low_meters_refute` in `tests/market/test_peak_charges.py`.
 
 A [silent check meter](bug-glitch-billed-as-peak.md) counts with its feeder's sites, so their meters can then refute a true peak too.

@@ -10,7 +10,7 @@ A real outage that fails solves pays `failed_solve`, like a faked one.
 | Lie | The honest site with the same record | What a rule against the lie does to it |
 | --- | --- | --- |
 | A cost 20% higher | A plant whose fuel is that dear | It must be paid at least its cost, or it runs at a loss. The liar then keeps the difference. |
-| A false tariff | A holder whose utility charges that | The same. Only the utility's invoice differs, which is not on the ledger. |
+| A false tariff | A holder whose utility charges that | The same. Only the utility's invoice differs. Closed: the owners can now [record it](utility-invoice.md). |
 | A check meter that reads 1% high | A feeder with an honest meter's error, or a real overload | The seller has delivered the correction, and would not be paid for it. |
 | A derating a day ahead | A plant whose repair ends early | It could forfeit its gain when it offers the power again. But the liar then keeps the power off, which gains nearly as much and is exactly a real derating, and an honest plant would delay its return. |
 | A need that is understated a day ahead | A site whose forecast rises | It would lose the price that it had fixed. A partner that causes the rise for it escapes that, unless each forecast error pays for the whole district's trades. |

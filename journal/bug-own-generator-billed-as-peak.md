@@ -14,6 +14,8 @@
 
 **Third fix.** An agent that had missed the publication, and returned only within the solve's first interval, started the generator under the first bid's terms. It now declares a tariff that begins with that interval and has the devices' mean, and the ledger revises the interval's trades. The same interval of the next day keeps its terms.
 
-**Open.** An agent can stop in the milliseconds between storing the row and sending its tariff. The generator then follows the stored set-points, and the restarted agent does not know that the ledger lacks their terms. Declaring them after every restart was not chosen: it would replace right terms with a later forecast's, and could not reach an interval that is billed before the agent returns. Nor is an interval revised that a correction has changed.
+**Fourth fix.** An agent could stop in the milliseconds between storing the row and sending its tariff. The generator then followed the stored set-points, and the restarted agent did not know that the ledger lacked their terms. The revised tariff is now stored in the same write as the row, and a restarted agent sends it again unless it has since bid in a later solve. Declaring new terms after every restart was not chosen, since that would replace right ones with a later forecast's.
 
-**Tests.** `tests/market/test_own_generator_bills.py`, whose test of that stop is expected to fail.
+**Limit.** No tariff reaches an interval that is billed before the agent returns, or that a correction has changed. The [utility's invoice](utility-invoice.md) refunds such a peak.
+
+**Tests.** `tests/market/test_own_generator_bills.py`.

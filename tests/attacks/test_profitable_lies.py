@@ -1,9 +1,13 @@
 """No lie about contributions may pay, or cost honest members."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.settlement.utility_accounts import settle_invoice
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.payments import UtilityInvoice
+from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage, SiteAttack
 from gridquorum.site.specification import CurtailableLoad, Generator, HeatPump
 from tests.attacks import provoked_corrections
@@ -84,12 +88,25 @@ def test_supplier_gains_nothing_by_a_false_bid(mode, magnitude, grid_kw, plant_c
     assert gains[PLANT] < 1
 
 
-@mark_known_bug("nothing on the ledger confirms the declared tariff")
+def sum_invoiced_lines(district):
+    """Return the grid connection's total, once the owners have recorded the utility's invoice."""
+    final, grid = finalize_days(district.state), district._scenario.sites[GRID].devices[0]
+    import_wh, first_interval = -final.sum_energy_wh(GRID), final.summaries[0].first_interval
+    cost_micros = round(1000 * import_wh * grid.import_price)
+    invoice = UtilityInvoice(0, GRID, first_interval, first_interval + HORIZON, import_wh, cost_micros, 0)
+    is_member = np.arange(len(district.agents)) != GRID
+    return (final.sum_lines(GRID) + settle_invoice(final.history.utility, invoice, is_member)[1][GRID]) / 1e6
+
+
 def test_false_tariff_gains_the_grid_connection_nothing(monkeypatch):
     scenario = create_scenario(1500, plant_cost=0.5)
-    honest_total = sum_lines(run_district(scenario, 2), GRID)
+    honest = run_district(scenario, 2)
+    honest_total = finalize_days(honest.state).sum_lines(GRID) / 1e6
+    assert sum_invoiced_lines(honest) == honest_total
     declare_tariff(monkeypatch, 100.0)
-    assert sum_lines(run_district(scenario, 2), GRID) > honest_total - 1
+    district = run_district(scenario, 2)
+    assert finalize_days(district.state).sum_lines(GRID) / 1e6 < honest_total - 100
+    assert sum_invoiced_lines(district) > honest_total - 1
 
 
 @mark_known_bug("a limit's meter is believed within the meters' tolerance")

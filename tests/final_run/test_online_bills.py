@@ -7,17 +7,13 @@ import pytest
 
 from gridquorum.market.balancing.corrected_rows import RESPONSE_MS
 from gridquorum.market.settlement.late_corrections import cancel_late_trade
-from gridquorum.market.settlement.utility_accounts import check_invoice, settle_invoice
 from gridquorum.market.transition import trades
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.payments import UtilityInvoice
 from gridquorum.protocol.units import ELECTRICITY, MINUTE_MS, QWH_PER_KWH
 from tests.final_run.districts import OWN_KINDS
 from tests.final_run.recording import record_districts
 from tests.market import test_high_readings as high
 from tests.market import test_late_readings as late
-from tests.market import test_peak_charges as peaks
-from tests.market.metered_district import START_INTERVAL
 from tests.market.test_late_corrections import STANDBY, run_delayed_correction
 from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
 from tests.market.test_metering import CLEAN_WH, Bench
@@ -131,44 +127,6 @@ def test_high_values_hide_no_lasting_theft(seed):
         )
     high.run_with_outages(district, 5, 14)
     assert ("feeder_gap", 0) in district.recording.settle().list_cases()
-
-
-def settle_peaks(district, true_cost_micros):
-    """Return what the holder has received as advances, and after the invoice of both months."""
-    ledger = district.recording.settle()
-    invoice = UtilityInvoice(
-        0, GRID, START_INTERVAL, START_INTERVAL + peaks.INTERVAL_COUNT, 0, 0, true_cost_micros
-    )
-    assert (
-        check_invoice(ledger.days.history.utility, (GRID,), invoice, ledger.days.first_open_interval) is None
-    )
-    _, postings = settle_invoice(ledger.days.history.utility, invoice, np.array([1, 1, 1, 0]))
-    advance_micros = -ledger.sum_lines(LineKind.PEAK_CHARGE)[GRID]
-    return advance_micros, advance_micros - sum(item.amounts_micros[GRID] for item in postings)
-
-
-@pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("refuted_wh", [0, 150_000])
-def test_each_months_confirmed_peak_is_advanced_once(refuted_wh, seed):
-    district = peaks.start_district(seed, peaks.PRICE_MICROS_PER_KW)
-    cost_micros = peaks.compute_cost_micros(district)
-    district.true_wh[GRID, seed] += refuted_wh
-    peaks.run_intervals(district, late_count=3 * seed)
-    assert settle_peaks(district, cost_micros) == (cost_micros, cost_micros)
-
-
-@pytest.mark.parametrize("fault", ["no approved rate", "members read low", "glitch beside a dead meter"])
-def test_invoice_settles_a_peak_that_the_meters_cannot(fault):
-    district = peaks.start_district(0, peaks.PRICE_MICROS_PER_KW * (fault != "no approved rate"))
-    cost_micros, is_member = peaks.compute_cost_micros(district), np.arange(CHECK_METER + 1) != GRID
-    if fault == "members read low":
-        district.true_wh[is_member] = district.true_wh[is_member] * 9 // 10
-    has_glitch = fault == "glitch beside a dead meter"
-    district.true_wh[GRID, 2] += 200_000 * has_glitch
-    for _ in range(peaks.INTERVAL_COUNT):
-        district.run_interval(dead_meters=[0, CHECK_METER] * has_glitch)
-    advance_micros, paid_micros = settle_peaks(district, cost_micros)
-    assert advance_micros != paid_micros == cost_micros
 
 
 @pytest.mark.parametrize("delay_s", [9, 20])

@@ -150,6 +150,19 @@ def test_true_peak_is_paid_beside_a_dead_meter(dead_meter, glitch_wh):
     assert sum_invoiced_peaks(district, cost_micros) == cost_micros
 
 
+def test_invoice_refunds_a_glitch_beside_two_dead_meters():
+    district = start_district(0, PRICE_MICROS_PER_KW)
+    cost_micros = compute_cost_micros(district)
+    district.true_wh[GRID, 2] += 200_000
+    for _ in range(INTERVAL_COUNT):
+        district.run_interval(dead_meters=[0, CHECK_METER])
+    assert (
+        -district.sum_lines(GRID, LineKind.PEAK_CHARGE)
+        > sum_invoiced_peaks(district, cost_micros)
+        == cost_micros
+    )
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_late_readings_of_any_meter_refute_no_true_peak(seed):
     district, generator = start_district(seed, PRICE_MICROS_PER_KW), np.random.default_rng(seed)
