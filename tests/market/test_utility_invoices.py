@@ -30,7 +30,7 @@ def final_district(tmp_path_factory):
     """Release 0.3.0 has paid a part of the month's peak charge, and the first final day another."""
     district = MigratedDistrict(tmp_path_factory.mktemp("cases"), "0.3.0")
     district.deliver_backlog()
-    bills = [*district.list_old_bills(GRID), district.run_first_day()[1][GRID]]
+    bills = [*(bills[GRID] for bills in district.list_old_bills()), district.run_first_day()[1][GRID]]
     district.advances_micros = [-sum_lines(bill, LineKind.PEAK_CHARGE) for bill in bills]
     return district
 

@@ -106,12 +106,17 @@ def describe_change(members: Members, change: Change) -> str:
             return f"raise the connection limits of {describe_card(change.card)}"
         case Adjustment():
             unit = members.parameters.account_unit
-            transfers = ", ".join(
+            parts = [
                 f"{members.sites[item.site].site_id} {'pays' if item.amount_micros > 0 else 'receives'} "
                 f"{unit.format_micros(abs(item.amount_micros))}"
                 for item in change.transfers
-            )
-            return f"adjust the bills for {change.reason!r}: {transfers}"
+            ]
+            parts += [
+                f"{unit.format_micros(item.amount_micros)} of {members.sites[item.site].site_id}'s bills "
+                "does not count for its collateral"
+                for item in (change.nonrecurring.amounts if change.nonrecurring else ())
+            ]
+            return f"adjust the bills for {change.reason!r}: {', '.join(parts)}"
         case MeterExchange():
             serial = _escape_text(change.card.serial)
             return f"meter {serial} with key {format_fingerprint(change.card.key)} is installed"

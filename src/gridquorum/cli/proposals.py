@@ -274,6 +274,36 @@ def run_adjustment(
     _write_proposal(members, Adjustment(transfers, reason), output_path)
 
 
+@app.command("earlier-defaults")
+def run_earlier_defaults(
+    directory: Annotated[
+        Path, typer.Argument(help="A validator's data, with all heights since the founding.")
+    ],
+    genesis_path: Annotated[Path, typer.Option("--genesis", help="The genesis file.")],
+    fingerprint: Annotated[
+        str, typer.Option(help="The district's, from a source other than that validator.")
+    ],
+    output_directory: Annotated[Path, typer.Option(help="Where to write the proposal files.")],
+) -> None:
+    """Propose the adjustments that give defaults under release 0.2.0 the shares which its bills show."""
+    from gridquorum.audit import earlier_defaults
+    from gridquorum.audit.findings import FaultError
+    from gridquorum.audit.ledger_copy import LedgerCopy
+    from gridquorum.config.genesis_file import read_genesis_file
+
+    genesis = read_genesis_file(genesis_path, fingerprint)
+    try:
+        copy = LedgerCopy(directory, genesis.fingerprint)
+        members = earlier_defaults.read_members(genesis, copy)
+        adjustments = earlier_defaults.list_adjustments(members, earlier_defaults.iterate_bills(copy))
+    except FaultError as error:
+        raise InputError(f"{directory}: height {error.fault.height}: {error}") from error
+    if not adjustments:
+        typer.echo(f"No adjustment is due at height {copy.height}")
+    for number, adjustment in enumerate(adjustments, 1):
+        _write_proposal(members, adjustment, output_directory / f"earlier-defaults-{number}.proposal")
+
+
 def convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bounds | None":
     from gridquorum.protocol.genesis import Bounds
 

@@ -16,6 +16,7 @@ from gridquorum.protocol.changes import (
     SeatReplacement,
     SiteExit,
     SiteJoin,
+    Transfer,
     Upgrade,
 )
 from gridquorum.protocol.encoding import PublicKey
@@ -84,20 +85,25 @@ def _find_subject_error(members: Members, change: ProposedChange) -> str | None:
     assert_never(change)
 
 
-def _find_adjustment_error(members: Members, adjustment: Adjustment) -> str | None:
-    sites, amounts_micros = (
-        [item.site for item in adjustment.transfers],
-        [item.amount_micros for item in adjustment.transfers],
+def _list_nonrecurring(adjustment: Adjustment) -> tuple[Transfer, ...]:
+    return adjustment.nonrecurring.amounts if adjustment.nonrecurring else ()
+
+
+def _are_amounts_valid(members: Members, items: tuple[Transfer, ...]) -> bool:
+    sites = {item.site for item in items}
+    return (
+        len(sites) == len(items)
+        and max(sites) < len(members.sites)
+        and all(item.amount_micros for item in items)
     )
-    if (
-        not sites
-        or len(set(sites)) < len(sites)
-        or max(sites) >= len(members.sites)
-        or not all(amounts_micros)
-    ):
+
+
+def _find_adjustment_error(members: Members, adjustment: Adjustment) -> str | None:
+    lists = [items for items in (adjustment.transfers, _list_nonrecurring(adjustment)) if items]
+    if not lists or not all(_are_amounts_valid(members, items) for items in lists):
         return "an adjustment needs distinct sites of the district, each with an amount above 0"
     unit = members.parameters.account_unit
-    if total_micros := sum(amounts_micros):
+    if total_micros := sum(item.amount_micros for item in adjustment.transfers):
         amount = unit.format_micros(abs(total_micros))
         return f"the sites would pay {amount} {'more' if total_micros > 0 else 'less'} than they receive"
     if not adjustment.reason.strip() or not adjustment.reason.isprintable():
@@ -106,10 +112,13 @@ def _find_adjustment_error(members: Members, adjustment: Adjustment) -> str | No
     if any(item.reason == adjustment.reason for item in earlier):
         return f"an adjustment with the reason {adjustment.reason!r} has been applied; each needs its own"
     # This keeps every account's sum within int64.
-    if (
-        sum(max(item.amount_micros, 0) for change in (*earlier, adjustment) for item in change.transfers)
-        > MAX_PAYMENT_MICROS
-    ):
+    paid_micros = sum(
+        max(item.amount_micros, 0) for change in (*earlier, adjustment) for item in change.transfers
+    )
+    stated_micros = sum(
+        abs(item.amount_micros) for change in (*earlier, adjustment) for item in _list_nonrecurring(change)
+    )
+    if paid_micros + stated_micros > MAX_PAYMENT_MICROS:
         return f"all adjustments together may transfer at most {unit.format_micros(MAX_PAYMENT_MICROS)}"
     return None
 

@@ -132,11 +132,20 @@ class Transfer(Record, frozen=True):
     amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
 
 
+class NonrecurringAmounts(Record, frozen=True):
+    """Parts of a billing period's bills that must not count for the collateral. No money moves."""
+
+    # Of the period. They have no effect once it has closed.
+    first_interval: Counter
+    amounts: Annotated[tuple[Transfer, ...], Meta(min_length=1, max_length=MAX_PAYMENT_COUNT)]
+
+
 class Adjustment(Record, frozen=True, tag=21):
     """Transfers between sites that amend earlier bills. They sum to zero, and are billed once."""
 
     transfers: Annotated[tuple[Transfer, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
     reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)]
+    nonrecurring: NonrecurringAmounts | None = None
 
 
 ProposedChange = (

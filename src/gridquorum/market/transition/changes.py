@@ -13,11 +13,13 @@ from gridquorum.market.membership.proposals import OpenProposal, is_proposal_val
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering.meter_table import LINK_COUNT
 from gridquorum.market.metering.metering import Metering, replace_meters
+from gridquorum.market.settlement.adjustments import exclude_nonrecurring
 from gridquorum.market.state import State
 from gridquorum.market.transition.grid_replacement import transfer_connection
 from gridquorum.market.transition.growth import add_feeder, add_site
 from gridquorum.market.transition.installations import raise_rating, remove_departing_meter
 from gridquorum.protocol.changes import (
+    Adjustment,
     AppliedChange,
     Change,
     ConnectionIncrease,
@@ -139,6 +141,10 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
             state = replace(state, is_solve_requested=True)
         case SiteExit():
             state = replace(_stop_trading(state, change.site), is_solve_requested=True)
+        case Adjustment() if change.nonrecurring is not None:
+            state = state.replace_clearing(
+                exclude_nonrecurring(state.settlement.clearing, change.nonrecurring)
+            )
         case SeatReplacement():
             flagged = tuple(
                 validator for validator in state.membership.flagged_validators if validator != change.seat
