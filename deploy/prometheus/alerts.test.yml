@@ -25,6 +25,9 @@ tests:
       - {series: 'gridquorum_solve_duration_seconds_bucket{le="60.0"}', values: 0+1x180}
       - {series: 'gridquorum_solve_duration_seconds_bucket{le="+Inf"}', values: 0+1x180}
       - {series: gridquorum_open_cases, values: 0x180}
+      # A day becomes final 26 hours after its start.
+      - {series: gridquorum_bills_end_timestamp_seconds, values: 86400+60x180}
+      - {series: gridquorum_final_bills_end_timestamp_seconds, values: 0x120 86400x59}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
 
@@ -52,6 +55,8 @@ tests:
       - {series: 'gridquorum_solve_duration_seconds_bucket{le="60.0"}', values: 0x9 1+1x170}
       - {series: 'gridquorum_solve_duration_seconds_bucket{le="+Inf"}', values: 0x9 1+1x170}
       - {series: gridquorum_open_cases, values: 0x9 1x170}
+      - {series: gridquorum_bills_end_timestamp_seconds, values: 129600x9 130500x170}
+      - {series: gridquorum_final_bills_end_timestamp_seconds, values: 0x180}
     promql_expr_test:
       - expr: min by (alertname) (min_over_time(timestamp(ALERTS{alertstate="firing"})[3h:1m])) / 60
         eval_time: 3h
@@ -72,6 +77,7 @@ tests:
           - {labels: '{alertname="CorrectionFailed"}', value: 10}
           - {labels: '{alertname="SolvesSlow"}', value: 10}
           - {labels: '{alertname="ScheduleStale"}', value: 10}
+          - {labels: '{alertname="FinalBillsLate"}', value: 10}
           - {labels: '{alertname="CaseOpen"}', value: 10}
 
   - name: An alert repeats the cause and the remedy of its problem

@@ -103,8 +103,14 @@ groups:
         annotations:
           summary: "{{ $labels.cause }}"
           remedy: "{{ $labels.remedy }}"
+      - alert: FinalBillsLate
+        expr: gridquorum_bills_end_timestamp_seconds - gridquorum_final_bills_end_timestamp_seconds > 36 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: A day's final run waits for a meter's readings, and so do the invoices.
+          remedy: Reconnect the silent meter that /v1/cases names. The run starts without it at its deadline.
       - alert: CaseOpen
         expr: gridquorum_open_cases > 0
         labels: {severity: warning}
         annotations:
-          summary: A flag holds money. /v1/flags has its evidence.
+          summary: A case is open, and may block payouts. /v1/flags has its evidence.

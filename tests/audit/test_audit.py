@@ -105,6 +105,7 @@ def test_intact_copy_passes_unchanged_and_everything_is_counted(ledger, director
         "certificates": sum(stored.certificate is not None for stored in ledger.blocks),
         "schedules": len({outcome.schedule.solve for outcome in outcomes if outcome.schedule}),
         "billed intervals": 5,
+        "final days": 0,
     }
     assert [flag.rule for _, flag in result.findings.flags] == ["out_of_bounds", "meter_forgery"]
     assert read_files(directory) == files

@@ -76,12 +76,12 @@ def create_scheduleless_ledger(directory):
 
 
 def create_invoiced_ledger(directory):
-    """A billing period of one day has ended, and the shop's meter has read low for its last hours."""
+    """A billing period of one day is final, and the shop's meter has read low for its last hours."""
     defaults = MarketParameters()
     parameters = replace(defaults, billing=replace(defaults.billing, period_day_count=1))
     attack = create_attack("shop", "meter_scale", at_minute=20 * 60, magnitude=0.5)
     run, inputs = start_run(directory, [attack], parameters=parameters, reading_period_ms=INTERVAL_MS)
-    run.run_until(24 * 60 + 35)
+    run.run_until(26 * 60 + 20)
     return seal_run(run, inputs)
 
 

@@ -50,6 +50,7 @@ def test_account_has_invoices_arrears_and_a_call_and_held_money_is_no_row(incide
         bill["held"] = "40.004"
         bill["account"] |= {
             "uninvoiced": "140.004",
+            "provisional": "15.004",
             "invoices": [times | {"amount": "1200.001"}, times | {"amount": "-30.009"}],
             "arrears": "75.5",
             "called": "300",
@@ -61,14 +62,15 @@ def test_account_has_invoices_arrears_and_a_call_and_held_money_is_no_row(incide
         load_dashboard(page, incident_api)
         invoice = "Invoice for Tue 1 Dec 00:00 to Fri 1 Jan 00:00, due Sun 31 Jan 00:00"
         rows = read_table(page, "#bill .account tbody")
-        assert rows[:5] == [
+        assert rows[:6] == [
             ["Billed, not invoiced yet", "140.00 EUR"],
+            ["Of that, provisional", "15.00 EUR"],
             [invoice, "1,200.01 EUR"],
             [invoice, "-30.00 EUR"],
             ["Arrears", "75.50 EUR"],
             ["Collateral call, due Wed 13 Jan 09:30", "300.00 EUR"],
         ]
-        assert [row[0] for row in rows[5:]] == [
+        assert [row[0] for row in rows[6:]] == [
             "Required collateral",
             "Your money with the district",
             "To pay now",

@@ -9,10 +9,11 @@ from gridquorum.cli.payments import _list_balances
 from gridquorum.gateway.health import Condition
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.money import AccountUnit
-from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.outcome import FailureCause, Revision, Trigger
 from tests.gateway import incidents
 from tests.gateway.support import (
     PHONE,
+    change_answer,
     list_overflowing_texts,
     load_dashboard,
     open_page,
@@ -20,6 +21,7 @@ from tests.gateway.support import (
     seek_minute,
     serve_ledger,
 )
+from tests.scenario.builders import START
 
 
 def format_debt(amount):
@@ -138,6 +140,78 @@ def test_day_old_district_shows_its_invoice_and_a_gap_in_words(tmp_path):
         assert bill.due_micros < due_micros == 10**6 * Decimal(re.sub(r"[^\d.]", "", rows["To pay now"]))
         assert re.search(r"meter showed [\d.]+ kWh more electricity than", page.inner_text("#cases"))
         assert page.locator("#electricity .date").all_text_contents()[-2:] == ["Tue 12 Jan", "Wed 13 Jan"]
+        check_final_day(page, api)
+        assert list_overflowing_texts(page) == []
+
+
+def check_final_day(page, api):
+    """The API, the metrics and the page agree with the statement, before and after the day's final run."""
+    site, statement = api.get_json("v1/site"), api.get_json("v1/statement?count=96")
+    (final,), account = site["final_bills"], site["intervals"][95]["bill"]["account"]
+    assert final["end"] == api.get_json("v1/district")["final_until"] == "2027-01-12T00:00:00Z"
+    assert api.get_metrics()["gridquorum_final_bills_end_timestamp_seconds",] == START.timestamp() + 86_400
+    assert final["total"] == account["invoices"][0]["amount"]
+    assert statement["differing_row_count"] == 0
+    assert statement["provisional_total"] == account["provisional"] == account["uninvoiced"]
+    shown_lines = [
+        (item["start"], item["bill"]["status"], line["kind"], line["amount"])
+        for item in site["intervals"][:96]
+        for line in item["bill"]["lines"]
+    ]
+    assert shown_lines == [
+        (row["interval_start"].replace("+00:00", "Z"), row["status"], row["line"], row["amount"])
+        for row in statement["rows"]
+    ]
+    assert {status for _, status, *_ in shown_lines} == {"provisional", "final"}
+
+    assert page.locator("#bill h3").all_inner_texts() == ["Provisional", "Final"]
+    assert page.locator("#bill .interval").count() == 9 + 1
+    assert (
+        dict(read_table(page, "#bill .account"))["Of that, provisional"]
+        == f"{float(account['provisional']):,.2f} EUR"
+    )
+    day = page.locator("#bill .day")
+    assert day.inner_text().splitlines() == [
+        "Mon 11 Jan 00:00 to Tue 12 Jan 00:00",
+        f"{float(final['total']):,.2f} EUR",
+        f"Electricity: {final['metered_kwh']['electricity']:,.1f} kWh drawn",
+    ]
+    day.locator("summary").tap()
+    names = [row[0] for row in read_table(page, "#bill .day")]
+    assert len(names) == 1 + len(final["lines"]) and "Balancing" in names
+    assert list_overflowing_texts(page) == []
+    seek_minute(page, api, 25 * 60)
+    assert page.locator("#bill h3").all_inner_texts() == ["Provisional"]
+    assert not any(name.startswith("Invoice") for name, _ in read_table(page, "#bill .account"))
+
+
+def test_case_blocks_payouts_and_is_no_debt(incident_api):
+    with open_page() as page:
+        load_dashboard(page, incident_api)
+        height = seek_minute(page, incident_api, incidents.RULING_MINUTE - 1)
+        bills = [
+            item["bill"]
+            for item in incident_api.get_json(f"v1/site?height={height}")["intervals"]
+            if item["bill"]
+        ]
+        blocked = float(bills[-1]["account"]["blocked"])
+        assert blocked > 0 and f"keeps up to {blocked:,.2f} EUR of your money" in page.inner_text("#bill")
+
+
+def test_solves_show_their_certificates_and_revisions(site_api):
+    def change_solves(answer):
+        answer["solves"][1].update(is_certified=False, revisions=["margins", "drift"])
+
+    solves = site_api.get_json("v1/solves")["solves"]
+    assert (solves[0]["is_certified"], solves[0]["revisions"]) == (True, [])
+    with open_page(**PHONE) as page:
+        change_answer(page, "solves", change_solves)
+        load_dashboard(page, site_api)
+        assert [row[-1] for row in read_table(page, "#solve tbody")[:2]] == ["Certified", "Provisional"]
+        note = f"Solve {solves[1]['solve']} revised its terms: smaller margins and new drift."
+        assert note in page.inner_text("#solve")
+        page.tap("#solve summary")
+        assert "keeps less of a limit free" in page.inner_text("#solve dl")
         assert list_overflowing_texts(page) == []
 
 
@@ -146,6 +220,7 @@ def test_every_name_of_the_ledger_has_an_explanation(site_api):
     expected = {
         "TRIGGERS": {item.name.lower() for item in Trigger},
         "FAILURE_CAUSES": {item.name.lower() for item in FailureCause},
+        "REVISIONS": {item.name.lower() for item in Revision},
         "LINE_KINDS": {item.name.lower() for item in LineKind},
         "CONDITIONS": set(Condition),
         "RULES": set(re.findall(r'^RULE_\w+: Final = "(\w+)"', sources, re.MULTILINE)),

@@ -46,7 +46,7 @@ class Findings:
     flags: list[tuple[int, Flag]] = field(default_factory=list)
     recovery_heights: list[int] = field(default_factory=list)
     gain_fits: GainFits = field(default_factory=GainFits)
-    # What was checked: "signatures", "certificates", "schedules" and "billed intervals".
+    # What was checked: "signatures", "certificates", "schedules", "billed intervals" and "final days".
     counts: Counter[str] = field(default_factory=Counter)
 
     def record_outcome(self, height: int, outcome: Outcome) -> None:
@@ -57,6 +57,7 @@ class Findings:
             self.solve_ends.append((height, outcome.solve_end))
         self.counts["schedules"] += outcome.document_kinds.count(DocumentKind.SCHEDULE)
         self.counts["billed intervals"] += outcome.document_kinds.count(DocumentKind.BILLS)
+        self.counts["final days"] += outcome.document_kinds.count(DocumentKind.FINAL_DAY)
 
     def merge(self, other: "Findings") -> None:
         self.faults += other.faults

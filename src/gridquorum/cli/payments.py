@@ -154,6 +154,8 @@ def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Ite
         )
         yield f"invoice for {start} to {end}, due {format_time(invoice.due_ms)}", invoice.amount_micros
     yield "billed since the last invoice", account.uninvoiced_micros
+    if account.provisional_micros:
+        yield "of that, provisional until the days' final runs", account.provisional_micros
     yield "deposited", bill.deposit_micros
     yield "required as collateral", account.required_collateral_micros
     if account.called_micros:
@@ -163,3 +165,5 @@ def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Ite
         yield "in default", account.arrears_micros
     if bill.held_micros:
         yield "held for an open case", bill.held_micros
+    if account.blocked_micros:
+        yield "blocked from payouts by an open case, at most", account.blocked_micros

@@ -2,10 +2,12 @@
 
 import logging
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 import numpy as np
 
+from gridquorum.audit.statement.records import BilledDay
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.core.schedule import compute_totals
 from gridquorum.market.settlement.capped_prices import select_horizon
@@ -24,9 +26,11 @@ from gridquorum.protocol.outcome import (
 from gridquorum.protocol.units import HORIZON
 
 MAX_SETTLED_INTERVAL_COUNT: Final = 96
+MAX_FINAL_DAY_COUNT: Final = 7
 # Version 1 has no caps. The first block after the upgrade lists those of this version.
 _RULES_VERSION_WITH_UNLISTED_CAPS: Final = 2
 
+_get_references: Final = attrgetter("schedule", "bills", "final_day", "rules_version")
 _logger = logging.getLogger(__name__)
 
 
@@ -57,6 +61,8 @@ class Documents:
     schedules: dict[int, LoadedSchedule] = field(default_factory=dict)
     # The oldest first.
     settled: list[SettledInterval] = field(default_factory=list)
+    # The oldest first. Empty unless the gateway has a site's key.
+    final_days: list[BilledDay] = field(default_factory=list)
     # By unsettled interval: the schedule that binds it.
     planned: dict[int, LoadedSchedule] = field(default_factory=dict)
     # A read has failed, so `planned` may lack intervals that an older schedule binds.
@@ -72,17 +78,14 @@ class DocumentLoader:
         self._genesis, self._reader, self._site = genesis, reader, site
         self._schedules: dict[int, LoadedSchedule] = {}
         self._settled: dict[int, SettledInterval] = {}
+        self._final_days: dict[int, BilledDay] = {}
         # By a schedule's height: the one that it has replaced.
         self._predecessors: dict[int, ScheduleReference | None] = {}
 
     async def load(self, header: Header, previous: Documents | None) -> Documents:
         """Raises ReadError without the latest schedule and bills. Older ones may have been moved away."""
         new, old = header.outcome, previous.header.outcome if previous else None
-        is_unchanged = old is not None and (new.schedule, new.bills, new.rules_version) == (
-            old.schedule,
-            old.bills,
-            old.rules_version,
-        )
+        is_unchanged = old is not None and _get_references(new) == _get_references(old)
         if previous and is_unchanged and not previous.lacks_schedules:
             return replace(previous, header=header)
         documents = Documents(header)
@@ -105,6 +108,13 @@ class DocumentLoader:
                 raise
             _logger.warning("cannot read an older bill: %s", error)
         self._settled = {interval.height: interval for interval in documents.settled}
+        try:
+            await self._load_final_days(documents)
+        except ReadError as error:
+            if not documents.final_days:
+                raise
+            _logger.warning("cannot read an older final bill: %s", error)
+        self._final_days = {day.height: day for day in documents.final_days}
         return documents
 
     async def _load_schedules(self, documents: Documents) -> None:
@@ -158,6 +168,16 @@ class DocumentLoader:
             self._settled[height] = settled
             documents.settled.insert(0, settled)
             height = settled.summary.previous_height
+
+    async def _load_final_days(self, documents: Documents) -> None:
+        height = reference.height if (reference := documents.header.outcome.final_day) else 0
+        while self._has_own_leaf(height) and len(documents.final_days) < MAX_FINAL_DAY_COUNT:
+            if height not in self._final_days:
+                if (final := (await self._reader.read_own_final_bill(height)).value) is None:
+                    return
+                self._final_days[height] = BilledDay(height, *final)
+            documents.final_days.insert(0, self._final_days[height])
+            height = documents.final_days[0].day.previous_height
 
     async def _read_schedule(self, height: int) -> LoadedSchedule | None:
         if self._has_own_leaf(height):

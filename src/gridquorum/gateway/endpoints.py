@@ -19,6 +19,7 @@ from gridquorum.gateway.timeline import MAX_SOLVE_COUNT
 from gridquorum.protocol.access import find_denial_cause
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.final_bills import FinalDayReference
 from gridquorum.protocol.outcome import ScheduleSummary
 
 T = TypeVar("T")
@@ -78,14 +79,15 @@ class Endpoints:
         self._unit = follower.genesis.parameters.account_unit
         self._pending_read_count = 0
         self._schedules = ScheduleCache()
-        # The last one, by its period.
-        self._statements: dict[range, models.StatementAnswer] = {}
+        # The last one, by its period and the latest final day.
+        self._statements: dict[tuple[range, FinalDayReference | None], models.StatementAnswer] = {}
 
     async def get_district(self, parameters: ReplayParameters) -> models.DistrictAnswer:
         """The district, its latest block and the gateway's site."""
         follower, genesis, recorded_run = self._follower, self._genesis, None
         timeline = (await self._load_snapshot(parameters)).timeline
         status = follower.health.get_ledger_status()
+        final_day = timeline.header.outcome.final_day if timeline.header else None
         if follower.recording and follower.replay:
             heights = follower.replay.first_height, follower.timeline.height
             recorded_run = views.describe_recording(genesis, follower.recording, *heights)
@@ -105,6 +107,7 @@ class Endpoints:
             follower.has_history,
             list(map(views.describe_problem, follower.health.list_problems())),
             views.convert_time(status.time_ms - status.stall_ms) if status and status.stall_ms else None,
+            views.convert_interval(final_day.end_interval) if final_day else None,
         )
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:
@@ -169,18 +172,22 @@ class Endpoints:
 
     async def get_statement(self, parameters: StatementParameters) -> models.StatementAnswer:
         """The site's latest bills, recomputed from its verified rows and readings."""
-        site, bills = self._get_own_site(), _require_documents(self._follower.documents).header.outcome.bills
-        if bills is None:
+        site, outcome = self._get_own_site(), _require_documents(self._follower.documents).header.outcome
+        if (bills := outcome.bills) is None:
             raise ApiError(HTTPStatus.NOT_FOUND, "no interval has been settled yet")
         period = range(bills.interval + 1 - parameters.count, bills.interval + 1)
-        if period in self._statements:
-            return self._statements[period]
+        if (key := (period, outcome.final_day)) in self._statements:
+            return self._statements[key]
         with self._admit_read(None):
             reader, members = self._follower.reader, self._follower.members
             records, statement = await read_statement(reader, members, site, period, lambda _: None)
-        total = self._unit.format_micros(statement.total_micros)
-        answer = models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
-        self._statements = {period: answer}
+        total, provisional = map(
+            self._unit.format_micros, (statement.total_micros, statement.provisional_micros)
+        )
+        answer = models.StatementAnswer(
+            records.height, total, statement.differing_row_count, statement.rows, provisional
+        )
+        self._statements = {key: answer}
         return answer
 
     async def get_proof(self, parameters: ProofParameters) -> models.ProofAnswer:

@@ -13,7 +13,9 @@ from gridquorum.gateway.timeline import SolveRecord
 from gridquorum.health.ledger import LEDGER_CODES
 from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.changes import Upgrade
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import Outcome, Revision, Trigger
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.validator.stages import Stage
 
@@ -60,6 +62,12 @@ class Metrics(Collector):
         self._rounds = Histogram(
             "gridquorum_solve_rounds", "Rounds per solve.", buckets=ROUND_BUCKETS, registry=registry
         )
+        self._provisional_plans = Counter(
+            "gridquorum_provisional_plans", "Published without a certificate.", registry=registry
+        )
+        self._revisions = Counter(
+            "gridquorum_solve_revisions", "Solves that have revised their terms.", ["kind"], registry=registry
+        )
         self._flags = Counter("gridquorum_flags", "Raised or amended flags.", ["rule"], registry=registry)
         self._rejections = Counter(
             "gridquorum_rejections", "Rejected entries.", ["reason"], registry=registry
@@ -68,6 +76,8 @@ class Metrics(Collector):
         for trigger in Trigger:
             for outcome in ("published", "retried", "failed"):
                 self._solves.labels(trigger.name.lower(), outcome)
+        for revision in Revision:
+            self._revisions.labels(revision.name.lower())
         registry.register(self)
         follower.on_header = self._count_events
 
@@ -80,6 +90,10 @@ class Metrics(Collector):
         if solve and solve.end:
             self._solves.labels(solve.trigger.name.lower(), solve.outcome).inc()
             self._rounds.observe(solve.end.round_count)
+            self._provisional_plans.inc(solve.is_certified is False)
+            # A retry lists those of the solve that it retries again.
+            for revision in () if solve.end.is_retried else solve.end.revisions:
+                self._revisions.labels(revision.name.lower()).inc()
             if solve.duration_s is not None:
                 self._durations.observe(solve.duration_s)
         for flag in header.outcome.flags:
@@ -91,7 +105,9 @@ class Metrics(Collector):
         follower, timeline = self._follower, self._follower.timeline
         yield GaugeMetricFamily("gridquorum_height", "The latest verified height.", timeline.height)
         yield GaugeMetricFamily(
-            "gridquorum_open_cases", "Flags that hold money.", timeline.flags.open_case_count
+            "gridquorum_open_cases",
+            "Flags that await a ruling, readings or a payment.",
+            timeline.flags.open_case_count,
         )
         yield CounterMetricFamily(
             "gridquorum_gateway_reads", "Reads from the validators.", follower.throttle.read_count
@@ -113,6 +129,7 @@ class Metrics(Collector):
                 for name, energy_kwh in drift.convert_to_kwh().items():
                     account.add_metric([market, name.removesuffix("_kwh")], energy_kwh)
             yield account
+            yield from _collect_references(header.outcome, follower.members)
         if follower.documents and (schedule := follower.documents.schedule):
             end_s = (schedule.summary.first_interval + HORIZON) * INTERVAL_MS / 1000
             held_count = schedule.totals.held_site_count
@@ -167,3 +184,23 @@ class Metrics(Collector):
             for stage in Stage:
                 stages.add_metric([name, stage], report.stage_totals_ms.get(stage, 0) / 1000)
         yield stages
+
+
+def _collect_references(outcome: Outcome, members: Members) -> Iterator[Metric]:
+    if outcome.schedule and outcome.schedule.is_certified is not None:
+        description = "Whether the plan in force is certified, and not provisional."
+        yield GaugeMetricFamily("gridquorum_schedule_certified", description, outcome.schedule.is_certified)
+    # Before the first final run, the bills of earlier releases are the final ones.
+    upgrade_intervals = (
+        item.time_ms // INTERVAL_MS for item in members.changes if isinstance(item.change, Upgrade)
+    )
+    first_interval = max(upgrade_intervals, default=members.genesis.first_interval)
+    billed_end = outcome.bills.interval + 1 if outcome.bills else first_interval
+    final_end = outcome.final_day.end_interval if outcome.final_day else min(first_interval, billed_end)
+    for name, interval, description in (
+        ("bills", billed_end, "The end of the last billed interval."),
+        ("final_bills", final_end, "Where the provisional bills begin."),
+    ):
+        yield GaugeMetricFamily(
+            f"gridquorum_{name}_end_timestamp_seconds", description, interval * INTERVAL_MS / 1000
+        )

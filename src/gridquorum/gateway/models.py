@@ -4,7 +4,7 @@ A positive power is drawn, and a positive amount is paid by the site.
 """
 
 from datetime import datetime
-from typing import Generic, TypeVar
+from typing import Generic, Literal, TypeVar
 
 from msgspec import Struct
 
@@ -77,6 +77,7 @@ class DistrictAnswer(Answer):
     has_history: bool
     problems: list[Problem]
     stalled_since: datetime | None
+    final_until: datetime | None
 
 
 class PricesAnswer(Answer):
@@ -183,6 +184,8 @@ class Solve(Struct):
     rounds: list[int]
     imbalances_kw: list[float]
     failure: Failure | None
+    is_certified: bool | None
+    revisions: list[str]
 
 
 class OpenPrices(Struct):
@@ -252,7 +255,7 @@ class RejectedEntry(Struct):
 
 
 class Finding(Struct):
-    """A flag with its evidence. `case` is null if it holds no money, and `closed_height` while it lasts."""
+    """A flag with its evidence. `case` is null if it opens none, and `closed_height` while it lasts."""
 
     rule: str
     site_id: str | None
@@ -329,6 +332,8 @@ class Account(Struct):
     called: str
     call_due: datetime
     transfer_digit_count: int
+    provisional: str
+    blocked: str
 
 
 class SiteBill(Struct):
@@ -346,6 +351,19 @@ class SiteBill(Struct):
     deposit: str
     account: Account | None
     shadow_price_per_kwh: ByMarket[float] | None
+    status: Literal["provisional", "final"]
+
+
+class FinalBill(Struct):
+    """A day's final bill. It includes its intervals' `bill`, and adds the shares of the pools."""
+
+    start: datetime
+    end: datetime
+    billed_height: int
+    metered_kwh: ByMarket[float]
+    estimated_interval_count: int
+    lines: list[BillLine]
+    total: str
 
 
 class SiteInterval(Struct):
@@ -369,6 +387,7 @@ class SiteAnswer(Answer):
     intervals: list[SiteInterval]
     totals: dict[str, str]
     total: str
+    final_bills: list[FinalBill]
 
 
 class StatementAnswer(Answer):
@@ -377,6 +396,7 @@ class StatementAnswer(Answer):
     total: str
     differing_row_count: int
     rows: list[dict[str, str]]
+    provisional_total: str
 
 
 class ProofAnswer(Answer):

@@ -3,7 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from gridquorum.audit.statement.lines import LineDetail, describe_lines
+from gridquorum.audit.statement.amounts import finalize_interval, sum_lines
+from gridquorum.audit.statement.lines import LineDetail, describe_day_lines, describe_lines
+from gridquorum.audit.statement.records import BilledDay, BilledInterval
 from gridquorum.gateway import models
 from gridquorum.gateway.billed_prices import compute_zone_prices
 from gridquorum.gateway.documents import Documents, LoadedSchedule
@@ -16,6 +18,7 @@ from gridquorum.gateway.views import (
 )
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode_power_vector
+from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.outcome import ScheduleRow
@@ -27,7 +30,11 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
     feeder_names = [card.feeder for card in members.feeders]
     feeder = None if (name := members.sites[site].feeder) is None else feeder_names.index(name)
     # Documents from before the site joined have no leaf for it.
-    billed = [(item.height, item.summary, item.bill) for item in documents.settled if item.bill]
+    billed = [
+        _select_bill(BilledInterval(item.height, item.summary, item.bill), documents, members)
+        for item in documents.settled
+        if item.bill
+    ]
     intervals = [_describe_billed_interval(*item, unit) for item in billed] + [
         _describe_planned_interval(interval, loaded, loaded.row, feeder, members)
         for interval, loaded in sorted(documents.planned.items())
@@ -46,6 +53,27 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         intervals,
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
         unit.format_micros(totals_micros.total()),
+        [_describe_final_bill(day, unit) for day in documents.final_days],
+    )
+
+
+def _select_bill(interval: BilledInterval, documents: Documents, members: Members) -> BilledInterval:
+    """Return `interval`, or what its day's final run has replaced it with."""
+    day = next((day for day in documents.final_days if interval.bill.interval in day.day.intervals), None)
+    return interval if day is None else finalize_interval(members, interval, day)
+
+
+def _describe_final_bill(final: BilledDay, unit: AccountUnit) -> models.FinalBill:
+    height, day, bill = final
+    qualities = zip(*(item.qualities for item in bill.energies), strict=True)
+    return models.FinalBill(
+        convert_interval(day.intervals.start),
+        convert_interval(day.intervals.stop),
+        height,
+        group_by_market([sum(item.metered_wh) / 1000 for item in bill.energies] or [0.0] * len(MARKETS)),
+        sum(max(items) > Quality.MEASURED for items in qualities),
+        [_describe_line(line, unit) for line in describe_day_lines(bill, sum_lines(bill.lines))],
+        unit.format_micros(bill.total_micros),
     )
 
 
@@ -82,6 +110,7 @@ def _describe_billed_interval(
             deposit,
             _describe_account(bill, unit),
             _convert_rates(shadow_prices, unit) if shadow_prices else None,
+            "provisional" if summary.is_provisional else "final",
         ),
         _convert_rates(prices.prices_micros_per_kwh, unit),
         _convert_rates(shadow_prices or prices.prices_micros_per_kwh, unit),
@@ -120,6 +149,8 @@ def _describe_account(bill: Bill, unit: AccountUnit) -> models.Account | None:
         unit.format_micros(account.called_micros),
         convert_time(account.call_due_ms),
         unit.transfer_digit_count,
+        unit.format_micros(account.provisional_micros),
+        unit.format_micros(account.blocked_micros),
     )
 
 

@@ -52,6 +52,8 @@ def _describe_solve(members: Members, record: SolveRecord) -> models.Solve:
         list(record.imbalances_w),
         [imbalance_w / 1000 for imbalance_w in record.imbalances_w.values()],
         _describe_failure(members, failure) if failure else None,
+        record.is_certified,
+        [revision.name.lower() for revision in record.end.revisions] if record.end else [],
     )
 
 

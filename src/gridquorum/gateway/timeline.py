@@ -23,6 +23,8 @@ class SolveRecord:
     imbalances_w: dict[int, int] = field(default_factory=dict)
     end: SolveEnd | None = None
     end_ms: int | None = None
+    # Of the plan that it has published.
+    is_certified: bool | None = None
 
     @property
     def duration_s(self) -> float | None:
@@ -117,6 +119,7 @@ class Timeline:
         is_failing = bool(streaks) and streaks[-1].recovery is None
         if record.outcome == "published":
             self._published_ms = record.end_ms
+            record.is_certified = header.outcome.schedule.is_certified if header.outcome.schedule else None
             # A correction plans no further ahead than the schedule before it, so the rolls may still fail.
             if is_failing and (end.trigger != Trigger.CORRECTION or streaks[-1].has_only_corrections):
                 streaks[-1].recovery = record

@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from gridquorum.audit.statement.energy import DayEnergy
 from gridquorum.audit.statement.records import BilledDay, BilledInterval
 from gridquorum.market.core.arithmetic import pack_array
+from gridquorum.market.membership.terms import get_billed_parameters
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.charges import OWN_KINDS, compute_own_lines
 from gridquorum.market.settlement.deviations import create_terms
 from gridquorum.market.settlement.positions import Position, create_empty_position
-from gridquorum.protocol.bills import Bill, Line, LineKind
-from gridquorum.protocol.final_bills import FinalBill, Quality
+from gridquorum.protocol.bills import Line, LineKind
+from gridquorum.protocol.final_bills import Quality
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_WH
 
 LineKey = tuple[LineKind, int | None]
@@ -58,9 +60,15 @@ def create_billed_position(interval: BilledInterval) -> Position:
     )
 
 
-def finalize_bill(interval: BilledInterval, final: FinalBill, adder: int) -> Bill:
-    """Return the provisional bill with the energy of `final`, and with the own lines for that energy."""
-    bill, index = interval.bill, interval.bill.interval - final.first_interval
+def get_adder(members: Members, interval: BilledInterval) -> int:
+    parameters = get_billed_parameters(members, interval.height, interval.bill.interval)
+    return parameters.metering.deviation_adder_micros_per_kwh
+
+
+def finalize_interval(members: Members, interval: BilledInterval, day: BilledDay) -> BilledInterval:
+    """Return a provisional bill as its final `day` has it: with that energy, and the own lines for that."""
+    bill, final, adder = interval.bill, day.bill, get_adder(members, interval)
+    index = bill.interval - final.first_interval
     net_wh = tuple(item.metered_wh[index] for item in final.energies) or (0,) * MARKET_COUNT
     is_blackout = bill.interval in final.blackout_intervals
     amounts = compute_own_amounts(
@@ -68,13 +76,14 @@ def finalize_bill(interval: BilledInterval, final: FinalBill, adder: int) -> Bil
     )
     lines = [line for line in bill.lines if line.kind not in OWN_KINDS or line.market is None]
     lines += (Line(*key, amount_micros) for key, amount_micros in amounts.items() if amount_micros)
-    return replace(
+    bill = replace(
         bill,
         metered_wh=net_wh,
         is_estimated=any(item.qualities[index] > Quality.MEASURED for item in final.energies),
         lines=tuple(sorted(lines, key=lambda line: line.kind)),
         is_blackout=is_blackout,
     )
+    return BilledInterval(day.height, replace(interval.summary, is_provisional=False), bill)
 
 
 def compute_day_amounts(day: BilledDay, energy: DayEnergy) -> Amounts:

@@ -12,14 +12,14 @@ from gridquorum.audit.statement.amounts import (
     compute_day_amounts,
     compute_own_amounts,
     create_billed_position,
-    finalize_bill,
+    finalize_interval,
+    get_adder,
     sum_lines,
 )
 from gridquorum.audit.statement.energy import DayEnergy, Energy, EnergyMeter
 from gridquorum.audit.statement.readings import ReadingSpan
 from gridquorum.audit.statement.records import BilledDay, BilledInterval, Records
 from gridquorum.audit.statement.trades import iterate_positions
-from gridquorum.market.membership.terms import get_billed_parameters
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.provisional_run import get_window
 from gridquorum.protocol.billed_meters import BilledMeter
@@ -29,9 +29,8 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 
 
 class CheckedInterval(NamedTuple):
-    # In a final day, it has that day's height and energy, and the own lines for that energy.
+    # In a final day, as `finalize_interval` returns it.
     billed: BilledInterval
-    is_final: bool
     # Only the lines that the site can recompute. The energy is by market, and None where it cannot.
     expected_amounts: Amounts
     expected_wh: Sequence[int | None] = (None,) * MARKET_COUNT
@@ -78,9 +77,7 @@ class _Recomputer:
         bills = {item.bill.interval: item for item in records.intervals}
         for day in records.days:
             for item in records.select_intervals(day.day.intervals):
-                bills[item.bill.interval] = item._replace(
-                    height=day.height, bill=finalize_bill(item, day.bill, self._get_adder(item))
-                )
+                bills[item.bill.interval] = finalize_interval(self._members, item, day)
             checked = self._check_day(day, energies.get(day.height), bills)
             result.days += [checked] if checked.interval in period else []
         days = {interval: day for day in records.days for interval in day.day.intervals}
@@ -89,7 +86,7 @@ class _Recomputer:
         for item, position in zip(selected, positions, strict=True):
             interval, energy = item.bill.interval, None
             if not item.summary.is_provisional:
-                result.intervals.append(CheckedInterval(item, True, self._derive_escrow_lines(item.bill)))
+                result.intervals.append(CheckedInterval(item, self._derive_escrow_lines(item.bill)))
                 continue
             if (final_day := days.get(interval)) is None:
                 energy = self._measure_interval(item, meters[interval])
@@ -97,15 +94,9 @@ class _Recomputer:
                 index = interval - final_day.bill.first_interval
                 energy = Energy._make(values[index : index + 1] for values in day_energy.intervals)
             result.intervals.append(
-                self._check_interval(
-                    bills[interval], final_day is not None, position, self._get_adder(item), energy
-                )
+                self._check_interval(bills[interval], position, get_adder(self._members, item), energy)
             )
         return result
-
-    def _get_adder(self, item: BilledInterval) -> int:
-        parameters = get_billed_parameters(self._members, item.height, item.bill.interval)
-        return parameters.metering.deviation_adder_micros_per_kwh
 
     def _list_meters(self) -> dict[int, Sequence[BilledMeter] | None]:
         meters_by_interval, meters = dict[int, Sequence[BilledMeter] | None](), None
@@ -155,7 +146,7 @@ class _Recomputer:
         )
 
     def _check_interval(
-        self, billed: BilledInterval, is_final: bool, position: Position, adder: int, energy: Energy | None
+        self, billed: BilledInterval, position: Position, adder: int, energy: Energy | None
     ) -> CheckedInterval:
         _, summary, bill = billed
         amounts: Amounts = {}
@@ -166,11 +157,11 @@ class _Recomputer:
         else:
             position, has_row = create_billed_position(billed), bill.has_row
         if energy is None:
-            return CheckedInterval(billed, is_final, amounts)
+            return CheckedInterval(billed, amounts)
         net_wh = energy.net_wh[0].tolist()
         amounts |= compute_own_amounts(billed, position, has_row, adder, net_wh, bill.is_blackout)
         expected_wh = np.where(energy.is_own[0], net_wh, np.array(None)).tolist()
-        return CheckedInterval(billed, is_final, amounts, expected_wh, not is_replayed)
+        return CheckedInterval(billed, amounts, expected_wh, not is_replayed)
 
     def _check_day(
         self, day: BilledDay, energy: DayEnergy | None, bills: dict[int, BilledInterval]

@@ -94,7 +94,7 @@ def create_statement(members: Members, site: int, records: Records, period: rang
         statement.total_micros += bill.total_micros
         statement.paid_micros += bill.account.payment_micros if bill.account else 0
         statement.partly_recomputed_count += item.is_partial
-        if not item.is_final:
+        if item.billed.summary.is_provisional:
             statement.provisional_micros += bill.total_micros
             statement.first_provisional_interval = statement.first_provisional_interval or bill.interval
     site_id = escape_cell(members.sites[site].site_id)
@@ -115,7 +115,7 @@ def _create_interval_rows(checked: CheckedInterval, unit: AccountUnit) -> Iterat
     fields = {
         "height": str(height),
         "is_estimated": str(bill.is_estimated).lower(),
-        "status": "final" if checked.is_final else "provisional",
+        "status": "provisional" if summary.is_provisional else "final",
     }
     details = describe_lines(bill, summary)
     for detail in _add_missing_lines(details, checked.expected_amounts, checked.expected_wh):

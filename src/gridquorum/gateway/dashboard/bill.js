@@ -1,4 +1,4 @@
-// The card of the site's money: what it owes, and each interval's bill.
+// The card of the site's money: what it owes, its provisional bills by interval, and its final ones by day.
 
 import {
   createBadge,
@@ -11,6 +11,7 @@ import {
   html,
 } from "./dom.js";
 import {
+  formatCount,
   formatDayTime,
   formatInterval,
   formatMoney,
@@ -27,7 +28,7 @@ import { ACCOUNT_TERMS, LINE_KINDS, NEGATIVE_PRICE, findTerm } from "./terms.js"
 
 const HOURS_PER_INTERVAL = 0.25;
 // The glossary explains these, and any other line is also explained below its table.
-const ROUTINE_KINDS = ["trade", "deviation", "deviation_adder", "feeder_loss", "balancing", "deposit"];
+const ROUTINE_KINDS = ["trade", "deviation", "deviation_adder", "feeder_loss", "balancing", "rent", "deposit"];
 
 const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
 
@@ -38,6 +39,7 @@ function createAccountTable({ account, deposit }, currency) {
   ]);
   const rows = [
     [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced, "halfExpand"],
+    Number(account.provisional) !== 0 && ["Of that, provisional", account.provisional, "halfExpand"],
     ...invoices,
     Number(account.arrears) !== 0 && [ACCOUNT_TERMS.arrears.name, account.arrears],
     Number(account.called) !== 0 && [
@@ -63,32 +65,41 @@ function createHeldNote({ account, held }, currency) {
   return createNote(`Your bills already include ${amount} that is held until a case closes. It is not a further amount.`);
 }
 
-function explainBill({ bill, price_per_kwh: prices }, markets) {
-  const kinds = new Set(bill.lines.map(({ kind }) => kind).filter((kind) => !ROUTINE_KINDS.includes(kind)));
+function createBlockedNote({ account }, currency) {
+  const amount = formatTransfer(account.blocked, currency, account.transfer_digit_count, "halfExpand");
+  return createNote(`An open case keeps up to ${amount} of your money from being paid out. You do not owe it.`);
+}
+
+function explainLines(lines, prices) {
+  const kinds = new Set(lines.map(({ kind }) => kind).filter((kind) => !ROUTINE_KINDS.includes(kind)));
   const terms = [...kinds].map((kind) => findTerm(LINE_KINDS, kind));
-  const shownPrices = [...markets.map((market) => prices[market]), ...bill.lines.map((line) => line.price_per_kwh)];
   return [
     ...terms.map(({ name, text }) => createNote(`${name}: ${text}`)),
-    shownPrices.some(isShownNegative) && createNote(`${NEGATIVE_PRICE}.`),
+    prices.some(isShownNegative) && createNote(`${NEGATIVE_PRICE}.`),
   ];
 }
+
+const formatDelivery = (energyKwh) => `${formatKwh(Math.abs(energyKwh))} kWh ${energyKwh < 0 ? "supplied" : "drawn"}`;
 
 function describeEnergy(interval, market, currency) {
   const energyKwh = interval.metered_kw[market] * HOURS_PER_INTERVAL;
   const [price, shadowPrice] = [interval.price_per_kwh[market], interval.bill.shadow_price_per_kwh?.[market]];
   const cap = (shadowPrice ?? price) === price ? "" : `, capped from ${formatPriceNumber(shadowPrice)}`;
-  const energy = `${formatKwh(Math.abs(energyKwh))} kWh ${energyKwh < 0 ? "supplied" : "drawn"}`;
-  return `${formatName(market)}: ${energy}, last price ${formatPrice(price, currency)}${cap}`;
+  return `${formatName(market)}: ${formatDelivery(energyKwh)}, last price ${formatPrice(price, currency)}${cap}`;
 }
 
-function createIntervalBill(interval, markets, currency) {
-  const { start, bill } = interval;
-  const rows = bill.lines.map(({ kind, market, energy_kwh: energyKwh, price_per_kwh: price, amount }) => [
+function createLineTable(lines, currency) {
+  const rows = lines.map(({ kind, market, energy_kwh: energyKwh, price_per_kwh: price, amount }) => [
     `${findTerm(LINE_KINDS, kind).name}${market ? `, ${market}` : ""}`,
     energyKwh === null ? "–" : formatKwh(energyKwh),
     price === null ? "–" : formatPriceNumber(price),
     formatNumber(amount, 2),
   ]);
+  return createTable(["Line", "kWh", formatPriceUnit(currency), currency || "Amount"], rows);
+}
+
+function createIntervalBill(interval, markets, currency) {
+  const { start, bill } = interval;
   const summary = html(
     "summary",
     {},
@@ -97,8 +108,36 @@ function createIntervalBill(interval, markets, currency) {
     html("b", "amount", formatMoney(bill.total, currency)),
     markets.map((market) => html("span", "note", describeEnergy(interval, market, currency))),
   );
-  const table = createTable(["Line", "kWh", formatPriceUnit(currency), currency || "Amount"], rows);
-  return html("details", { class: "interval", "data-key": start }, summary, table, explainBill(interval, markets));
+  const prices = [...markets.map((item) => interval.price_per_kwh[item]), ...bill.lines.map((item) => item.price_per_kwh)];
+  const details = [createLineTable(bill.lines, currency), ...explainLines(bill.lines, prices)];
+  return html("details", { class: "interval", "data-key": start }, summary, details);
+}
+
+function createDayBill(bill, markets, currency) {
+  const estimatedCount = bill.estimated_interval_count;
+  const summary = html(
+    "summary",
+    {},
+    html("b", {}, `${formatDayTime(bill.start)} to ${formatDayTime(bill.end)}`),
+    estimatedCount > 0 && createBadge(`${formatCount(estimatedCount, "interval")} estimated`, "warning"),
+    html("b", "amount", formatMoney(bill.total, currency)),
+    markets.map((market) => html("span", "note", `${formatName(market)}: ${formatDelivery(bill.metered_kwh[market])}`)),
+  );
+  const details = [createLineTable(bill.lines, currency), ...explainLines(bill.lines, [])];
+  return html("details", { class: "interval day", "data-key": `day ${bill.start}` }, summary, details);
+}
+
+// A day's final bill includes its intervals. Only those of earlier releases are final by themselves.
+function listBills(intervals, days, markets, currency) {
+  const firstDayMs = days.length ? Date.parse(days.at(-1).start) : Infinity;
+  const listIntervals = (isListed) => intervals.filter(isListed).map((item) => createIntervalBill(item, markets, currency));
+  const provisional = listIntervals(({ bill }) => bill.status === "provisional");
+  const final = [
+    ...days.map((day) => createDayBill(day, markets, currency)),
+    ...listIntervals(({ start, bill }) => bill.status === "final" && Date.parse(start) < firstDayMs),
+  ];
+  const addHeading = (title, bills) => (bills.length ? [html("h3", { "data-key": title }, title), ...bills] : []);
+  return [...addHeading("Provisional", provisional), ...addHeading("Final", final)];
 }
 
 export function renderBill(site, currency) {
@@ -106,16 +145,16 @@ export function renderBill(site, currency) {
   const intervals = site.intervals.filter(({ bill }) => bill).reverse();
   if (!intervals.length) return [createHeading(title), createPlaceholder("No interval has been billed yet.")];
   const [latest, markets] = [intervals[0].bill, listSiteMarkets(site)];
-  const kinds = new Set(intervals.flatMap(({ bill }) => bill.lines.map(({ kind }) => kind)));
+  const days = site.final_bills.toReversed();
+  const lines = [...intervals.map(({ bill }) => bill), ...days].flatMap((bill) => bill.lines);
+  const kinds = new Set(lines.map(({ kind }) => kind));
   const terms = [...[...kinds].map((kind) => findTerm(LINE_KINDS, kind)), ...Object.values(ACCOUNT_TERMS)];
   return [
     createHeading(title, createNote("You pay positive amounts, and receive negative ones")),
     latest.account && createAccountTable(latest, currency),
     latest.account && Number(latest.held) !== 0 && createHeldNote(latest, currency),
-    createScrollRegion(
-      "Bills by interval",
-      intervals.map((item) => createIntervalBill(item, markets, currency)),
-    ),
+    latest.account && Number(latest.account.blocked) !== 0 && createBlockedNote(latest, currency),
+    createScrollRegion("Bills by interval and by day", listBills(intervals, days, markets, currency)),
     createGlossary(
       "What the terms mean",
       terms.map(({ name, text }) => [name, text]),

@@ -34,7 +34,7 @@ function describeFlagStep({ flag, commands, suspended_meter: suspendedMeter }, q
   }
   if (flag.clears_by === "payment") return ["The owner pays, which closes the case, or the district removes the site. "];
   return [
-    `Money for this case is held until ${quorum} validator owners sign the same ruling, such as `,
+    `This case blocks payouts until ${quorum} validator owners sign the same ruling, such as `,
     createCommand(commands.dismiss),
     " or ",
     createCommand(commands.find_liable),

@@ -10,13 +10,18 @@ import {
   createPlaceholder,
   createTable,
 } from "./dom.js";
-import { formatName, formatNumber, formatPower, formatTime } from "./format.js";
-import { TRIGGERS, findTerm } from "./terms.js";
+import { formatList, formatName, formatNumber, formatPower, formatTime } from "./format.js";
+import { REVISIONS, TRIGGERS, findTerm } from "./terms.js";
 
 export const SHOWN_SOLVE_COUNT = 5;
 // The floor of the logarithmic axis, which cannot show an imbalance of zero.
 const MIN_SHOWN_IMBALANCE_KW = 0.1;
 const TONE_BY_OUTCOME = { open: "accent", published: "good", retried: "warning", failed: "bad" };
+
+const PLAN_TERMS = [
+  ["Certified", "The signed bids prove that the published plan and its prices are accurate."],
+  ["Provisional", "The published plan balances and binds, but its prices are not proved."],
+];
 
 const getRoundCount = (solve) => solve.rounds.at(-1) ?? 0;
 
@@ -52,6 +57,16 @@ function createConvergenceChart(solves, toleranceKw) {
   });
 }
 
+function describeOutcome({ outcome, is_certified: isCertified }) {
+  if (isCertified === null) return [formatName(outcome), TONE_BY_OUTCOME[outcome]];
+  return isCertified ? ["Certified", "good"] : ["Provisional", "warning"];
+}
+
+function createRevisionNote({ solve, revisions }) {
+  const names = revisions.map((revision) => findTerm(REVISIONS, revision).name.toLowerCase());
+  return createNote(`Solve ${solve} revised its terms: ${formatList(names)}.`);
+}
+
 export function renderSolves(solves, toleranceKw) {
   const title = "Solves";
   if (!solves.length) return [createHeading(title), createPlaceholder("No solve has started yet.")];
@@ -62,16 +77,18 @@ export function renderSolves(solves, toleranceKw) {
     solve.start ? formatTime(solve.start) : "–",
     String(getRoundCount(solve)),
     solve.duration_seconds === null ? "–" : `${formatNumber(solve.duration_seconds, 1)} s`,
-    [formatName(solve.outcome), TONE_BY_OUTCOME[solve.outcome]],
+    describeOutcome(solve),
   ]);
+  const revisions = [...new Set(solves.flatMap((solve) => solve.revisions))].map((key) => findTerm(REVISIONS, key));
   return [
     createHeading(title, createBadge(`Solve ${latest.solve}: ${status}`, TONE_BY_OUTCOME[latest.outcome])),
     createNote("Sites bid in rounds until supply meets demand. Grey lines are earlier solves."),
     createConvergenceChart(solves, toleranceKw),
     createTable(["Solve", "Start", "Rounds", "Time", "Outcome"], rows),
-    createGlossary(
-      "Why a solve starts",
-      Object.values(TRIGGERS).map(({ name, text }) => [name, text]),
-    ),
+    ...solves.filter(({ revisions }) => revisions.length).map(createRevisionNote),
+    createGlossary("Why a solve starts, and how it ends", [
+      ...[...Object.values(TRIGGERS), ...revisions].map(({ name, text }) => [name, text]),
+      ...PLAN_TERMS,
+    ]),
   ];
 }

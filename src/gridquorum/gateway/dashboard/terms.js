@@ -28,6 +28,20 @@ export const FAILURE_CAUSES = {
   superseded: { text: "The solve only refined the schedule in force, and gave way to a more urgent one." },
 };
 
+export const REVISIONS = {
+  ranges: { name: "Wider ranges", text: "Some sites were allowed to bid beyond their meters' history." },
+  margins: { name: "Smaller margins", text: "The plan keeps less of a limit free than usual." },
+  ramps: { name: "Relaxed ramps", text: "Some generators may begin beyond their usual rate of change." },
+  fallbacks: { name: "Cut fallbacks", text: "The standing plans of silent sites were cut to fit a limit." },
+  shift: { name: "Less demand response", text: "The plan makes up for less of the drift than it set out to." },
+  drift: { name: "New drift", text: "The meters showed further drift during the solve, which took it in." },
+  limit: { name: "New limit", text: "A feeder's limit changed during the solve, which took it in." },
+  withdrawal: { name: "Withdrawn bids", text: "A site could no longer follow its bids, and bid again." },
+  request: { name: "New request", text: "A site's inputs changed during the solve, which took that in." },
+  horizon: { name: "This interval only", text: "The correction left the later intervals as they were." },
+  relief: { name: "Partial relief", text: "The sites could not cut enough, so the limit may still be passed." },
+};
+
 export const CONDITIONS = {
   healthy: { name: "Healthy", tone: "good", text: "It reports that it votes. Nothing proves that report." },
   lacks_history: {
@@ -62,7 +76,7 @@ export const LINE_KINDS = {
   },
   deviation: { name: "Deviation", text: "Metered minus planned energy, at the interval's last price." },
   deviation_adder: { name: "Deviation fee", text: "A fee per kWh of deviation, in either direction." },
-  correction: { name: "Correction", text: "Late readings replaced the estimate in an earlier bill." },
+  correction: { name: "Correction", text: "Readings that arrived after an earlier day's final run replaced its estimate." },
   feeder_loss: {
     name: "Feeder loss",
     text: "Your share of the energy lost on your feeder's cables and pipes.",
@@ -95,6 +109,10 @@ export const LINE_KINDS = {
     name: "Peak charge",
     text: "What the utility charges the grid connection for a new monthly peak. The members share it through balancing.",
   },
+  utility_invoice: {
+    name: "Utility's invoice",
+    text: "What the utility's invoice differs by from the grid connection's peak charges and declared tariff.",
+  },
   adjustment: {
     name: "Adjustment",
     text: "A transfer between sites that the validators' owners have approved, to amend earlier bills.",
@@ -118,8 +136,16 @@ export const ACCOUNT_TERMS = {
     name: "Last price",
     text: "The price in the last plan for an interval, after any cap. Deviations pay it.",
   },
-  estimated: { name: "Estimated", text: "A reading was missing, so the plan stands in until a correction." },
-  uninvoiced: { name: "Billed, not invoiced yet", text: "The sum of your bills since the last invoice." },
+  estimated: { name: "Estimated", text: "A reading was missing, so the plan or the other meters stand in." },
+  provisional: {
+    name: "Provisional",
+    text: "A bill from the readings so far, without your shares of losses, rent and balancing. No invoice contains it.",
+  },
+  final: {
+    name: "Final",
+    text: "Once the readings are in, one bill for the whole day replaces its provisional ones, and never changes.",
+  },
+  uninvoiced: { name: "Billed, not invoiced yet", text: "The sum of your final and provisional bills since the last invoice." },
   arrears: { name: "Arrears", text: "What you left unpaid of earlier invoices." },
   called: {
     name: "Collateral call",
