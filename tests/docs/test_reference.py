@@ -9,7 +9,7 @@ from gridquorum.cli.main import app
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
 
 REFERENCE_NAMES = set(
-    re.findall(r"`([\w-]+)`", (Path(__file__).parents[2] / "docs" / "reference.md").read_text())
+    re.findall(r"`([\w -]+)`", (Path(__file__).parents[2] / "docs" / "reference.md").read_text())
 )
 # Two tables, and two values that follow from a charter's top-level keys.
 INDIRECT_NAMES = {"metering", "billing", "account_unit_exponent", "currency"}

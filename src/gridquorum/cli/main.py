@@ -15,6 +15,7 @@ from gridquorum.cli import (
     cases,
     demo,
     genesis,
+    market_audit,
     member,
     meter,
     payments,
@@ -33,9 +34,16 @@ from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE, SA
 from gridquorum.config.process_settings import prepare_environment
 from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 
+# One command of two words, because `audit` itself takes a directory.
+MARKET_AUDIT_NAME = "audit market"
+
 
 class _RootGroup(TyperGroup):
     """Reports an expected error from any subcommand as a message, without a traceback."""
+
+    def resolve_command(self, ctx: Any, args: list[str]) -> Any:
+        is_market_audit = args[:2] == MARKET_AUDIT_NAME.split()
+        return super().resolve_command(ctx, [MARKET_AUDIT_NAME, *args[2:]] if is_market_audit else args)
 
     def invoke(self, ctx: Any) -> Any:
         try:
@@ -98,6 +106,7 @@ app.add_typer(trial.app, name="trial")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("audit")(audit.run_audit)
+app.command(MARKET_AUDIT_NAME)(market_audit.run_market_audit)
 app.command("statement")(statement.run_statement)
 app.command("account")(payments.run_account)
 app.command("payment")(payments.run_payment)

@@ -1,7 +1,7 @@
 """`gridquorum statement`."""
 
 import sys
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING
 
 import typer
 
@@ -16,7 +16,7 @@ from gridquorum.cli.district import (
     run_reads,
 )
 from gridquorum.cli.progress_bar import show_progress
-from gridquorum.cli.times import parse_interval
+from gridquorum.cli.times import PeriodEnd, PeriodStart, parse_period
 from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError, ServiceError
 
@@ -24,16 +24,13 @@ if TYPE_CHECKING:
     from gridquorum.config.client_config import Credentials
     from gridquorum.protocol.members import Members
 
-MAX_INTERVAL = 1 << 40
-_TIME_HELP = "an ISO 8601 time with an offset, or a date in UTC"
-
 
 def run_statement(
     district_path: DistrictPath,
     key_path: KeyPath = None,
     site_id: SiteId = None,
-    start: Annotated[str | None, typer.Option("--from", help=f"The period's start: {_TIME_HELP}.")] = None,
-    end: Annotated[str | None, typer.Option("--until", help=f"Its exclusive end: {_TIME_HELP}.")] = None,
+    start: PeriodStart = None,
+    end: PeriodEnd = None,
     fingerprint: Fingerprint = None,
 ) -> None:
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
@@ -41,9 +38,7 @@ def run_statement(
     from gridquorum.audit.statement.summary import summarize_statement
     from gridquorum.audit.statement.table import COLUMN_NAMES, read_statement
 
-    period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
-    if not period:
-        raise InputError(f"no interval begins between --from {start} and --until {end}")
+    period = parse_period(start, end)
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     members = read_members(district_path, credentials)
     site = identify_site(members, credentials, site_id)

@@ -3,8 +3,17 @@
 import contextlib
 import datetime
 import time
+from typing import Annotated, Final
+
+import typer
 
 from gridquorum.protocol.errors import InputError
+
+MAX_INTERVAL: Final = 1 << 40
+_TIME_HELP: Final = "an ISO 8601 time with an offset, or a date in UTC"
+
+PeriodStart = Annotated[str | None, typer.Option("--from", help=f"The period's start: {_TIME_HELP}.")]
+PeriodEnd = Annotated[str | None, typer.Option("--until", help=f"Its exclusive end: {_TIME_HELP}.")]
 
 
 def get_time_ms() -> int:
@@ -17,6 +26,14 @@ def parse_past_time_ms(text: str) -> int:
     if not 0 <= (time_ms := parse_time_ms("--time", text)) <= get_time_ms() + MAX_CLOCK_SKEW_MS:
         raise InputError(f"--time {text!r}: must be between 1970 and now")
     return time_ms
+
+
+def parse_period(start: str | None, end: str | None) -> range:
+    """Return the intervals that begin within it."""
+    period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
+    if not period:
+        raise InputError(f"no interval begins between --from {start} and --until {end}")
+    return period
 
 
 def parse_interval(option: str, text: str | None, default: int) -> int:

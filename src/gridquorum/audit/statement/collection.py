@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterable
 from typing import Final
 
+from gridquorum.audit.heights import find_height, find_time, has_header
 from gridquorum.audit.statement.flags import FlagReader
-from gridquorum.audit.statement.heights import find_height, find_time, has_header
 from gridquorum.audit.statement.readings import ReadingScanner, ReadingSpan
 from gridquorum.audit.statement.records import BilledDay, BilledInterval, Records, Trade
 from gridquorum.client import ReadError, VerifyingReader

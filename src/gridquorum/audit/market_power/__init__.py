@@ -1,0 +1,1 @@
+"""Evidence of market power, for `gridquorum audit market`."""
