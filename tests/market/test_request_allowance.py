@@ -5,7 +5,7 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.core.allowance import Allowance
-from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import ROUND_MS, District
@@ -122,3 +122,17 @@ def test_flood_of_requests_leaves_the_district_idle(
         district.commit(entries, round_ms if is_open else 1000)
         open_ms += round_ms * (is_open and district.get_interval() == first_interval)
     assert 0 < open_ms <= max_open_share * INTERVAL_MS
+
+
+@pytest.mark.parametrize("site", [GRID, SITE])
+def test_request_outlasts_solves_that_time_out(site):
+    district = start_district()
+    district.commit([sign_request(district, site)])
+    for max_idle_ms in (0, 10_000, 45_000):
+        end_ms = district.time_ms
+        assert district.open_solve().trigger == Trigger.REQUEST and district.time_ms - end_ms <= max_idle_ms
+        while district.commit(elapsed_ms=1000).solve_end is None:
+            pass
+        assert district.outcome.solve_end.failure.cause == FailureCause.TIMEOUT
+    assert district.run_solve().trigger == Trigger.REQUEST
+    assert district.open_solve().trigger == Trigger.ROLL

@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import plan_target
+from gridquorum.market.membership.declarations import URGENT_ALLOWANCE
 from gridquorum.market.solve import triggers
-from gridquorum.market.solve.revisions import MAX_TRIGGER_COUNTS, take_in_drift
+from gridquorum.market.solve.revisions import MAX_REQUEST_REVISION_COUNT, MAX_TRIGGER_COUNTS, take_in_drift
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason, Revision, Trigger
@@ -15,7 +16,7 @@ from gridquorum.protocol.units import ELECTRICITY, HEAT, INTERVAL_MS
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario_feeders import FlowLimits
-from tests.market.district import LIMIT_W, District
+from tests.market.district import LIMIT_W, ROUND_MS, District
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
@@ -33,15 +34,15 @@ from tests.market.plant_district import (
 from tests.market.test_slow_sites import start_chp_district
 from tests.market.test_solve import compute_max_price_error
 
-SITE, OTHER_SITE = 1, 2
+GRID, SITE, OTHER_SITE = range(3)
 
 
-def open_warm_solve():
+def open_warm_solve(round_count=3):
     district = District()
     district.run_solve()
     district.demand_w[0] += 300_000
     district.open_solve()
-    for _ in range(3):
+    for _ in range(round_count):
         district.commit(district.create_bids())
     return district
 
@@ -213,3 +214,66 @@ def test_drift_does_not_restore_a_shift_that_the_solve_has_given_up():
     requested_w, shift_w = shifts_w[0]
     assert requested_w.any(1).all() and not shift_w[HEAT].any()
     assert (shift_w[ELECTRICITY] == requested_w[ELECTRICITY]).all()
+
+
+def sign_request(district, site, is_withdrawal=False):
+    solve = district.outcome.open_solve.solve if is_withdrawal else None
+    return district.sign(SolveRequest(site, district.height, solve, is_withdrawal), site)
+
+
+@pytest.mark.parametrize(("site", "revision"), [(GRID, Revision.LIMIT), (SITE, Revision.REQUEST)])
+@pytest.mark.parametrize("round_count", [0, 2, 5])
+def test_open_solve_plans_the_new_inputs_of_a_request(site, revision, round_count):
+    district = open_warm_solve(round_count)
+    number = district.outcome.open_solve.solve
+    district.commit([*district.create_bids(), sign_request(district, site)])
+    district.upper_w[site], district.lower_w[site] = 20_000, -20_000
+    end = district.run_solve()
+    assert (end.solve, end.failure, end.revisions) == (number, None, (revision,))
+    assert np.abs(district.get_schedule_w()[site]).max() == 20_000
+    assert district.state.schedule.plan.is_certified and not district.state.credit.cases.open_cases
+    assert district.commit().open_solve is None
+
+
+def test_open_solve_takes_in_a_grid_limit_beyond_the_allowance():
+    district = District()
+    district.run_solve()
+    for _ in range(2 * URGENT_ALLOWANCE.burst_count):
+        district.request_solve(GRID)
+        district.open_solve()
+        district.commit([*district.create_bids(), sign_request(district, GRID)])
+        assert district.run_solve().revisions == (Revision.LIMIT,)
+
+
+@pytest.mark.parametrize("is_withdrawal", [False, True])
+@pytest.mark.parametrize("attacker", [GRID, OTHER_SITE])
+def test_flooding_site_neither_keeps_a_solve_open_nor_uses_up_another_s_revisions(attacker, is_withdrawal):
+    district = open_warm_solve(0)
+    for _ in range(6):
+        district.commit([*district.create_bids(), sign_request(district, attacker, is_withdrawal)])
+    assert len(district.state.solve.task.revisions) <= 3
+    withdraw_bids(district)
+    assert district.get_request(SITE).terms_round == district.outcome.open_solve.round
+    end = district.run_solve(
+        lambda: [*district.create_bids(), sign_request(district, attacker, is_withdrawal)]
+    )
+    assert end.failure is None and end.round_count < 40
+
+
+def test_requests_of_many_sites_wait_for_the_next_solve():
+    district = open_warm_solve(0)
+    for site in district.sites[1:]:
+        district.commit([*district.create_bids(), sign_request(district, site)])
+    assert district.state.solve.task.revisions == (Revision.REQUEST,) * MAX_REQUEST_REVISION_COUNT
+    district.run_solve()
+    end_ms = district.time_ms
+    assert district.open_solve().trigger == Trigger.REQUEST and district.time_ms - end_ms <= ROUND_MS
+
+
+def test_late_request_does_not_defer_the_plan():
+    district = open_warm_solve()
+    for _ in range(4):
+        district.commit(elapsed_ms=4000, closes_round=False)
+    district.commit([*district.create_bids(), sign_request(district, SITE)])
+    task = district.state.solve.task
+    assert task.budget.is_urgent and not task.revisions and district.state.is_solve_requested

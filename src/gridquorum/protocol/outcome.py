@@ -103,6 +103,7 @@ class Revision(IntEnum):
     DRIFT = 5
     LIMIT = 6
     WITHDRAWAL = 7
+    REQUEST = 8
 
 
 class Rejection(Record, frozen=True):

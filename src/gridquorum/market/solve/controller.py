@@ -23,6 +23,7 @@ from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.correction_retries import relax_correction, reopen_limits
+from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
@@ -30,7 +31,6 @@ from gridquorum.market.solve.releases import may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
 from gridquorum.market.solve.revisions import (
     defer_late_task,
-    has_taken_request,
     revise_solve,
     take_in_pending,
 )
@@ -64,6 +64,9 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
     if is_repeat:
         task = _resume_task(state, block, task)
+    if state.is_solve_requested or state.deferred_requests.priority is not None:
+        # Solves that keep timing out must leave idle time, so a request has the higher priority only once.
+        task = replace(task, request_priority=Priority.LIMIT if state.is_solve_requested else Priority.ROUTINE)
     state = replace(
         state,
         rolled_interval=task.first_interval,
@@ -156,10 +159,12 @@ def _end_solve(
 def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     task = solve.task
     state = replace(state, balancing=replace(state.balancing, after_failure_ms=block.time_ms + 1))
+    if failure.cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED) and task.request_priority is not None:
+        state = replace(state, deferred_requests=state.deferred_requests.add_request(task.request_priority))
     if failure.cause == FailureCause.INTERRUPTED:
         return _restart_after_halt(state, solve, block)
     # The solve had only part of its timeout for the requests that it took in.
-    if failure.cause != FailureCause.INFEASIBLE and has_taken_request(solve):
+    if failure.cause != FailureCause.INFEASIBLE and task.senders:
         state = replace(state, is_solve_requested=True)
     if failure.cause == FailureCause.TIMEOUT:
         return state

@@ -4,13 +4,15 @@ A solve is revised to take in a trigger, or to give up a constraint (see `releas
 own terms change are *revised*: their bids are discarded, and they freeze their inputs anew. The others' bids
 stand, as do their convexity histories and their violations.
 
-1. New drift changes the shift, a restriction changes a feeder's limit, and a site whose device has failed
+1. New drift changes the shift, a restriction changes a feeder's limit, and a site whose inputs have changed
    withdraws its bids. The search continues from its latest prices and vectors.
-2. A trigger can be false, so a solve takes in only a few of each kind, and only while it has time to search.
-   Any other waits for the next solve.
+2. A trigger can be false, so a solve takes in only a few from each sender, and only while it has time to
+   search. Any other waits for the next solve.
 3. A constraint that stops a plan drives prices far from their optimum, so after a release the search begins
    again from the last plan.
 4. A revision that is not early defers the plan (see `budget.py`), unless it takes in drift.
+5. A site that can still follow its bids must not delay the plan. So unless it is the grid connection, its
+   request is taken in only by an early solve whose rounds are not paced, in at most two revisions.
 """
 
 from typing import Final
@@ -28,47 +30,65 @@ from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task, create_search
 from gridquorum.market.state import State
+from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.protocol.outcome import Revision
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 
-# A load step can reach the ledger in two blocks.
-MAX_TRIGGER_COUNTS: Final = {Revision.DRIFT: 4, Revision.LIMIT: 2, Revision.WITHDRAWAL: 2}
+# For each sender. A load step can reach the ledger in two blocks.
+MAX_TRIGGER_COUNTS: Final = {Revision.DRIFT: 4, Revision.LIMIT: 2, Revision.WITHDRAWAL: 2, Revision.REQUEST: 1}
+# Many sites get new forecasts together, and the next solve serves them as well.
+MAX_REQUEST_REVISION_COUNT: Final = 2
 
 
-def may_take_in(solve: Solve, revision: Revision, time_ms: int) -> bool:
-    """Apply rule 2. Drift and limits concern the next interval on. A repeat gives way instead."""
-    is_current = solve.task.first_interval == time_ms // INTERVAL_MS + 1
+def may_take_in(solve: Solve, revision: Revision, time_ms: int, sender: int | None = None) -> bool:
+    """Apply rule 2. Only a withdrawal concerns the current interval. A repeat gives way instead.
+
+    `sender` is a site, or for Revision.LIMIT the index of that limit. Drift has none.
+    """
+    task = solve.task
+    is_current = task.first_interval == time_ms // INTERVAL_MS + 1
     # A large change that has no rounds to search would delay the plan of the earlier triggers.
     search_ms = BALANCE_ROUND_COUNT * solve.tracker.round_ms * (revision != Revision.DRIFT)
+    count = task.revisions.count(revision) if sender is None else task.senders.count((revision, sender))
     return (
         (is_current or revision == Revision.WITHDRAWAL)
-        and not solve.task.is_repeat
-        and solve.task.revisions.count(revision) < MAX_TRIGGER_COUNTS[revision]
+        and not task.is_repeat
+        and count < MAX_TRIGGER_COUNTS[revision]
         and solve.has_search_time(time_ms - solve.time_ms + search_ms)
     )
 
 
-def has_taken_request(solve: Solve) -> bool:
-    """Whether `solve` stands in for a requested solve."""
-    return not {Revision.LIMIT, Revision.WITHDRAWAL}.isdisjoint(
-        solve.task.revisions + solve.pending_revisions
-    )
-
-
-def record_withdrawal(state: State, site: int, time_ms: int) -> State:
-    """`site` has withdrawn its bids from the open solve."""
-    if (solve := state.solve) is None or not may_take_in(solve, Revision.WITHDRAWAL, time_ms):
-        return replace(state, is_solve_requested=True)
+def take_in_request(state: State, site: int, revision: Revision, time_ms: int) -> State | None:
+    """Let `site` answer the open solve with new inputs. Return None if that needs the next solve."""
+    sender = GRID_LIMIT if revision == Revision.LIMIT else site
+    if (solve := state.solve) is None or site >= solve.site_count:
+        return None
+    if not (may_take_in(solve, revision, time_ms, sender) and _may_revise_site(solve, site, revision, time_ms)):
+        return None
     solve = replace(solve, withdrawn_sites=tuple(sorted({*solve.withdrawn_sites, site})))
     # A correction may plan only one interval.
     is_requested = state.is_solve_requested or solve.correction is not None
-    return replace(state, solve=_add_pending(solve, Revision.WITHDRAWAL), is_solve_requested=is_requested)
+    return replace(state, solve=_add_pending(solve, revision, sender), is_solve_requested=is_requested)
 
 
-def record_limit_change(state: State, time_ms: int) -> State:
-    if (solve := state.solve) is None or not may_take_in(solve, Revision.LIMIT, time_ms):
-        return replace(state, is_solve_requested=True)
-    return replace(state, solve=_add_pending(solve, Revision.LIMIT))
+def take_in_restriction(state: State, feeder: int, time_ms: int) -> State | None:
+    """Return None if the changed limit of `feeder` needs the next solve."""
+    if (solve := state.solve) is None or not may_take_in(solve, Revision.LIMIT, time_ms, 1 + feeder):
+        return None
+    return replace(state, solve=_add_pending(solve, Revision.LIMIT, 1 + feeder))
+
+
+def _may_revise_site(solve: Solve, site: int, revision: Revision, time_ms: int) -> bool:
+    """Apply rule 5. A held site may be a restarted agent, which skips a solve in which it has bid."""
+    task, site_state = solve.task, solve.tracker.states[site]
+    if revision != Revision.REQUEST:
+        return revision == Revision.WITHDRAWAL or site_state not in (SiteState.HELD, SiteState.EXCLUDED)
+    return (
+        site_state in (SiteState.EXPECTED, SiteState.ACTIVE)
+        and task.budget.is_early(time_ms)
+        and solve.tracker.paced_stage is None
+        and task.revisions.count(Revision.REQUEST) < MAX_REQUEST_REVISION_COUNT
+    )
 
 
 def take_in_pending(state: State, solve: Solve, block: BlockInput) -> State:
@@ -129,8 +149,9 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     return replace(state, solve=revised)
 
 
-def _add_pending(solve: Solve, revision: Revision) -> Solve:
-    return replace(solve, pending_revisions=tuple(sorted({*solve.pending_revisions, revision})))
+def _add_pending(solve: Solve, revision: Revision, sender: int) -> Solve:
+    task = replace(solve.task, senders=(*solve.task.senders, (revision, sender)))
+    return replace(solve, task=task, pending_revisions=tuple(sorted({*solve.pending_revisions, revision})))
 
 
 def _find_revised_sites(state: State, old: Solve, new: Solve) -> Mask:

@@ -16,6 +16,7 @@ from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.budget import Budget, Stage
+from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
 from gridquorum.market.solve.search import start_search
@@ -90,6 +91,10 @@ class Task(Struct, frozen=True):
     # By silent site: what the releases so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
     revisions: tuple[Revision, ...] = ()
+    # The kind and the sender of each request or restriction that the solve has taken in.
+    senders: tuple[tuple[Revision, int], ...] = ()
+    # If requests were due when the solve opened: the priority with which they wait again after a timeout.
+    request_priority: Priority | None = None
     # When the solve has last taken in drift.
     drift_time_ms: int | None = None
     # Whether it only refines a published solve, and gives way to any other.

@@ -13,12 +13,12 @@ from gridquorum.market.membership.declarations import (
 )
 from gridquorum.market.membership.membership import apply_notice, find_notice_error
 from gridquorum.market.solve.deferred_requests import Priority
-from gridquorum.market.solve.revisions import record_limit_change, record_withdrawal
+from gridquorum.market.solve.revisions import take_in_request, take_in_restriction
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_limits import compute_feeder_limits
 from gridquorum.market.topology.restrictions import apply_restriction, is_signed_by_owner
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Reason, Revision
 from gridquorum.protocol.payloads import FeederRestriction, Rejoin, ResendRequest, SolveRequest, VoteEvidence
 
 
@@ -64,21 +64,21 @@ def is_declaration_pending(state: State, entry: Entry) -> bool:
 def _request_solve(
     state: State, standing: SiteDeclarations, request: SolveRequest, time_ms: int
 ) -> tuple[State, SiteDeclarations]:
-    """A request costs nothing if a solve is due anyway."""
+    """A request costs nothing if a solve is due anyway. The open solve takes in a limit at no cost either."""
     site, standing = request.site, structs.replace(standing, request_time_ms=time_ms)
-    state = _expect_site(state, site)
+    state, is_grid = _expect_site(state, site), site in state.roster.topology.grid_sites
     is_withdrawal = state.solve is not None and state.solve.number == request.withdrawn_solve
+    if is_grid and not is_withdrawal and (revised := take_in_request(state, site, Revision.LIMIT, time_ms)):
+        return revised, standing
     if state.is_solve_requested and not is_withdrawal:
         return state, standing
     standing, is_permitted = charge_request(
         standing, time_ms, request.is_urgent, _has_missed_solve(state, site)
     )
     if not is_permitted:
-        is_grid = site in state.roster.topology.grid_sites
         return _defer_request(state, Priority.LIMIT if is_grid else Priority.ROUTINE), standing
-    if is_withdrawal:
-        return record_withdrawal(state, site, time_ms), standing
-    return structs.replace(state, is_solve_requested=True), standing
+    revised = take_in_request(state, site, Revision.WITHDRAWAL if is_withdrawal else Revision.REQUEST, time_ms)
+    return revised or structs.replace(state, is_solve_requested=True), standing
 
 
 def _has_missed_solve(state: State, site: int) -> bool:
@@ -129,6 +129,8 @@ def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> 
     state = structs.replace(state, restrictions=restrictions)
     if (old_w == new_w).all():
         return state, None
-    return record_limit_change(state, time_ms) if is_permitted else _defer_request(
-        state, Priority.LIMIT
-    ), None
+    if revised := take_in_restriction(state, payload.feeder, time_ms):
+        return revised, None
+    if not is_permitted:
+        return _defer_request(state, Priority.LIMIT), None
+    return structs.replace(state, is_solve_requested=True), None
