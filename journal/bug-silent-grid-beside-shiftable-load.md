@@ -30,5 +30,8 @@ tariffs of 0.15 to 0.25, and three intervals were billed at 0.011. No test shows
 **Closed:** The tariff has one step for each grid, as runs of equal values so that it fits an entry. The step between import and export lies at the flow of the site's own devices, which the tariff already declared
 wherever it is reversed. An offer stands until the next replaces it: an agent that stops in a solve leaves its devices near its first bid, on which that offer is based.
 
+**Outages and the contract:** An agent still made no offer while a grid was out of service, or while its own devices needed more than the contract. A limit is now signed, and an outage is a record of its own with an end.
+Writing the outage into the tariff's limits would have been simpler, but those repeat daily: the next roll would have lacked the grid in its last interval. The cases that switched the offer off now take a grid out of service.
+
 **Test:** `tests/market/test_silent_suppliers.py`, `test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll` and the two
 tests after it, and `tests/market/test_grid_offer.py`. Its `test_offer_stands_if_the_agent_stops_in_a_solve_that_has_started_its_generator` replaces the case `held`, which switched the offer off to stand for a withdrawn one.

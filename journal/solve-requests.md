@@ -51,3 +51,12 @@ The attackers send a request in every block, and half of those are urgent. The t
 
 A hostile site now gets about 20 solves in an interval, where it got one in two hours. A meter can already trigger as many.
 A violator whose stock agent keeps asking pays the fee for more schedules: 93.75 instead of 62.50 in the scenario of equivocation.
+
+## Requests during a solve
+
+A request that met an open solve waited for that one and then for its own, and a grid connection beyond its allowance up to 10 s more. The open solve now revises that site, whose agent reads its inputs anew, so neither the request nor the agent had to change.
+
+- **The limit is per sender.** With two withdrawals per solve, one liar used up those of an honest plant.
+- **Routine requests share two revisions.** A weather feed reaches hundreds of sites within seconds. With only a limit per site, they could have kept a drift solve open until its search deadline, while the next solve serves them all at once.
+- **A limit beyond its allowance is taken in too,** since that opens no solve. Between solves it still waits as long as the last one took, or a hostile holder could keep one open all the time.
+- **A timeout defers the solve's requests again.** An agent forgets its need with its first bid, so the request was lost until the next roll. Opening the next solve at once would let a site that causes timeouts leave no idle time.

@@ -1,12 +1,18 @@
 import pytest
+from msgspec.structs import replace
 
-from gridquorum.site import tariff
+from gridquorum.site import agent_core
+from gridquorum.site.tariff import create_tariff
 
 
 @pytest.fixture
 def disable_grid_offer(monkeypatch):
-    """A silent grid connection is then held at its row, as one that has just withdrawn its offer is."""
-    monkeypatch.setattr(tariff, "_is_offer", lambda *_: False)
+    """A silent grid connection is then held at its row, as any supplier without an offer is."""
+
+    def create_plain_tariff(*arguments):
+        return (tariff := create_tariff(*arguments)) and replace(tariff, is_offer=False)
+
+    monkeypatch.setattr(agent_core, "create_tariff", create_plain_tariff)
 
 
 @pytest.fixture(params=["offer", "held"])

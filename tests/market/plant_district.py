@@ -49,3 +49,12 @@ def get_prices(district):
 
 def list_final_failures(district):
     return [end.failure for end in district.solve_ends if end.failure and not end.is_retried]
+
+
+def take_out_of_service(district, site, device_index, interval_count=None):
+    """The site's agent plans without that device from the next interval on, and asks for a solve."""
+    controller = district.agents[site].controller
+    interval = controller.interval + 1
+    return_interval = interval_count and interval + interval_count
+    controller.planner.timelines[device_index].set_service(interval, False, return_interval)
+    controller.record.needs_solve = True

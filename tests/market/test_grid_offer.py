@@ -18,6 +18,7 @@ from tests.market.plant_district import (
     get_prices,
     list_final_failures,
     start_district,
+    take_out_of_service,
 )
 
 GRID = 0
@@ -111,6 +112,49 @@ def test_silent_grid_connection_that_is_out_of_service_gets_no_supply():
     district.run_until(31)
     assert district.state.schedule.plan.rounds[GRID] == 0
     assert not get_grid_row_w(district).any()
+
+
+def run_reduced_grid(devices, lost_index, interval_count, *events):
+    """The grid site's device `lost_index` is out of service for `interval_count` intervals, or for good.
+
+    From minute 30 on, the works needs 300 kW more. A standby plant supplies what the grids cannot.
+    """
+    standby = create_site("standby", Generator("electricity", 1000, 0.5), electricity=(0, 1000))
+    works = create_site("works", create_load(700), Generator("electricity", 300, 0.01), electricity=(1000, 0))
+    sites = create_site("grid", *devices, electricity=(2000, 2000)), works, standby
+    district = start_district(sites, (DeviceOutage(("works",), "generator", at_minute=29.9), *events))
+    district.run_until(2)
+    if lost_index is not None:
+        take_out_of_service(district, GRID, lost_index, interval_count)
+    district.physics.advance = lambda _: []  # No drift shifts the plan.
+    district.run_until(61)
+    assert list_final_failures(district) == []
+    return district
+
+
+CHEAP_GRID, MIDDLE_GRID, DEAR_GRID = create_stepped_grid_site().devices
+
+
+@pytest.mark.parametrize(
+    ("devices", "lost_index", "interval_count"),
+    [
+        pytest.param((DEAR_GRID,), 0, None, id="only grid"),
+        pytest.param((DEAR_GRID,), 0, 12, id="only grid, for 3 hours"),
+        pytest.param((DEAR_GRID, create_load(80)), 0, 12, id="only grid, beside a load"),
+        pytest.param((CHEAP_GRID, MIDDLE_GRID, DEAR_GRID), 0, 12, id="cheapest grid"),
+        pytest.param((CHEAP_GRID, MIDDLE_GRID, DEAR_GRID), 2, 12, id="dearest grid"),
+        pytest.param(
+            (CHEAP_GRID, MIDDLE_GRID, DEAR_GRID, create_load(80)), 0, None, id="grid, beside a load"
+        ),
+        pytest.param((CHEAP_GRID, create_load(250)), None, None, id="load beyond the contract"),
+    ],
+)
+def test_offer_gives_the_plan_of_the_agent_whose_grids_lack_capacity(devices, lost_index, interval_count):
+    expected = run_reduced_grid(devices, lost_index, interval_count)
+    district = run_reduced_grid(devices, lost_index, interval_count, SILENCE)
+    assert district.state.schedule.plan.rounds[GRID] == 0 and district.state.settlement.tariffs[GRID].is_offer
+    assert get_grid_row_w(district) == pytest.approx(get_grid_row_w(expected), abs=5000)
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(get_prices(expected)[ELECTRICITY], rel=0.05)
 
 
 def test_silent_grid_connection_whose_load_takes_the_surplus_keeps_the_import_price():

@@ -14,7 +14,6 @@ from gridquorum.simulation import account_unit, founding, in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -23,6 +22,7 @@ from tests.market.plant_district import (
     get_prices,
     list_final_failures,
     start_district,
+    take_out_of_service,
 )
 
 TOLERANCE_W = MarketParameters().balance_tolerance_w
@@ -180,24 +180,28 @@ def test_roll_delay_does_not_delay_drift():
 
 
 @pytest.mark.parametrize(
-    ("change_kw", "shed_kw", "has_offer"),
+    ("change_kw", "shed_kw", "grid_state"),
     [
-        *product((-5, 0, 5), (0, 200), [False]),
-        *product((-50, -5, 0, 5, 50), (0, 200), [True]),
-        pytest.param(50, 200, False, marks=mark_known_bug("the others balance a held site at their costs")),
+        *product((-5, 0, 5), (0, 200), ["no offer"]),
+        *product((-50, -5, 0, 5, 50), (0, 200), ["offer"]),
+        (50, 200, "outage"),
     ],
 )
 def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(
-    request, change_kw, shed_kw, has_offer
+    request, change_kw, shed_kw, grid_state
 ):
-    if not has_offer:
+    if grid_state == "no offer":
         request.getfixturevalue("disable_grid_offer")
     line = CurtailableLoad(
         market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
     )
     works = create_site("works", create_load(1, profile="load"), line, electricity=(1500, 0))
     silence = SiteSilent(sites=("grid",), at_minute=1)
-    district = start_district((create_grid_site(2000, 500), works), [silence], {"load": [500] * HORIZON})
+    second_grids = create_grid_site(1000, 0).devices * (grid_state == "outage")
+    sites = create_grid_site(2000, 500, *second_grids), works
+    district = start_district(sites, [silence], {"load": [500] * HORIZON})
+    if second_grids:
+        take_out_of_service(district, 0, device_index=1)
     district.run_until(2)
     forecast = copy.deepcopy(district.agents[1].planner.forecast)
     forecast.columns["load"] += change_kw

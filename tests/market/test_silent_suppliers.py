@@ -10,7 +10,6 @@ from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, Generator, Pv
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import GRID, create_limited_scenario
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import (
@@ -21,6 +20,7 @@ from tests.market.plant_district import (
     get_prices,
     list_final_failures,
     start_district,
+    take_out_of_service,
 )
 
 
@@ -106,14 +106,15 @@ def test_held_grid_connections_residual_does_not_void_a_proof_of_infeasibility(a
 
 
 @pytest.mark.parametrize("at_minute", [16, 76])
-@pytest.mark.parametrize(
-    "vary_grid_offer",
-    ["offer", pytest.param("held", marks=mark_known_bug("a grid connection without an offer is held"))],
-    indirect=True,
-)
-@pytest.mark.usefixtures("vary_grid_offer")
-def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute):
-    assert list_failures_beside_shiftable_load(at_minute) == []
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute, has_outage):
+    district = InProcessDistrict(
+        create_stepped_scenario("two grids", SiteSilent(("grid",), at_minute=at_minute))
+    )
+    if has_outage:
+        take_out_of_service(district, GRID, device_index=1)
+    district.run_until(at_minute + 20)
+    assert list_final_failures(district) == list_failures_beside_shiftable_load(at_minute) == []
 
 
 def create_stepped_scenario(kind, *events):

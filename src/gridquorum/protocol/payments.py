@@ -66,6 +66,17 @@ class OfferStep(Record, frozen=True):
         tuple[tuple[_RunLength, _Price], ...], Meta(min_length=1, max_length=HORIZON)
     ]
     limits_w: Annotated[tuple[tuple[_RunLength, PowerLimit], ...], Meta(min_length=1, max_length=HORIZON)]
+    # If so, the step applies only after the tariff's `outage`.
+    is_out_of_service: bool = False
+
+
+class GridOutage(Record, frozen=True):
+    """Unlike the rest of a tariff, it does not repeat."""
+
+    # The first interval in which all grids are in service again.
+    end_interval: Counter
+    # Until then, an offer has these instead of the tariff's `limits_w`.
+    limits_w: PowerVector
 
 
 class Tariff(Record, frozen=True, tag=31):
@@ -76,7 +87,8 @@ class Tariff(Record, frozen=True, tag=31):
     first_interval: Counter
     # Two rows: the import price, then the export price.
     prices_micros_per_kwh: Vector32
-    # Two rows: the import limit, then the export limit, both at the site's meter.
+    # Two rows: the import limit, then the export limit, both at the site's meter. One is negative where the
+    # site's other devices need more than the contract.
     limits_w: PowerVector
     # The same two in the interval before `first_interval`, which a correction can still change.
     current_limits_w: tuple[Counter, Counter] | None = None
@@ -91,6 +103,7 @@ class Tariff(Record, frozen=True, tag=31):
     is_price_range: bool = False
     # With several grids, the two prices above are the widest. An offer uses these steps before them.
     offer_steps: Annotated[tuple[OfferStep, ...], Meta(max_length=MAX_OFFER_STEP_COUNT)] = ()
+    outage: GridOutage | None = None
 
 
 class UtilityInvoice(Record, frozen=True, tag=32):

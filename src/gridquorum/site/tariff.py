@@ -11,6 +11,7 @@ from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import (
@@ -25,6 +26,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payments import (
     MAX_OFFER_STEP_COUNT,
     MAX_PRICE_MICROS_PER_KWH,
+    GridOutage,
     OfferStep,
     PeakCharge,
     Tariff,
@@ -87,22 +89,32 @@ def create_tariff(
         current_kw -= _compute_mean_offset_kw(planner, correction, current_interval)
         import_w, export_w = _convert_limits(current_kw)[:, 0].tolist()
         current_limits_w = import_w, export_w
+    timelines = (item for item in planner.timelines if isinstance(item.model.device, Grid))
+    return_intervals = np.array([min(item.get_return_interval(), MAX_COUNTER) for item in timelines])
+    outage, is_out = None, return_intervals > current_interval
+    if is_out.any():
+        outage = GridOutage(
+            int(return_intervals.max()), _encode_limits(limits_kw - values[is_out, 2:].sum(0))
+        )
     tariff = Tariff(
         site,
         0,
         first_interval,
         encode_vector32(np.stack((micros[:, 0].max(0), micros[:, 1].min(0)))),
-        encode_power_vector(_convert_limits(limits_kw)),
+        _encode_limits(limits_kw),
         current_limits_w,
         peak_charge=_create_peak_charge(planner, grids, first_interval, own_use_kw[0], key),
-        is_offer=_is_offer(planner, current_interval, limits_kw),
+        is_offer=True,
         own_flows_w=encode_power_vector(own_flows_w) if own_flows_w.any() else None,
+        outage=outage,
     )
     if len(grids) == 1:
         return tariff
     # A flow of the site's other devices that is not declared uses up the best grid's limit.
     hidden_w = _convert_limits(own_use_kw) - own_flows_w[::-1]
-    stepped = replace(tariff, offer_steps=_list_offer_steps(micros, _convert_limits(values[:, 2:]), hidden_w))
+    stepped = replace(
+        tariff, offer_steps=_list_offer_steps(micros, _convert_limits(values[:, 2:]), hidden_w, is_out)
+    )
     # Without steps, the offer has only the widest prices, at which the site loses nothing.
     is_too_large = len(encode(stepped)) > MAX_TARIFF_SIZE or len(stepped.offer_steps) > MAX_OFFER_STEP_COUNT
     return tariff if is_too_large else stepped
@@ -145,16 +157,18 @@ def _compute_own_flows(
     return _convert_limits(-own_use_kw * np.stack((supply_kw > 0, supply_kw < 0)))
 
 
-def _list_offer_steps(micros: Int64Array, limits_w: Int64Array, used_w: Int64Array) -> tuple[OfferStep, ...]:
-    """`micros` and `limits_w` are by grid, and all three then have a row for the import and the export."""
+def _list_offer_steps(
+    micros: Int64Array, limits_w: Int64Array, used_w: Int64Array, is_out: NDArray[np.bool_]
+) -> tuple[OfferStep, ...]:
+    """All but `used_w` are by grid. The first three then have a row for the import and the export."""
     steps = []
     for row, sign in enumerate((1, -1)):
-        order = np.argsort(sign * micros[:, row], 0, kind="stable")
+        order = np.lexsort((sign * micros[:, row], is_out[:, None].repeat(HORIZON, 1)), 0)
         free_w = (np.take_along_axis(limits_w[:, row], order, 0).cumsum(0) - used_w[row]).clip(0)
         widths_w = np.take_along_axis(np.diff(free_w, axis=0, prepend=0), np.argsort(order, 0), 0)
         steps += [
-            OfferStep(bool(row), _encode_runs(prices), _encode_runs(width_w))
-            for prices, width_w in zip(micros[:, row], widths_w, strict=True)
+            OfferStep(bool(row), _encode_runs(prices), _encode_runs(width_w), is_grid_out)
+            for prices, width_w, is_grid_out in zip(micros[:, row], widths_w, is_out.tolist(), strict=True)
             if width_w.any() and (prices != sign * (sign * micros[:, row]).max(0)).any()
         ]
     return tuple(steps)
@@ -171,11 +185,6 @@ def _sum_imports_kw(planner: SitePlanner, planned_kw: Sequence[FloatArray]) -> F
         if isinstance(timeline.model.device, Grid)
     )
     return np.asarray(import_kw)
-
-
-def _is_offer(planner: SitePlanner, current_interval: int, limits_kw: FloatArray) -> bool:
-    """A tariff cannot express an outage, or a limit below 0."""
-    return planner.has_available_grids(current_interval) and not (np.rint(limits_kw) < 0).any()
 
 
 def _create_peak_charge(
@@ -229,6 +238,10 @@ def _compute_mean_offset_kw(planner: SitePlanner, plan: LocalPlan | None, interv
     rest_kw = _compute_own_use_kw(planner, problem.forecast, interval, plan.get_controls())[0, 0]
     offset_kw = problem.uncontrolled_kw[ELECTRICITY] - (1 - problem.first_fraction) * rest_kw
     return np.array([[offset_kw], [-offset_kw]])
+
+
+def _encode_limits(limits_kw: FloatArray) -> bytes:
+    return encode_power_vector(_convert_limits(limits_kw) - _convert_limits(-limits_kw))
 
 
 def _convert_limits(limits_kw: FloatArray) -> Int64Array:

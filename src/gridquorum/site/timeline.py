@@ -40,6 +40,10 @@ class DeviceTimeline:
     def is_out_of_service(self, interval: int) -> bool:
         return any(interval in outage for outage in self._outages)
 
+    def get_return_interval(self) -> int:
+        """Return the end of the latest outage, which is `sys.maxsize` if unknown, or 0 without any."""
+        return self._outages[-1].stop if self._outages else 0
+
     def get_outage_length(self, first_interval: int) -> int:
         """Return how many intervals of a plan from `first_interval` on precede the device's return."""
         return min(max(self._outages[-1].stop - first_interval, 0), HORIZON) if self._outages else 0

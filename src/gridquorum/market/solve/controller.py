@@ -66,7 +66,9 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         task = _resume_task(state, block, task)
     if state.is_solve_requested or state.deferred_requests.priority is not None:
         # Solves that keep timing out must leave idle time, so a request has the higher priority only once.
-        task = replace(task, request_priority=Priority.LIMIT if state.is_solve_requested else Priority.ROUTINE)
+        task = replace(
+            task, request_priority=Priority.LIMIT if state.is_solve_requested else Priority.ROUTINE
+        )
     state = replace(
         state,
         rolled_interval=task.first_interval,
@@ -159,7 +161,10 @@ def _end_solve(
 def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     task = solve.task
     state = replace(state, balancing=replace(state.balancing, after_failure_ms=block.time_ms + 1))
-    if failure.cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED) and task.request_priority is not None:
+    if (
+        failure.cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
+        and task.request_priority is not None
+    ):
         state = replace(state, deferred_requests=state.deferred_requests.add_request(task.request_priority))
     if failure.cause == FailureCause.INTERRUPTED:
         return _restart_after_halt(state, solve, block)

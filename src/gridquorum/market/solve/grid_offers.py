@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridquorum.market.balancing.margins import Margins
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.tariffs import GridTerms, get_terms
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
 from gridquorum.market.solve.admission import BidTable
@@ -10,6 +11,7 @@ from gridquorum.market.solve.grid_offer import GridOffer
 from gridquorum.market.state import State
 from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS, Tariff
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, PRICE_SCALE, QWH_PER_WH, Int64Array
 
@@ -25,9 +27,11 @@ def create_grid_offer(
     prices_micros = np.array([(item.import_price, item.export_price) for item in terms], np.int64).T
     import_prices, export_prices = prices_micros * PRICE_SCALE // MICROS_PER_CURRENCY
     export_prices = np.minimum(export_prices, import_prices)
-    step_prices, step_limits_w = _sort_steps(tariff, terms, first_interval, import_prices, export_prices)
-    limits_w = margins.limits_w[GRID_LIMIT, ELECTRICITY] - margins.grid_margins_w
-    limits_w = limits_w.clip(0, bids.limits.allowed_w[site, ELECTRICITY, ::-1, None])
+    intervals = first_interval + np.arange(HORIZON)
+    step_prices, step_limits_w = _sort_steps(tariff, terms, intervals, import_prices, export_prices)
+    limits_w = _compute_limits(tariff, intervals, margins)
+    allowed_w = bids.limits.allowed_w[site, ELECTRICITY, :, None]
+    limits_w = limits_w.clip(-allowed_w, allowed_w[::-1])
     limits_w[:, 1:] *= not bids.is_single_interval
     max_price = state.roster.parameters.infeasible_price * MAX_PEAK_PRICE_SIXTEENTHS // 16
     return GridOffer(
@@ -44,15 +48,31 @@ def create_grid_offer(
     )
 
 
+def _find_outage(tariff: Tariff, intervals: Int64Array) -> Mask:
+    return intervals < (0 if tariff.outage is None else tariff.outage.end_interval)
+
+
+def _compute_limits(tariff: Tariff, intervals: Int64Array, margins: Margins) -> Int64Array:
+    """Return the most that the site can export and import. It must draw at least a negative import limit."""
+    columns = (intervals - tariff.first_interval) % HORIZON
+    deficits_w = decode_power_vector(tariff.limits_w)[::-1, columns].clip(-MAX_POWER_W, 0)
+    limits_w: Int64Array = margins.limits_w[GRID_LIMIT, ELECTRICITY] + deficits_w
+    if tariff.outage is not None:
+        remaining_w = decode_power_vector(tariff.outage.limits_w)[::-1, columns].clip(-MAX_POWER_W)
+        np.minimum(limits_w, remaining_w, out=limits_w, where=_find_outage(tariff, intervals))
+    # A margin never makes the site reverse its flow.
+    return np.asarray(limits_w - np.minimum(margins.grid_margins_w, limits_w.clip(0)))
+
+
 def _sort_steps(
     tariff: Tariff,
     terms: list[GridTerms],
-    first_interval: int,
+    intervals: Int64Array,
     import_prices: Int64Array,
     export_prices: Int64Array,
 ) -> tuple[Int64Array, Int64Array]:
     """Return `GridOffer.step_prices` and `GridOffer.step_limits_w`."""
-    columns = (np.arange(HORIZON) + first_interval - tariff.first_interval) % HORIZON
+    columns, is_outage = (intervals - tariff.first_interval) % HORIZON, _find_outage(tariff, intervals)
 
     def expand_runs(runs: tuple[tuple[int, int], ...]) -> Int64Array:
         lengths, values = np.array(runs, np.int64).T
@@ -64,7 +84,7 @@ def _sort_steps(
     for step in tariff.offer_steps:
         step_prices = expand_runs(step.prices_micros_per_kwh) * PRICE_SCALE // MICROS_PER_CURRENCY
         prices.append(step_prices.clip(export_prices, import_prices))
-        widths_w.append(expand_runs(step.limits_w))
+        widths_w.append(expand_runs(step.limits_w) * ~(is_outage & step.is_out_of_service))
         lowest_w -= widths_w[-1] * step.is_export
     order = np.argsort(prices, 0, kind="stable")
     sorted_prices, sorted_w = (np.take_along_axis(np.array(rows), order, 0) for rows in (prices, widths_w))

@@ -35,7 +35,12 @@ from gridquorum.protocol.outcome import Revision
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 
 # For each sender. A load step can reach the ledger in two blocks.
-MAX_TRIGGER_COUNTS: Final = {Revision.DRIFT: 4, Revision.LIMIT: 2, Revision.WITHDRAWAL: 2, Revision.REQUEST: 1}
+MAX_TRIGGER_COUNTS: Final = {
+    Revision.DRIFT: 4,
+    Revision.LIMIT: 2,
+    Revision.WITHDRAWAL: 2,
+    Revision.REQUEST: 1,
+}
 # Many sites get new forecasts together, and the next solve serves them as well.
 MAX_REQUEST_REVISION_COUNT: Final = 2
 
@@ -63,7 +68,9 @@ def take_in_request(state: State, site: int, revision: Revision, time_ms: int) -
     sender = GRID_LIMIT if revision == Revision.LIMIT else site
     if (solve := state.solve) is None or site >= solve.site_count:
         return None
-    if not (may_take_in(solve, revision, time_ms, sender) and _may_revise_site(solve, site, revision, time_ms)):
+    if not (
+        may_take_in(solve, revision, time_ms, sender) and _may_revise_site(solve, site, revision, time_ms)
+    ):
         return None
     solve = replace(solve, withdrawn_sites=tuple(sorted({*solve.withdrawn_sites, site})))
     # A correction may plan only one interval.

@@ -77,7 +77,9 @@ def _request_solve(
     )
     if not is_permitted:
         return _defer_request(state, Priority.LIMIT if is_grid else Priority.ROUTINE), standing
-    revised = take_in_request(state, site, Revision.WITHDRAWAL if is_withdrawal else Revision.REQUEST, time_ms)
+    revised = take_in_request(
+        state, site, Revision.WITHDRAWAL if is_withdrawal else Revision.REQUEST, time_ms
+    )
     return revised or structs.replace(state, is_solve_requested=True), standing
 
 

@@ -15,7 +15,10 @@ def migrate_settlement(old: layout_3.State) -> Settlement:
         accounts,
         Settlement,
         positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
-        tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
+        tariffs={
+            site: copy_record(item, Tariff, offer_steps=(), outage=None)
+            for site, item in accounts.tariffs.items()
+        },
         funds=copy_record(accounts.funds, Funds),
         clearing=copy_record(accounts.clearing, Clearing),
         deadline_ms=accounts.settlement_deadline_ms,
