@@ -1,10 +1,13 @@
 """The faults under which the re-solve is timed."""
 
 import itertools
+import math
 from typing import Literal
 
+import numpy as np
+
 from gridquorum.protocol.errors import InputError
-from gridquorum.simulation.events import SiteSilent, ValidatorFault, ValidatorFaultMode
+from gridquorum.simulation.events import SiteSilent, SiteSlow, ValidatorFault, ValidatorFaultMode
 
 AFFECTED_SITE_SPACING = 10
 FAULT_ROUND = 3
@@ -27,6 +30,18 @@ FAULT_HELP = (
     "kill-leader, kill-leaders: the leader, or the next f leaders, in every re-solve."
 )
 Faults = Literal["none", ValidatorFaultMode, "mix", "crash-silent", "kill-leader", "kill-leaders"]
+SITE_FAULT_HELP = (
+    "mobile: a tenth of the sites are on 4G, and 5% of the agents are restarting at each trigger. "
+    "slow-supplier: the largest supplier also takes 2 s to answer."
+)
+SiteFaults = Literal["none", "mobile", "slow-supplier"]
+INTERVAL_MINUTES = 15
+MOBILE_SHARE, MOBILE_ROUND_TRIP_MS = 0.1, (60, 300)
+# With 1% loss each way, a request or its bid waits for a retransmission.
+MOBILE_LOSS_PROBABILITY, RETRANSMISSION_MS = 0.02, 500
+# A restart outlasts the delay from a trigger to its solve, and that solve's grace period.
+RESTARTING_SHARE, RESTART_MINUTES = 0.05, 1 / 3
+SLOW_SUPPLIER_MS = 2000
 
 
 def get_min_round_count(faults, is_repeated):
@@ -66,4 +81,29 @@ def create_fault_events(scenario, solve_count, validator_count, faults, is_repea
     ]
     if faults == "crash-silent":
         events.append(SiteSilent(at_minute=0, sites=site_ids))
+    return events
+
+
+def create_site_events(scenario, load_steps, site_faults, seed):
+    """A restart begins at each roll and at each edge of `load_steps`, so that every trigger meets one."""
+    if site_faults == "none":
+        return []
+    random, site_ids = np.random.default_rng(seed), [site.id for site in scenario.sites]
+
+    def draw_sites(share):
+        return tuple(random.choice(site_ids, math.ceil(share * len(site_ids)), replace=False).tolist())
+
+    mobile_sites = draw_sites(MOBILE_SHARE)
+    events = [
+        SiteSlow((site,), float(random.uniform(*MOBILE_ROUND_TRIP_MS)), at_minute=0) for site in mobile_sites
+    ]
+    events.append(SiteSlow(mobile_sites, RETRANSMISSION_MS, MOBILE_LOSS_PROBABILITY, at_minute=0))
+    edges = [step.at_minute + offset for step in load_steps for offset in (0, step.duration_minutes)]
+    events += [
+        SiteSilent(draw_sites(RESTARTING_SHARE), at_minute=minute, duration_minutes=RESTART_MINUTES)
+        for minute in (*edges, *range(0, math.ceil(max(edges)), INTERVAL_MINUTES))
+    ]
+    if site_faults == "slow-supplier":
+        supplier = max(scenario.sites, key=lambda site: -sum(limits.lower_w for limits in site.limits))
+        events.append(SiteSlow((supplier.id,), SLOW_SUPPLIER_MS, at_minute=0))
     return events

@@ -12,7 +12,16 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from benchmarks.faults import FAULT_HELP, Faults, create_fault_events, get_min_round_count
+from benchmarks.faults import (
+    FAULT_HELP,
+    INTERVAL_MINUTES,
+    SITE_FAULT_HELP,
+    Faults,
+    SiteFaults,
+    create_fault_events,
+    create_site_events,
+    get_min_round_count,
+)
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
@@ -25,7 +34,6 @@ from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from tests.oracle.checker import check_run
 
-INTERVAL_MINUTES = 15
 # The rounds that a repeated fault forces must not turn such a district's active sets off.
 ACTIVE_SET_SITE_COUNT = MarketParameters().active_set_min_site_count
 
@@ -66,6 +74,19 @@ def list_load_step_delays_s(report):
     return delays_s
 
 
+def print_certification(re_solves):
+    """The solves that returning agents request would hide how often the others are certified."""
+    solves = [solve for solve in re_solves if solve.outcome == "published"]
+    triggered = [solve for solve in solves if solve.trigger != "request"]
+    for name, group in (("re-solves", solves), ("rolls and drift solves", triggered)):
+        print(f"Certified: {sum(solve.is_certified for solve in group)} of {len(group)} {name}")
+    delays_s = []
+    for solve in triggered:
+        if later := [item for item in solves if item.solve >= solve.solve and item.is_certified]:
+            delays_s.append(60 * (later[0].start_minute - solve.start_minute) + later[0].duration_seconds)
+    print("From those to a certified plan:", format_distribution(delays_s, " s"))
+
+
 def print_usage(report):
     usages = [usage for usage in report.validator_usage if usage.round_count]
     if not usages:
@@ -99,6 +120,7 @@ def print_solves(report, healthy_count):
     round_ms = [1000 * solve.duration_seconds / max(solve.round_count, 1) for solve in solves]
     print("Round:", format_distribution(round_ms, " ms", 1))
     durations_s = [solve.duration_seconds for solve in re_solves]
+    print_certification(re_solves)
     if healthy_count:
         print("Before the faults:", format_distribution(durations_s[:healthy_count], " s"))
     print("Re-solve:", format_distribution(durations_s[healthy_count:], " s"))
@@ -118,6 +140,7 @@ def run_benchmark(
     validator_count: simulate.ValidatorCount = 31,
     min_round_count: simulate.MinRoundCount = 0,
     faults: Annotated[Faults, typer.Option(help=FAULT_HELP)] = "none",
+    site_faults: Annotated[SiteFaults, typer.Option(help=SITE_FAULT_HELP)] = "none",
     is_repeated: Annotated[
         bool, typer.Option("--every-solve", help="Fault the next leaders anew in every re-solve.")
     ] = False,
@@ -155,6 +178,7 @@ def run_benchmark(
             )
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1, step_count)
+            events += create_site_events(scenario, events, site_faults, seed)
             events += create_fault_events(
                 scenario, solve_count + 1, validator_count, faults, is_repeated, 2 + healthy_count
             )
