@@ -3,9 +3,10 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.client import SubmitResult
-from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.outcome import FailureCause, Reason, Revision, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.payloads import Fallback, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.rejections import Rejections
@@ -40,15 +41,17 @@ def test_failed_correction_outlasts_later_solves_and_is_logged_once(caplog, poll
     assert failures.get_failed_correction(INTERVAL_MS + 2000) is None
 
 
-@pytest.mark.parametrize(("interval", "is_reported"), [(2_000_000, True), (1_999_999, False)])
-def test_retried_correction_is_reported_if_its_own_interval_was_infeasible(interval, is_reported):
-    end = create_end(4, Trigger.CORRECTION, FailureCause.INFEASIBLE, is_retried=True)
-    context = SimpleNamespace(height=1, time_ms=interval * INTERVAL_MS)
+@pytest.mark.parametrize("revision", [Revision.RELIEF, Revision.HORIZON])
+def test_published_correction_is_reported_if_its_own_interval_was_infeasible(caplog, revision):
+    shortage = SolveFailure(0, 2_000_000, 176_000) if revision == Revision.RELIEF else None
+    end = replace(create_end(4, Trigger.CORRECTION), revisions=(revision,), shortage=shortage)
+    context = SimpleNamespace(height=1, time_ms=2_000_000 * INTERVAL_MS)
     failures = RecentFailures(
         lambda _: SimpleNamespace(context=context, outcome=SimpleNamespace(solve_end=end))
     )
     failures.read_new_headers(1, context.time_ms)
-    assert failures.get_failed_correction(context.time_ms) == (end if is_reported else None)
+    assert failures.get_failed_correction(context.time_ms) == (shortage and replace(end, failure=shortage))
+    assert ("gave only partial relief, because a shortage of 176" in caplog.text) == bool(shortage)
 
 
 def test_rejection_ends_with_a_saved_entry_and_that_of_a_request_with_a_later_plan():

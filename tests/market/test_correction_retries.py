@@ -84,7 +84,7 @@ def test_correction_that_failed_without_a_site_is_repeated_when_it_returns(drift
     scenario = create_limited_scenario("feeder", (PROCESS,), events=(silence, create_step(250, 25)))
     parameters = MarketParameters(metering=MeteringParameters(drift_threshold_ppm=drift_threshold_ppm))
     district = run_step(scenario, 25, 31, parameters)
-    assert list_corrections(district)[0].failure
+    assert list_corrections(district)[0].shortage
     assert list_imports_kw(district)[1] <= LIMIT_KW
 
 

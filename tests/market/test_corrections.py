@@ -11,7 +11,7 @@ from gridquorum.gateway.timeline import Timeline
 from gridquorum.market.solve import containment
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.outcome import FailureCause, Revision, Trigger
 from gridquorum.protocol.payloads import FeederRestriction
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import LoadStep, SiteSilent, SiteSlow
@@ -108,8 +108,10 @@ def test_drift_within_the_limits_is_spread_as_before(kind):
 def test_too_little_flexibility_is_still_used(kind):
     district = run_until(start_district(kind, (DEPOT,), events=(create_step(700),)), 31)
     # After the relief, a failure reports the excess every 5 minutes.
-    outcomes = [(end.failure is None, end.is_retried) for end in list_corrections(district)]
-    assert outcomes == [(False, True), (True, False), (False, False), (False, False)]
+    first, *later = list_corrections(district)
+    assert (first.failure, first.revisions) == (None, (Revision.RELIEF,))
+    assert first.shortage.imbalance_w == pytest.approx(200_000, abs=10_000)
+    assert [(end.failure.cause, end.is_retried) for end in later] == [(FailureCause.INFEASIBLE, False)] * 2
     # The depot can stop 400 of the 700 kW, for two thirds of the interval.
     assert LIMIT_KW + 200 < list_imports_kw(district)[1] < LIMIT_KW + 210
 
@@ -286,7 +288,8 @@ def test_an_infeasible_later_interval_does_not_stop_a_correction(kind):
     district = start_infeasible_district(kind, 60, events=(create_step(300),))
     old = district.state.schedule.plan
     run_until(district, 20.5)
-    assert [end.is_retried for end in list_corrections(district)] == [True, False]
+    (end,) = list_corrections(district)
+    assert (end.failure, end.shortage, end.revisions) == (None, None, (Revision.HORIZON,))
     new = district.state.schedule.plan
     assert new.correction.is_single_interval
     assert list_corrections(district)[-1].max_imbalance_w == np.abs(new.power_w.sum(0) - new.shift_w).max()
@@ -398,7 +401,8 @@ def test_a_bid_in_a_later_interval_does_not_stop_a_single_interval_correction():
     sign_bid, extra_w = agent.sign_bid, np.outer([50_000, 0], np.arange(96) == 5)
     agent.sign_bid = lambda solve, power_w: sign_bid(solve, power_w + extra_w * (not power_w[0, 5]))
     run_until(district, 20.5)
-    assert [end.failure is None for end in list_corrections(district)[:2]] == [False, True]
+    end = list_corrections(district)[0]
+    assert (end.failure, end.revisions) == (None, (Revision.HORIZON,))
     assert {(flag.site, flag.rule) for flag in district.flags} == {(PLANT, "beyond_limit")}
     assert list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
 

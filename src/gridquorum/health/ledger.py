@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.config.times import format_time
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
@@ -83,6 +85,9 @@ def merge_statuses(statuses: Collection[LedgerStatus], max_faulty: int) -> Ledge
 
 
 def describe_failed_solve(end: SolveEnd) -> str:
+    if end.failure is None and end.shortage is not None:
+        cause = _describe_failure(replace(end, failure=end.shortage))
+        return f"solve {end.solve} gave only partial relief, because {cause}"
     return f"solve {end.solve} published nothing, because {_describe_failure(end)}"
 
 

@@ -104,6 +104,9 @@ class Revision(IntEnum):
     LIMIT = 6
     WITHDRAWAL = 7
     REQUEST = 8
+    # A correction has given up the later intervals, or a part of the relief.
+    HORIZON = 9
+    RELIEF = 10
 
 
 class Rejection(Record, frozen=True):
@@ -203,6 +206,8 @@ class SolveEnd(Record, frozen=True):
     is_retried: bool = False
     # Each kind once, in the order of its first use. It includes those of the solves that this one retries.
     revisions: tuple[Revision, ...] = ()
+    # Of a correction that has given up a part of the relief: what the current interval lacked.
+    shortage: SolveFailure | None = None
 
 
 class MissedSolve(Record, frozen=True):

@@ -11,13 +11,15 @@
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means. If it exceeds a
    feeder's limit, the rows must sum to a flow in the other direction. Then, or if it exceeds the contract,
    the grid's becomes a shift, since the grid connection's row cannot be an export that it does not make.
-4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
+4. If the first interval is infeasible, a release corrects only the share that the failure has shown to be in
    reach. If the limit has fallen below the rows in force, the new rows may still pass it, but by less. Once
    the meters show that relief, the next correction fails for good, which reports the limit. The limit is then
    given up in that market, so that it cannot block the correction of another. That ends after GIVE_UP_MS, or
    when a site that can relieve it returns.
 5. If any later interval is infeasible, a *single-interval* correction balances only the first. The sites bid
    0 in the others, and the result amends the schedule in force.
+6. A slow correction takes in new drift and newly threatened limits. It then trades the latest deviations
+   behind all of its limits, and plans the other drift as a shift of the later intervals.
 """
 
 from typing import Final, NamedTuple
@@ -26,10 +28,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import Balancing, BalancingInput, stack_shifts_w
+from gridquorum.market.balancing.drift import plan_shift
 from gridquorum.market.balancing.limits import list_current_limits
 from gridquorum.market.balancing.margins import Margins, clip_margins
 from gridquorum.market.balancing.projection import LimitMeters, project_limit_meters, project_site_deviations
-from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Correction, Schedule
 from gridquorum.market.core.solve_task import CorrectionTask, SolveTask
@@ -37,7 +40,6 @@ from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.topology import limit_flows
 from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
-from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Trigger
@@ -111,17 +113,42 @@ def list_check_times_ms(balancing: Balancing, time_ms: int) -> list[int]:
 def open_correction(
     inputs: BalancingInput, task: CorrectionTask, schedule: Schedule | None, time_ms: int
 ) -> tuple[Balancing, SolveTask]:
-    """Spend the limits' allowances. The solve begins with the current interval, and plans no new drift."""
-    balancing, interval = inputs.balancing, time_ms // INTERVAL_MS
-    times_ms = dict(balancing.correction_times_ms)
-    full_ms = time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS
-    for limit in _list_threatened_limits(task):
-        times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
+    """The solve begins with the current interval, and keeps the shifts in force."""
+    balancing, interval = (
+        _spend_allowances(inputs.balancing, task.is_threatened, time_ms),
+        time_ms // INTERVAL_MS,
+    )
+    outlook_qwh = balancing.drift.trigger.outlook_qwh * _find_traded_sites(inputs, task, time_ms)
+    task = replace(
+        task,
+        # If rolls have failed, a whole day's plan would fail too.
+        is_single_interval=schedule is not None and schedule.plan.first_interval < interval,
+        traded_qwh=tuple(outlook_qwh.sum(0).tolist()),
+    )
     drift = replace(balancing.drift, is_shift_requested=(False,) * MARKET_COUNT)
-    # If rolls have failed, a whole day's plan would fail too.
-    task = replace(task, is_single_interval=schedule is not None and schedule.plan.first_interval < interval)
     solve_task = SolveTask(Trigger.CORRECTION, interval, stack_shifts_w(inputs.positions, interval), task)
-    return replace(balancing, drift=drift, correction_times_ms=times_ms), solve_task
+    return replace(balancing, drift=drift), solve_task
+
+
+def has_new_drift(balancing: Balancing, task: CorrectionTask) -> bool:
+    """Whether the drift that the open correction with `task` does not plan has passed the threshold."""
+    trigger = balancing.drift.trigger
+    return bool((np.abs(trigger.outlook_qwh.sum(0) - task.traded_qwh) > trigger.thresholds_qwh).any())
+
+
+def extend_correction(
+    inputs: BalancingInput, task: CorrectionTask, due: CorrectionTask | None, time_ms: int
+) -> tuple[Balancing, SolveTask]:
+    """Apply rule 6 to the open correction with `task`."""
+    is_added = np.zeros_like(task.is_threatened) if due is None else due.is_threatened & ~task.is_threatened
+    balancing, interval = _spend_allowances(inputs.balancing, is_added, time_ms), time_ms // INTERVAL_MS
+    task = replace(task, is_threatened=task.is_threatened | is_added, traded_qwh=ZERO_PAIR)
+    is_shifted = ~_find_traded_sites(inputs, task, time_ms)
+    drift, later_w = plan_shift(inputs.topology, balancing.drift, inputs.positions, time_ms, is_shifted)
+    shift_w = np.column_stack((inputs.positions[interval].shift_w, later_w[:, :-1]))
+    # Only an ordinary solve writes off the drift whose shift is infeasible.
+    drift = replace(drift, is_shift_requested=(False,) * MARKET_COUNT)
+    return replace(balancing, drift=drift), SolveTask(Trigger.CORRECTION, interval, shift_w, task)
 
 
 def project_delivered_ranges(inputs: BalancingInput, time_ms: int) -> Int64Array:
@@ -154,7 +181,7 @@ def plan_correction(
     topology, interval = inputs.topology, time_ms // INTERVAL_MS
     position, projection = inputs.positions[interval], project_interval(inputs, interval, time_ms)
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
-    is_traded = _find_traded_sites(topology.tree, is_threatened, _find_waiting_limits(inputs, time_ms))
+    is_traded = _find_traded_sites(inputs, task, time_ms)
     limits_w = list_current_limits(inputs, interval)
     shares_ppm = (
         _find_confirmed_shares(topology, projection, is_traded, row_w, limits_w) * task.share_ppm // PPM
@@ -253,9 +280,10 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
     return Projection(deviations_w, power_deviations_w, flows_w)
 
 
-def _find_traded_sites(tree: FeederTree, is_threatened: Mask, is_waiting: Mask) -> Mask:
-    """Return by site and market whether its deviation is traded. The arguments are by limit and market."""
-    is_traded = is_threatened.copy()
+def _find_traded_sites(inputs: BalancingInput, task: CorrectionTask, time_ms: int) -> Mask:
+    """Return by site and market whether its deviation is traded."""
+    tree, is_waiting = inputs.topology.tree, _find_waiting_limits(inputs, time_ms)
+    is_traded = np.asarray(task.is_threatened.any(2))
     for nodes in tree.levels:
         # A feeder that is given up could not carry its sites' deviations.
         is_traded[nodes] |= is_traded[tree.parents[nodes]] & ~is_waiting[nodes]
@@ -291,5 +319,9 @@ def _find_waiting_limits(inputs: BalancingInput, time_ms: int) -> Mask:
     return is_waiting
 
 
-def _list_threatened_limits(task: CorrectionTask) -> list[int]:
-    return np.flatnonzero(task.is_threatened.any((1, 2))).tolist()
+def _spend_allowances(balancing: Balancing, is_threatened: Mask, time_ms: int) -> Balancing:
+    times_ms = dict(balancing.correction_times_ms)
+    full_ms = time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS
+    for limit in np.flatnonzero(is_threatened.any((1, 2))).tolist():
+        times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
+    return replace(balancing, correction_times_ms=times_ms)

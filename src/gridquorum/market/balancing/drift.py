@@ -26,7 +26,7 @@ from gridquorum.market.balancing.corrected_rows import CorrectedRows, SetPointCh
 from gridquorum.market.balancing.drift_trigger import DriftTrigger, SiteArray
 from gridquorum.market.balancing.span_shifts import SpanShifts
 from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
-from gridquorum.market.core.arrays import sum_rows
+from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.core.schedule import Correction
 from gridquorum.market.core.scheduled_interval import Positions, ScheduledInterval
 from gridquorum.market.metering import estimates
@@ -215,11 +215,14 @@ def record_correction(
 
 
 def plan_shift(
-    topology: Topology, drift: Drift, positions: Positions, time_ms: int
+    topology: Topology, drift: Drift, positions: Positions, time_ms: int, is_shifted: Mask | bool = True
 ) -> tuple[Drift, Int64Array]:
-    """Return the target of a solve that starts now: the shifts in force less equal shares of new drift."""
+    """Return the target of a solve that starts now: the shifts in force less equal shares of new drift.
+
+    `is_shifted` is by site and market. A correction trades the current interval's drift of the others.
+    """
     limits_qwh = np.maximum(_compute_limits_qwh(topology, drift, positions), np.abs(drift.counted_qwh))
-    planned_qwh = (drift.counted_qwh + drift.projected_qwh).clip(-limits_qwh, limits_qwh)
+    planned_qwh = (drift.counted_qwh + drift.projected_qwh).clip(-limits_qwh, limits_qwh) * is_shifted
     projected_qwh = (planned_qwh - drift.counted_qwh).sum(axis=0).tolist()
     shift_w = np.zeros(VECTOR_SHAPE, np.int64)
     for market, account in enumerate(drift.accounts):

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
-from gridquorum.market.core.arithmetic import PPM
+from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR
 from gridquorum.market.core.arrays import Mask
-from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.outcome import SolveFailure, Trigger
 from gridquorum.protocol.units import Int64Array
 
 
@@ -13,8 +13,11 @@ class CorrectionTask(Struct, frozen=True):
     is_threatened: Mask
     # Of the deviations and the excesses, the share to correct.
     share_ppm: int = PPM
-    retry_count: int = 0
     is_single_interval: bool = False
+    # By market: the sum of the outlooks (see `balancing/drift_trigger.py`) that the correction trades.
+    traded_qwh: tuple[int, ...] = ZERO_PAIR
+    # What the current interval lacked before `share_ppm` was first reduced.
+    shortage: SolveFailure | None = None
 
 
 class SolveTask(Struct, frozen=True):

@@ -167,6 +167,7 @@ class BidTable(Struct, frozen=True):
             max_width_w=terms.max_width_w,
             held_w=terms.held_w,
             limits=terms.limits,
+            is_single_interval=terms.is_single_interval,
             violation_counts=np.maximum(self.violation_counts, terms.violation_counts),
             has_first=self.has_first & ~is_revised,
         )

@@ -6,7 +6,7 @@ When a round has closed, the first of these that applies is done:
 2. If it has ended without a large supplier that has just fallen silent, a retry awaits that site.
 3. It gives up a constraint, or a retry contains the bids that stop it (see `releases.py`).
 4. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
-5. It has failed. A retry follows a halt of the ledger, and a correction that asked for too much relief.
+5. It has failed. A retry follows a halt of the ledger.
 
 A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
 budget and the sites that set the pace.
@@ -22,7 +22,7 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
-from gridquorum.market.solve.correction_retries import relax_correction, reopen_limits
+from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
@@ -55,8 +55,9 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         state.roster.parameters.solve_timeout_ms,
     )
     if request.correction is not None:
-        budget = Budget(block.time_ms, min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS))
-        # Margins that the plan in force could not keep would only cost a retry.
+        timeout_ms = min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS)
+        budget = Budget.create(block.time_ms, timeout_ms, trigger_ms, is_urgent=True)
+        # Margins that the plan in force could not keep would only cost a release.
         return _open_solve(state, block, Task(*terms, budget, None, state.margin_cuts, request.correction))
     if is_cold := state.warm_start is None:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
@@ -138,6 +139,8 @@ def _end_solve(
         state = _open_retry(state, solve, block, retry)
     else:
         state = _handle_failure(state, solve, failure, block)
+    if state.solve is None:
+        state = give_up_limits(state, solve, failure)
     # A correction that fails, or that plans one interval, does not make up for the solve before it.
     is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
     if state.solve is None and (is_complete or (failure and state.missed_solve is None)):
@@ -154,6 +157,7 @@ def _end_solve(
         failure,
         is_retried=state.solve is not None,
         revisions=tuple(dict.fromkeys(solve.task.revisions)),
+        shortage=solve.task.correction.shortage if solve.task.correction else None,
     )
     return state
 
@@ -171,12 +175,9 @@ def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: Bl
     # The solve had only part of its timeout for the requests that it took in.
     if failure.cause != FailureCause.INFEASIBLE and task.senders:
         state = replace(state, is_solve_requested=True)
-    if failure.cause == FailureCause.TIMEOUT:
+    if failure.cause == FailureCause.TIMEOUT or task.correction is not None:
         return state
-    if task.correction is None:
-        return charge_failure(state, solve, failure)
-    state, correction = relax_correction(state, task.correction, solve, failure, block.time_ms)
-    return _open_retry(state, solve, block, replace(task, correction=correction)) if correction else state
+    return charge_failure(state, solve, failure)
 
 
 def _record_attendance(state: State, solve: Solve) -> State:

@@ -45,7 +45,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
 def find_failure(state: State, solve: Solve) -> SolveFailure | None:
     """Return why the ended `solve` is not to be published, if there is a reason."""
     if solve.failure_cause is None:
-        failure = describe_shortage(state.roster.topology, solve, solve.time_ms)
+        failure = describe_shortage(state.roster.topology, solve)
     else:
         standing_w = compute_held_vectors(
             state.schedule, state.membership.declarations, solve.task.first_interval

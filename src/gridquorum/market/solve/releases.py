@@ -18,6 +18,7 @@ from gridquorum.market.credit.ranges import find_failing_ranges, find_suspended_
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
+from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
 from gridquorum.market.solve.margin_releases import plan_margin_reduction, plan_margin_removal
@@ -182,4 +183,9 @@ RELEASES: Final = (
     Release(None, Result.INFEASIBLE, _contain_excesses),
     Release(Revision.FALLBACKS, Result.BALANCED | Result.INFEASIBLE, _cut_fallbacks),
     Release(Revision.SHIFT, Result.INFEASIBLE | Result.PACED, _drop_market_shift),
+    Release(Revision.SHIFT, Result.BALANCED | Result.INFEASIBLE, restore_shifts, is_for_corrections=True),
+    Release(
+        Revision.HORIZON, Result.BALANCED | Result.INFEASIBLE, drop_later_intervals, is_for_corrections=True
+    ),
+    Release(Revision.RELIEF, Result.BALANCED | Result.INFEASIBLE, reduce_relief, is_for_corrections=True),
 )

@@ -1,4 +1,4 @@
-"""The price of a correction that is published with a shortage, since no retry could give as much relief.
+"""The price of a correction that is published with a shortage, since no release could give as much relief.
 
 The shortage has kept raising the price, long after the sites reached their last values. The price
 returns to the highest marginal cost at which a site first signed its value, so each site has accepted it.

@@ -21,9 +21,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import plan_target
+from gridquorum.market.balancing.corrections import extend_correction
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.block import BlockInput
-from gridquorum.market.exchange.update import start_exchange
+from gridquorum.market.core.solve_task import CorrectionTask
+from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
 from gridquorum.market.solve.opening import create_solve
 from gridquorum.market.solve.search import save_search
@@ -117,6 +119,23 @@ def take_in_drift(state: State, solve: Solve, block: BlockInput) -> State:
     return revise_solve(replace(state, balancing=balancing), solve, block, task, is_continued=True)
 
 
+def take_into_correction(state: State, solve: Solve, block: BlockInput, due: CorrectionTask | None) -> State:
+    """`due` has the limits that are threatened now. A shift that a release has given up stays so."""
+    if (task := solve.task).correction is None:
+        raise ValueError(f"solve {solve.number} is no correction")
+    balancing, request = extend_correction(state.balancing_input, task.correction, due, block.time_ms)
+    task = replace(
+        task,
+        shift_w=task.shift_w if Revision.SHIFT in task.revisions else request.shift_w,
+        correction=request.correction,
+        revisions=(*task.revisions, Revision.DRIFT),
+        drift_time_ms=block.time_ms,
+    )
+    # The correction may fail, or plan only one interval.
+    state = replace(state, balancing=balancing, is_solve_requested=True, drift_wait_start_ms=None)
+    return revise_solve(state, solve, block, task, is_continued=True)
+
+
 def defer_late_task(task: Task, time_ms: int) -> Task:
     """Apply rule 4."""
     return task if task.budget.is_early(time_ms) else replace(task, budget=task.budget.defer())
@@ -127,12 +146,8 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     parameters, new = state.roster.parameters, create_solve(state, block, task)
     old = replace(solve.include_all_rows(), tracker=solve.tracker.ask_all_sites())
     is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
-    # A correction's first values change with its start time.
-    if is_continued := is_continued and new.correction is None:
-        width_w, warm_start = (
-            new.bids.bounds_w.sum(2, keepdims=True),
-            save_search(old.search, old.task.first_interval),
-        )
+    if is_continued:
+        width_w, warm_start = new.bids.bounds_w.sum(2, keepdims=True), _continue_search(old, new)
         exchange = start_exchange(parameters, width_w, warm_start, task.first_interval, exchange.zones)
     else:
         # Only a punctual site soon replaces its answer to the abandoned prices.
@@ -159,6 +174,16 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
 def _add_pending(solve: Solve, revision: Revision, sender: int) -> Solve:
     task = replace(solve.task, senders=(*solve.task.senders, (revision, sender)))
     return replace(solve, task=task, pending_revisions=tuple(sorted({*solve.pending_revisions, revision})))
+
+
+def _continue_search(old: Solve, new: Solve) -> WarmStart:
+    """A correction's first values move with the means that it expects."""
+    warm_start = save_search(old.search, old.task.first_interval)
+    if old.correction is None or new.correction is None:
+        return warm_start
+    reference_w = warm_start.reference_w.astype(np.int64)
+    reference_w[..., 0] += new.correction.expected_w - old.correction.expected_w
+    return replace(warm_start, reference_w=reference_w)
 
 
 def _find_revised_sites(state: State, old: Solve, new: Solve) -> Mask:

@@ -5,17 +5,27 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.corrections import (
+    extend_correction,
     find_due_correction,
     get_reading_deadline_ms,
+    has_new_drift,
     is_correction_expected,
+    is_too_late,
     open_correction,
 )
 from gridquorum.market.balancing.drift_trigger import SLOW_SOLVE_MS, get_gathering_ms, restore_allowances
 from gridquorum.market.balancing.projection import MAX_READING_AGE_MS
 from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.controller import start_shifted_solve, start_solve
-from gridquorum.market.solve.revisions import may_take_in, take_in_drift
+from gridquorum.market.solve.revisions import (
+    MAX_TRIGGER_COUNTS,
+    may_take_in,
+    take_in_drift,
+    take_into_correction,
+)
+from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import PACED_ROUND_MS
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
@@ -26,6 +36,10 @@ from gridquorum.protocol.units import INTERVAL_MS
 FIRST_POWER_TIMEOUT_MS: Final = 6_000
 # A correction trades the drift, so a drift solve just before it would only delay it.
 LIMIT_READING_TIMEOUT_MS: Final = 4_000
+# A correction waits this long for an open solve, and a trigger for an open correction. Most end sooner.
+SLOW_REVISION_MS: Final = 3_000
+# Projecting the limits after every round would slow a large district's solve.
+LIMIT_CHECK_PERIOD_MS: Final = 1_000
 
 
 def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
@@ -100,34 +114,86 @@ def _restore_allowances(state: State, solve: Solve, time_ms: int) -> State:
     return replace(state, balancing=replace(state.balancing, drift=drift))
 
 
-def _may_take_in_drift(state: State, solve: Solve, block: BlockInput) -> bool:
-    """Only a round that this block has opened can change. A correction would trade the drift instead."""
-    is_searching = block.closes_round and not solve.is_past_search_deadline
-    return (
-        is_searching
-        and block.time_ms >= state.drift_delay_end_ms
-        and may_take_in(solve, Revision.DRIFT, block.time_ms)
-        and not find_due_correction(state.balancing_input, block.time_ms)
-    )
-
-
 def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
-    """Replace the open `solve` if it is a repeat, and otherwise let it take in the drift that is due."""
+    """Let the open `solve` give way to what is due, or take it in."""
     state = _restore_allowances(state, solve, block.time_ms)
     due_ms, task = state.balancing.drift.trigger.due_ms, solve.task
-    if due_ms is not None and due_ms <= block.time_ms:
+    is_drift_due = due_ms is not None and due_ms <= block.time_ms
+    if task.correction is not None:
+        is_drift_due = has_new_drift(state.balancing, task.correction)
+    if is_drift_due:
         state = replace(state, drift_wait_start_ms=state.drift_wait_start_ms or block.time_ms)
-        if _may_take_in_drift(state, solve, block):
-            delayed = _delay_drift(state, block.time_ms)
-            return delayed or take_in_drift(replace(state, drift_wait_start_ms=None), solve, block)
-    if not task.is_repeat:
+    if task.is_repeat:
+        return _supersede_repeat(state, solve, block, findings)
+    # Only a round that this block has opened can change.
+    if not block.closes_round or solve.is_past_search_deadline:
         return state
+    is_slow = block.time_ms - task.budget.start_ms >= SLOW_REVISION_MS
+    round_start_ms = solve.tracker.start_times_ms[-2:][0]
+    is_checked = is_slow and block.time_ms // LIMIT_CHECK_PERIOD_MS > round_start_ms // LIMIT_CHECK_PERIOD_MS
+    due = find_due_correction(state.balancing_input, block.time_ms) if is_checked or is_drift_due else None
+    if task.correction is not None:
+        has_new_limit = due is not None and (due.is_threatened & ~task.correction.is_threatened).any()
+        is_revised = (
+            is_slow and (is_drift_due or has_new_limit) and _may_extend_correction(solve, block.time_ms)
+        )
+        return take_into_correction(state, solve, block, due) if is_revised else state
+    if due is not None and is_slow and _may_give_way(state, solve):
+        return _give_way(state, solve, block, findings, due)
+    if not is_drift_due or not may_take_in(solve, Revision.DRIFT, block.time_ms):
+        return state
+    if due is None:
+        if block.time_ms < state.drift_delay_end_ms:
+            return state
+        if delayed := _delay_drift(state, block.time_ms):
+            return delayed
+    elif not is_slow:
+        return state
+    return take_in_drift(replace(state, drift_wait_start_ms=None), solve, block)
+
+
+def _may_extend_correction(solve: Solve, time_ms: int) -> bool:
+    has_room = solve.task.revisions.count(Revision.DRIFT) < MAX_TRIGGER_COUNTS[Revision.DRIFT]
+    return has_room and not is_too_late(solve.task.first_interval, time_ms)
+
+
+def _may_give_way(state: State, solve: Solve) -> bool:
+    """Corrections must not starve the solves that extend the horizon, or that plan what they cannot."""
+    is_amended = state.schedule is None or state.schedule.plan.amended_interval is not None
+    return not is_amended and solve.task.trigger != Trigger.ROLL
+
+
+def _give_way(
+    state: State, solve: Solve, block: BlockInput, findings: Findings, due: CorrectionTask
+) -> State:
+    """The correction takes over the drift, the due time and the search of `solve`, which follows it again."""
+    budget, warm_start = solve.task.budget, state.warm_start
+    wait_start_ms = budget.start_ms - budget.wait_ms if budget.is_urgent else state.drift_wait_start_ms
+    balancing, request = open_correction(state.balancing_input, due, state.schedule, block.time_ms)
+    inputs = state.balancing_input._replace(balancing=balancing)
+    balancing, request = extend_correction(inputs, request.correction or due, None, block.time_ms)
+    state = replace(
+        state,
+        balancing=balancing,
+        is_solve_requested=True,
+        drift_wait_start_ms=wait_start_ms,
+        warm_start=save_search(solve.search, solve.task.first_interval),
+    )
+    _record_supersession(solve, findings)
+    return replace(start_solve(state, block, request), warm_start=warm_start)
+
+
+def _supersede_repeat(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     successor = start_due_solve(replace(state, solve=None), block)
     if successor.solve is None:
         return replace(successor, solve=state.solve)
-    failure = SolveFailure(0, task.first_interval, 0, FailureCause.SUPERSEDED)
-    findings.solve_end = SolveEnd(
-        solve.number, task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
-    )
+    _record_supersession(solve, findings)
     # A correction may fail, or plan only one interval.
     return replace(successor, is_repeat_due=successor.solve.correction is not None)
+
+
+def _record_supersession(solve: Solve, findings: Findings) -> None:
+    failure = SolveFailure(0, solve.task.first_interval, 0, FailureCause.SUPERSEDED)
+    findings.solve_end = SolveEnd(
+        solve.number, solve.task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
+    )

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from itertools import takewhile
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.health.ledger import describe_failed_solve
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.outcome import FailureCause, SolveEnd, Trigger
@@ -31,23 +33,19 @@ class RecentFailures:
         return self._failed_correction if time_ms < self._expiry_ms else None
 
     def read_new_headers(self, height: int, time_ms: int) -> None:
-        """Log each solve that has failed within REPORT_DURATION_MS, unless a retry can replace it."""
+        """Log each solve of the last REPORT_DURATION_MS that has finally failed, or has lacked relief."""
         heights = range(height, self._checked_height, -1)[:MAX_FAILURE_SEARCH_BLOCK_COUNT]
         self._checked_height = height
         headers = filter(None, map(self._read_header, heights))
         recent_headers = takewhile(lambda item: time_ms - item.context.time_ms < REPORT_DURATION_MS, headers)
         for header in reversed(list(recent_headers)):
-            if (end := header.outcome.solve_end) is None or end.failure is None:
+            if (end := header.outcome.solve_end) is None or (end.failure or end.shortage) is None:
                 continue
-            # A retry after a shortage in the current interval gives only a part of the relief.
-            is_excess = (
-                end.trigger == Trigger.CORRECTION
-                and end.failure.cause in _EXCESS_CAUSES
-                and (not end.is_retried or end.failure.interval <= header.context.time_ms // INTERVAL_MS)
-            )
-            if is_excess:
-                self._failed_correction, self._expiry_ms = end, header.context.time_ms + REPORT_DURATION_MS
-            if is_excess or not end.is_retried:
+            is_infeasible = end.failure is not None and end.failure.cause in _EXCESS_CAUSES
+            if end.trigger == Trigger.CORRECTION and not end.is_retried and (is_infeasible or end.shortage):
+                self._failed_correction = end if is_infeasible else replace(end, failure=end.shortage)
+                self._expiry_ms = header.context.time_ms + REPORT_DURATION_MS
+            if not end.is_retried:
                 trigger = end.trigger.name.lower()
                 extra = {"height": header.context.height, "solve": end.solve, "trigger": trigger}
                 _logger.warning("%s: %s", trigger, describe_failed_solve(end), extra=extra)
