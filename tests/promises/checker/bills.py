@@ -69,7 +69,7 @@ def collect_bills(district, history, ledger, verdict):
 def decode_document(interval, height, leaves):
     fields = decode(leaves[0])
     summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19, 9, 10, 14)))
-    bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
+    bills = [Bill(*decode(leaf)[: len(Bill._fields)]) for leaf in leaves[1:]]
     return BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary)
 
 
@@ -134,7 +134,7 @@ def check_deposits(documents, verdict):
     for previous, document in pairwise(documents):
         paid_in_micros = paid_in_micros or sum(bill.deposit for bill in previous.bills)
         for old, new in zip(previous.bills, document.bills, strict=False):
-            account = Account(*new.account)
+            account = Account(*new.account[: len(Account._fields)])
             paid_in_micros += account.payment
             errors = {
                 "a balance that does not follow from its lines": previous.interval + 1 == document.interval
@@ -159,7 +159,7 @@ def check_settlement_order(district, ledger, verdict):
 
 
 def _compute_debt(bill):
-    account = Account(*bill.account)
+    account = Account(*bill.account[: len(Account._fields)])
     return account.uninvoiced + sum(invoice[-1] for invoice in account.invoices) - bill.deposit
 
 

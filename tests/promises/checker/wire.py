@@ -167,7 +167,7 @@ class District:
             Site(card[0], card[2], card[3][1], feeders.get(card[4]), *card[5:7]) for card in genesis[3]
         ]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
-        self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
+        self.meter_ratings_w = {key: specification[:2] for _, key, specification in meters}
         self.tolerance_w = genesis[6][0]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
         self.deposit_micros_per_kw = genesis[6][11][9]
