@@ -9,9 +9,9 @@ from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header, hash_batches
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
-from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.encoding import Counter, encode
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.genesis import Genesis, SiteCard, sign_card
+from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Outcome, Request, ScheduleRow, ScheduleSummary
@@ -34,6 +34,10 @@ def create_value(info, name=""):
     """A value follows from its field's name, so that a change in the order of fields shows."""
     stream = shake_256(name.encode())
     match info:
+        case inspect.StructType() if info.cls is MeterCard:
+            # As the released versions have encoded it, with only the ratings.
+            rating_w = create_value(inspect.type_info(tuple[Counter, Counter]), "rating_w")
+            return MeterCard(*(create_value(field.type, field.name) for field in info.fields[:2]), rating_w)
         case inspect.StructType() | inspect.NamedTupleType():
             return info.cls(*(create_value(field.type, field.name) for field in info.fields))
         case inspect.UnionType():
