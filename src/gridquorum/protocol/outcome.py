@@ -389,6 +389,8 @@ class ScheduleSummary(Record, frozen=True):
     amended_interval: Counter | None = None
     # Whether the bids prove its accuracy. If not, it is provisional. None before rules version 4.
     is_certified: bool | None = None
+    # The held or late sites that have kept it from being certified. They trade at the worse of two prices.
+    deniers: tuple[Index, ...] = ()
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

@@ -6,7 +6,7 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 from tests.promises.checker.lines import PENALTY, sum_lines
 from tests.promises.checker.penalties import VIOLATION_RULES, compute_fee_micros
-from tests.promises.checker.positions import list_traded_intervals
+from tests.promises.checker.positions import FinalValues, list_traded_intervals
 
 
 def check_penalty_amounts(district, ledger, documents, verdict):
@@ -46,7 +46,7 @@ class _Trades:
 
     def __init__(self, district, ledger):
         self._district, self._ledger = district, ledger
-        self._positions_w, self._clean_prices = {}, None
+        self._positions_w, self._clean_prices = FinalValues(), None
 
     def add_schedule(self, solve, flagged_sites):
         """Return the least and the most gain of each of `flagged_sites`."""
@@ -57,9 +57,8 @@ class _Trades:
             self._clean_prices = prices
         for column in range(wire.HORIZON):
             if (interval := summary[1] + column) in list_traded_intervals(self._ledger, solve):
-                change_w[..., interval % wire.HORIZON] = power_w[..., column] - self._positions_w.get(
-                    interval, 0
-                )
+                old_w = self._positions_w.begin_trade(solve, summary, interval, 0)
+                change_w[..., interval % wire.HORIZON] = power_w[..., column] - old_w
                 self._positions_w[interval] = power_w[..., column]
         gains_micros = {}
         for site in flagged_sites:

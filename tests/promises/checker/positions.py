@@ -8,6 +8,7 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
+MAX_PROVISIONAL_INTERVAL_COUNT = 8
 # `power_w`, `traded_micros`, `site_prices` and `is_cut` are by site and market, the others by market.
 Position = namedtuple(
     "Position",
@@ -33,9 +34,31 @@ def list_traded_intervals(ledger, solve):
     )
 
 
+class FinalValues(dict):
+    """By interval: a value as of the last schedule, which the next one replaces if it is provisional."""
+
+    def __init__(self):
+        super().__init__()
+        # By interval: the value before the provisional trade, and the first interval of a plan that is final.
+        self._provisional = {}
+
+    def begin_trade(self, solve, summary, interval, default):
+        """Return the value from which the schedule with `summary` trades `interval`."""
+        old, deadline_interval = self.get(interval, default), summary[1] + MAX_PROVISIONAL_INTERVAL_COUNT
+        earlier = self._provisional.pop(interval, None)
+        if earlier and not (solve.is_correction and interval == solve.first_interval):
+            old, deadline_interval = earlier
+        if summary[8:9] == [False] and summary[1] < deadline_interval:
+            self._provisional[interval] = old, deadline_interval
+        return old
+
+
 def compute_positions(district, ledger, documents):
     """Each schedule trades within the cap that the interval's bills state, which `check_bills` checks."""
-    positions, caps = {}, {document.interval: np.array(document.summary.caps) for document in documents}
+    positions, caps = (
+        FinalValues(),
+        {document.interval: np.array(document.summary.caps) for document in documents},
+    )
     feeder_caps = {document.interval: dict(document.summary.feeder_caps) for document in documents}
     for solve in ledger.solves.values():
         if not (intervals := list_traded_intervals(ledger, solve)):
@@ -52,7 +75,7 @@ def compute_positions(district, ledger, documents):
         shift_w = wire.decode_vector(summary[3])
         for column in range(wire.HORIZON):
             if (interval := summary[1] + column) in intervals:
-                old = positions.get(interval, Position(0, 0, None, None, None, None))
+                old = positions.begin_trade(solve, summary, interval, Position(0, 0, None, None, None, None))
                 cap = caps.get(interval, district.price_cap_micros_per_kwh)
                 site_caps = np.array(
                     [feeder_caps.get(interval, {}).get(site.feeder, (0, 0)) for site in district.sites]

@@ -10,6 +10,7 @@ from gridquorum.market.core.arithmetic import ZERO_PAIR, pack_array
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
+from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_trades
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
@@ -17,7 +18,7 @@ from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.stored_parameters import replace_parameters
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
 def iterate_positions(
@@ -34,10 +35,7 @@ def iterate_positions(
         while trades and trades[-1].summary.first_interval <= bill.interval + (trades[-1].height < height):
             trade = trades.pop()
             caps = _fix_caps(fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
-            traded = trade_plan(isolated, positions, _create_plan(trade), trade.binding_interval, caps, {})
-            if (interval := trade.summary.amended_interval) is not None and interval in traded:
-                traded = positions | {interval: traded[interval]}
-            positions = traded
+            positions = _replay_trade(isolated, positions, trade, caps)
         position = positions.pop(bill.interval, None)
         fixed_caps.pop(bill.interval, None)
         # A grid connection's successor has taken over its trades.
@@ -51,6 +49,19 @@ def iterate_positions(
                 row_count=int(position is not None or any(bill.scheduled_w)),
             )
         yield position or create_empty_position(1, prices)
+
+
+def _replay_trade(
+    isolated: Topology, positions: dict[int, Position], trade: Trade, caps: Int64Array
+) -> dict[int, Position]:
+    plan, binding_interval, rest = _create_plan(trade), trade.binding_interval, trade.row.rest
+    intervals = plan.list_traded_intervals(binding_interval)
+    if (interval := trade.summary.amended_interval) is not None:
+        intervals = range(max(interval, binding_interval), interval + 1)
+    is_begun = rest is not None and rest.start_ms // INTERVAL_MS == binding_interval
+    reverted = revert_trades(positions, intervals[is_begun:])
+    traded = trade_plan(isolated, reverted, plan, binding_interval, caps, {})
+    return mark_trades(plan, positions, reverted, reverted | {key: traded[key] for key in intervals})
 
 
 def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:
@@ -106,4 +117,5 @@ def _create_plan(trade: Trade) -> Plan:
         decode_power_vector(trade.row.power_w)[None],
         np.array([trade.row.round], np.int64),
         is_cut=is_cut if is_cut.any() else None,
+        is_certified=summary.is_certified,
     )

@@ -76,6 +76,14 @@ class Plan(Record, frozen=True):
     curtailed_sites: tuple[int, ...] = ()
     # Whether the bids prove its accuracy. None before rules version 4.
     is_certified: bool | None = None
+    # The sites that have kept it from being certified; see `settlement/uncertified_trades.py`.
+    deniers: tuple[int, ...] = ()
+
+    def list_traded_intervals(self, binding_interval: int) -> range:
+        first, count = (
+            (self.first_interval, HORIZON) if self.amended_interval is None else (self.amended_interval, 1)
+        )
+        return range(max(first, binding_interval), first + count)
 
     @property
     def amended_interval(self) -> int | None:

@@ -1,6 +1,7 @@
 """What each site has bought for each unsettled interval. Every published plan is a trade."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -57,6 +58,16 @@ class SupplyWithdrawal(Record, frozen=True):
     amount_micros: int
 
 
+class ProvisionalTrade(Record, frozen=True):
+    """Marks a position whose last trade the next plan replaces; see `uncertified_trades.py`."""
+
+    # The position without that trade; None if it was the interval's first.
+    final: "Position | None"
+    deniers: tuple[int, ...]
+    # A plan that begins with this interval, or a later one, trades finally even without a certificate.
+    deadline_interval: int
+
+
 class Position(Record, frozen=True):
     """One interval. Packed arrays are by site and market, tuples by market. Prices are in micros per kWh."""
 
@@ -91,6 +102,18 @@ class Position(Record, frozen=True):
     is_fee_waived: bool = False
     # In the last plan. The price alone does not show this, since it includes the rescheduling cost.
     is_grid_at_limit: bool = False
+    provisional: ProvisionalTrade | None = None
+
+    @property
+    def final(self) -> "Position | None":
+        """The position without its provisional trade, if it has one."""
+        return self if self.provisional is None else self.provisional.final
+
+    def apply_to_trades(self, change: Callable[["Position"], "Position"]) -> "Position":
+        """Return `change` of this position, and likewise of the one before its provisional trade."""
+        if (trade := self.provisional) is None or trade.final is None:
+            return change(self)
+        return replace(change(self), provisional=replace(trade, final=change(trade.final)))
 
     @property
     def power_w(self) -> Int64Array:
@@ -263,17 +286,19 @@ def _list_cut_sites(plan: Plan, column: int) -> tuple[tuple[int, ...], ...]:
 
 def revise_rents(positions: Mapping[int, Position], tariff: Tariff) -> dict[int, Position]:
     """Apply `tariff` to the plans that were solved under it, and traded before it arrived."""
-    revised = dict(positions)
-    for interval, position in positions.items():
-        # A tariff that begins with the current interval lacks the terms of a plan's last one.
-        if interval == tariff.first_interval + HORIZON:
-            continue
-        terms = get_terms(tariff, interval)
-        rent = position.rents.get(tariff.site) or Rent(0, terms, position.tariffless_trades)
-        if tariff.solve is not None and rent.trades and rent.trades[-1].solve >= tariff.solve:
-            rent = revise_rent(rent, terms, tariff.solve)
-            revised[interval] = replace(position, rents={**position.rents, tariff.site: rent})
-    return revised
+    # A tariff that begins with the current interval lacks the terms of a plan's last one.
+    return dict(positions) | {
+        interval: position.apply_to_trades(partial(_revise_rent, tariff, get_terms(tariff, interval)))
+        for interval, position in positions.items()
+        if interval != tariff.first_interval + HORIZON
+    }
+
+
+def _revise_rent(tariff: Tariff, terms: GridTerms, position: Position) -> Position:
+    rent = position.rents.get(tariff.site) or Rent(0, terms, position.tariffless_trades)
+    if tariff.solve is None or not rent.trades or rent.trades[-1].solve < tariff.solve:
+        return position
+    return replace(position, rents={**position.rents, tariff.site: revise_rent(rent, terms, tariff.solve)})
 
 
 def _trade_feeders(
@@ -316,18 +341,31 @@ def assess_trades(
 
 
 def compute_open_losses(topology: Topology, positions: Sequence[Position]) -> Int64Array:
-    """Return by site the undelivered losses of intervals that are not settled."""
+    """Return by site the undelivered losses of intervals that are not settled.
+
+    A provisional trade counts at the worse of its own prices and those of the last final trade.
+    """
     site_count = topology.site_count
     losses_micros, batch_size = np.zeros(site_count, np.int64), max(BATCH_ROW_COUNT // site_count, 1)
-    for start in range(0, len(positions), batch_size):
-        batch = positions[start : start + batch_size]
-        # Without a congested feeder, the prices of ROOT are those of all sites.
-        if any(item.feeders for item in batch):
-            prices = np.stack([item.spread_prices(topology.tree) for item in batch], 1)
-        else:
-            prices = np.stack([item.get_node_prices(topology.tree)[:, [ROOT]] for item in batch], 1)
-        losses_micros += _assess_positions(batch, prices, None, 0).undelivered_losses_micros
+    others = [item for item in positions if item.provisional is None or item.final is None]
+    for start in range(0, len(others), batch_size):
+        losses_micros += _compute_losses(topology, others[start : start + batch_size], None)
+    for item in positions:
+        if item.provisional is not None and (final := item.final) is not None:
+            final_micros = _compute_losses(topology, [final], item.power_w[None])
+            losses_micros += np.maximum(_compute_losses(topology, [item], None), final_micros)
     return losses_micros
+
+
+def _compute_losses(
+    topology: Topology, positions: Sequence[Position], delivered_w: Int64Array | None
+) -> Int64Array:
+    # Without a congested feeder, the prices of ROOT are those of all sites.
+    if any(item.feeders for item in positions):
+        prices = np.stack([item.spread_prices(topology.tree) for item in positions], 1)
+    else:
+        prices = np.stack([item.get_node_prices(topology.tree)[:, [ROOT]] for item in positions], 1)
+    return _assess_positions(positions, prices, delivered_w, 0).undelivered_losses_micros
 
 
 def compute_resale_losses(

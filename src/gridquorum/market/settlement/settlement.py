@@ -36,6 +36,7 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import apply_tariff
+from gridquorum.market.settlement.uncertified_trades import mark_trades, release_caps, revert_trades
 from gridquorum.market.settlement.withdrawn_supply import record_withdrawals
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsReference
@@ -74,15 +75,14 @@ def create_settlement(topology: Topology) -> Settlement:
 def book_plan(
     topology: Topology, settlement: Settlement, credit: CreditState, plan: Plan, binding_interval: int
 ) -> tuple[Settlement, CreditState]:
-    old_positions, tariffs = settlement.positions, settlement.tariffs
+    tariffs, intervals = settlement.tariffs, plan.list_traded_intervals(binding_interval)
     current_tariffs = [item for site, item in tariffs.items() if site not in topology.members.final_intervals]
-    intervals = np.arange(HORIZON) + plan.first_interval
-    is_traded = intervals >= binding_interval
-    if plan.amended_interval is not None:
-        is_traded &= intervals == plan.amended_interval
+    is_traded = np.isin(np.arange(HORIZON) + plan.first_interval, intervals)
+    is_begun = plan.correction is not None and binding_interval == plan.correction.interval
+    old_positions = revert_trades(settlement.positions, intervals[is_begun:])
     price_history, caps = choose_caps(
         topology.members.parameters.billing,
-        settlement.price_history,
+        release_caps(settlement.price_history, settlement.positions, old_positions),
         [feeder for feeder, _ in plan.premiums],
         plan.first_interval,
         stack_caps(old_positions, plan),
@@ -97,6 +97,7 @@ def book_plan(
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
     positions = record_withdrawals(topology, credit.ranges, plan, old_positions, positions)
+    positions = mark_trades(plan, settlement.positions, old_positions, positions)
     # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
     caps = np.where(
         is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh

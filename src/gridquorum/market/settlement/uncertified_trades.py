@@ -1,8 +1,10 @@
 """The prices of what a provisional plan has dispatched, chosen so that nobody gains by denying a certificate.
 
-A provisional plan binds the set-points, but does not trade. The next certified plan trades the change since
-the last certified rows, at its own prices. An interval that begins before then trades that change at the
-provisional plan's prices.
+A provisional plan binds the set-points, but its trade is only *provisional*: the next plan takes it back, and
+trades the whole change since the last final trade at its own prices. A provisional trade stands only if its
+interval begins first. After MAX_PROVISIONAL_INTERVAL_COUNT intervals without a certificate, a plan's trade is
+final anyway. One site could otherwise keep everyone from buying ahead, and its partner then raise the price
+of the whole day.
 
 A *denier* is a site whose bids have kept the plan from being certified, or that was late or silent. The other
 sites' rows are their best answers to the provisional prices. So a denier could have had the same plan and
@@ -11,15 +13,22 @@ the last certified one, or the next. A denier therefore trades at the worse of t
 to the balancing pool.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values
+from gridquorum.market.settlement.positions import Position, ProvisionalTrade
+from gridquorum.market.settlement.prices import PriceHistory, ScarceIntervals
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+
+MAX_PROVISIONAL_INTERVAL_COUNT: Final = 8
 
 
 class Denial(Record, frozen=True):
@@ -30,6 +39,68 @@ class Denial(Record, frozen=True):
     # Its billed prices in the plan that does not set the interval's: the provisional plan if a certified one
     # has followed it, and otherwise the last certified plan.
     other_prices: tuple[int, ...]
+
+
+def revert_trades(positions: Mapping[int, Position], intervals: range) -> dict[int, Position]:
+    """Return `positions` without their provisional trades in `intervals`, none of which has begun."""
+    reverted = {}
+    for interval, position in positions.items():
+        if position.provisional is None or interval not in intervals:
+            reverted[interval] = position
+        elif (final := position.final) is not None:
+            # That field describes the set-points, which the provisional plan has bound.
+            reverted[interval] = replace(final, unshifted_grid_w=position.unshifted_grid_w)
+    return reverted
+
+
+def release_caps(
+    history: PriceHistory, old: Mapping[int, Position], reverted: Mapping[int, Position]
+) -> PriceHistory:
+    """A scarce price that is taken back does not use up the week's intervals with the full cap."""
+    finals = {key: reverted.get(key) for key, item in old.items() if reverted.get(key) is not item}
+
+    def select_fixed(scarce: ScarceIntervals, feeder: int | None) -> ScarceIntervals:
+        def has_cap(interval: int, market: int) -> bool:
+            zone = (
+                finals[interval]
+                if feeder is None
+                else (item := finals[interval]) and item.feeders.get(feeder)
+            )
+            return zone is not None and zone.price_caps[market] > 0
+
+        return tuple(
+            tuple(item for item in items if item not in finals or has_cap(item, market))
+            for market, items in enumerate(scarce)
+        )
+
+    by_feeder = {key: select_fixed(item, key) for key, item in history.feeder_scarce_intervals.items()}
+    return replace(
+        history,
+        scarce_intervals=select_fixed(history.scarce_intervals, None),
+        feeder_scarce_intervals=by_feeder,
+    )
+
+
+def mark_trades(
+    plan: Plan, old: Mapping[int, Position], reverted: Mapping[int, Position], traded: Mapping[int, Position]
+) -> dict[int, Position]:
+    """Return `traded`, which `plan` has made of `reverted`, with its provisional trades marked.
+
+    `reverted` is the result of `revert_trades` for `old`.
+    """
+    marked = dict(sorted(traded.items()))
+    for interval, position in traded.items() if plan.is_certified is False else ():
+        if (final := reverted.get(interval)) is position:
+            continue
+        deadline_interval = plan.first_interval + MAX_PROVISIONAL_INTERVAL_COUNT
+        if interval in old and old[interval] is not final and (earlier := old[interval].provisional):
+            deadline_interval = earlier.deadline_interval
+        if plan.first_interval < deadline_interval:
+            trade = ProvisionalTrade(
+                final and replace(final, provisional=None), plan.deniers, deadline_interval
+            )
+            marked[interval] = replace(position, provisional=trade)
+    return marked
 
 
 def list_denials(

@@ -40,6 +40,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         plan.margins,
         plan.amended_interval,
         plan.is_certified,
+        plan.deniers,
     )
     site_count = len(plan.rounds)
     cells = (pack_indexes(np.flatnonzero(expand_cuts(plan)[site]).tolist()) for site in cut_sites)

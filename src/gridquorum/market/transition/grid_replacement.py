@@ -3,6 +3,8 @@
 The connection itself stays in service, so the change moves no price and costs its former holder nothing.
 """
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -33,8 +35,9 @@ def transfer_connection(state: State, site: int, successor: int) -> State:
 
 def _transfer_trades(state: State, site: int, successor: int) -> State:
     settlement, first_interval = state.settlement, state.roster.members.unmetered_intervals[site]
+    transfer = partial(_transfer_position, site, successor)
     positions = {
-        interval: _transfer_position(position, site, successor) if interval >= first_interval else position
+        interval: position.apply_to_trades(transfer) if interval >= first_interval else position
         for interval, position in settlement.positions.items()
     }
     tariffs = dict(settlement.tariffs)
@@ -45,7 +48,7 @@ def _transfer_trades(state: State, site: int, successor: int) -> State:
     return state.replace_clearing(replace(settlement.clearing, open_losses_micros=losses_micros))
 
 
-def _transfer_position(position: Position, site: int, successor: int) -> Position:
+def _transfer_position(site: int, successor: int, position: Position) -> Position:
     return replace(
         position,
         packed_power_w=pack_array(_move_row(position.power_w, site, successor)),

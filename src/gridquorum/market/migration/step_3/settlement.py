@@ -14,7 +14,10 @@ def migrate_settlement(old: layout_3.State) -> Settlement:
     return copy_record(
         accounts,
         Settlement,
-        positions={interval: copy_record(item, Position) for interval, item in accounts.positions.items()},
+        positions={
+            interval: copy_record(item, Position, provisional=None)
+            for interval, item in accounts.positions.items()
+        },
         tariffs={
             site: copy_record(item, Tariff, offer_steps=(), outage=None)
             for site, item in accounts.tariffs.items()

@@ -1,0 +1,52 @@
+# Provisional plans move no money
+
+## Problem
+A plan without a certificate traded like any other. With 5 to 20% of the agents restarting, 17 to 38% of the solves
+had a price over 5% off, and each of them traded a whole day at it. To make that rarer, a solve waited for a lost
+supplier, failed and retried for it, and repeated after 20 s. That repeat took the provisional prices as the silent
+site's marginal values, and so certified them.
+
+## Design
+1. A position has the binding rows and their trades at the provisional prices, and beside them the position without
+   that trade. The next plan starts from the latter. An interval that begins needs no step at all, and drift,
+   corrections and bills read positions as before. The second copy exists only while a plan is provisional.
+2. Taking a trade back also restores the price's extremes, the rent, and the week's intervals with the full cap. The
+   test is a property: after a certified plan, the positions equal those of a run without the provisional plans.
+3. A site that has made a plan provisional makes the next one provisional too, until it bids.
+4. After 8 intervals without a certificate a plan trades finally, and a silent site no longer counts.
+
+### Why trades cannot wait for ever
+| Option | Result |
+| --- | --- |
+| Wait for a certificate without a limit | A shell denies it for a day, at no cost. Nobody has then bought ahead, so one faked outage of its partner prices the day's whole volume. |
+| If none comes, each provisional plan's trade stands at its own prices | The denier chooses between two sets of prices after it has seen both. |
+| **The plan at the limit trades finally** | The prices are the same with and without its certificate. At most 8 of 96 intervals are not bought ahead. |
+
+These are reasoned. Two hours is a guess between a restart and a day; no run has tuned it.
+
+### What a silent site's marginal values are
+Carrying the last certified prices by zone would let a later plan be certified without the denier once the prices
+have returned. It needs a mapping between two solves' zones, and a dead supplier's prices rarely return. The list of
+deniers is published anyway, so rule 3 needs no further state.
+
+A silent site used to count only if it had bid in the last solve. So the second solve of one restart was certified
+at any price. It now counts for the same 8 intervals.
+
+### Stale bids
+The retry for a lost supplier also dropped its last bid. Without it, a dead site would keep a row from the middle of
+a search, which its equipment never learns. So a bid that denies the certificate is discarded within the solve, if
+there is time.
+
+## What was deleted
+The wait for an absent supplier within a solve, the retry of a balanced solve and its test for changed prices, the
+repeat's delay of 20 s, and the module that decided when a grid connection's offer may replace its bid.
+
+The retry of an *infeasible* solve stays. No money rule helps there, since nothing is published, and the district
+would be told of a shortage that a restarting agent ends seconds later.
+
+## What failed
+| First version | Result | Now |
+| --- | --- | --- |
+| Only wide sites count without a bid | A stalling plant with 6.5% of the bounds left certified prices of 1.0 and 0.2, instead of 0.4. | So does any site with a room of `4 R`, if a price moves by an eighth of its scale. |
+| A grid connection's offer certifies at once | A slow agent was never heard, and its rescheduling cost was missing from the price. | The first plan at the offer is provisional. |
+| The offer replaces a stale bid only at the verdict | With rounds of 0.7 to 1.5 s the search was overdue by then, and shed 400 kW. | It does so when the site is held. |
