@@ -15,8 +15,10 @@ of 0.2, or failed a feasible solve. One that fell silent in a correction gave 0 
 So the rule now applies whenever no retry can follow (`may_await_suppliers`). Without a condition, that discarded nearly final bids of a grid site with a battery, and gave mean price errors of 0.19 and 0.42 where there were none.
 So a first silence keeps a bid that exceeds the offer's limits, or changes the site's heat.
 
-**Still open.** Such a bid stays, as does one in a search that is already closing or overdue, and that of any other supplier. A standby plant that paused in a solve and in its retry got prices of 1.0 and 0.2 instead of 0.43, in 3 of 3 runs
+**What remained.** Such a bid stays, as does one in a search that is already closing or overdue, and that of any other supplier. A standby plant that paused in a solve and in its retry got prices of 1.0 and 0.2 instead of 0.43, in 3 of 3 runs
 with real processes. Only the plant knows its cost, so nothing can answer for it. Its agent requests a solve when it returns.
 
 **Test:** `tests/market/test_missed_solves.py`, the three tests whose names end in `leaves_no_stale_bid`, and `test_first_silence_of_a_grid_connection_keeps_the_supply_of_its_own_generator`.
-`test_supplier_that_falls_silent_in_a_slow_solve_gets_the_cost_of_its_row` is expected to fail.
+`test_supplier_that_falls_silent_in_a_slow_solve_gets_the_cost_of_its_row` was expected to fail.
+
+**Closed** by [provisional trades](provisional-trades.md). No plan is certified until the supplier has returned, and every site then pays what it would have paid without the fault. The test is `test_supplier_that_falls_silent_in_a_slow_solve_trades_at_the_cost_of_its_row`.

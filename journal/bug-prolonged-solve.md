@@ -10,10 +10,12 @@
 
 **Cost:** An honest agent that reconnects later than that is held. It then asks for another solve, as it would have after a solve of ordinary length.
 
-**Still open:** Sites that have bid can still delay or withhold later bids until the solve is overdue, as a slow site does. [Drift shortens such a solve](bug-slow-site-delays-drift.md).
+**What remained:** Sites that have bid can still delay or withhold later bids until the solve is overdue, as a slow site does. [Drift shortens such a solve](bug-slow-site-delays-drift.md).
 No rule can tell them from an honest slow site. Not awaiting them would publish prices that such a site has not answered, and a later deadline would break the promised 60 s. The overdue plan trades at its prices, which with rounds of 1.5 s
 were up to 72% off in 16 hard districts. [Its repeats](bug-overdue-prices.md) correct the prices, but not those trades.
 
 **Test:** `tests/attacks/test_attacks.py`, `test_sites_that_join_in_turn_do_not_make_a_solve_overdue`.
 
-What remains is shown by `test_site_that_delays_its_bids_does_not_make_a_solve_overdue`, which is expected to fail.
+What remains is shown by `test_site_that_delays_its_bids_does_not_make_a_solve_overdue`, which was expected to fail.
+
+**Closed** by [provisional trades](provisional-trades.md). The delay remains, but the overdue plans move no money. `test_cold_solve_beside_a_slow_site_certifies_no_wrong_plan_and_trades_at_no_wrong_price` compares every site's trades with those of a punctual run.

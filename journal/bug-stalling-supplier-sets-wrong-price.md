@@ -22,10 +22,12 @@ solve by up to 5 s. A hostile one can prolong a solve by stalling, as it could b
 took. Rounds then awaited only it. In one process, a 5 kW site that answered in 210 ms made 30 others of 600 ms late, and a roll took 103 rounds
 and 38 s instead of 31 and 19 s. The duration of the 3 missed rounds now counts as its latency, so it must be slower than the others.
 
-**Still open:** If a site's first pause in a solve lasts beyond the grace period, the solve cannot tell it from a dead site. Only a
+**What remained:** If a site's first pause in a solve lasts beyond the grace period, the solve cannot tell it from a dead site. Only a
 large supplier then gets a retry, and not in a correction. In one process, the fix left wrong prices in 6 of 8 runs with pauses of 2
 or 4 s, and in none of 8 with 1 s; before it, all 16 had some. Remembering stalls across solves was not tried. It would delay
 corrections for a site that has since stopped.
 
-**Test:** `tests/market/test_stalling_sites.py`. `test_supplier_that_stalls_beyond_the_grace_period_determines_the_prices` is
+**Test:** `tests/market/test_stalling_sites.py`. `test_supplier_that_stalls_beyond_the_grace_period_determines_the_prices` was
 expected to fail.
+
+**Closed** by [provisional trades](provisional-trades.md). Such a plan is not certified, and the next one replaces its trades. That needed one more test of held sites, since this plant is not wide. The test is `test_supplier_that_stalls_beyond_the_grace_period_causes_no_wrong_certificate_or_trade`. A correction without the plant still trades its own interval at the others' costs.

@@ -49,4 +49,5 @@ would be told of a shortage that a restarting agent ends seconds later.
 | --- | --- | --- |
 | Only wide sites count without a bid | A stalling plant with 6.5% of the bounds left certified prices of 1.0 and 0.2, instead of 0.4. | So does any site with a room of `4 R`, if a price moves by an eighth of its scale. |
 | A grid connection's offer certifies at once | A slow agent was never heard, and its rescheduling cost was missing from the price. | The first plan at the offer is provisional. |
+| Every solve awaits a denier that has asked for it | A silent site that floods requests kept solves open for 22% of the time. | After a wait in vain, none follows for five minutes. |
 | The offer replaces a stale bid only at the verdict | With rounds of 0.7 to 1.5 s the search was overdue by then, and shed 400 kW. | It does so when the site is held. |

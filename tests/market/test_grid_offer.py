@@ -175,7 +175,8 @@ def test_silence_beside_a_full_feeder_repeats_no_correction_and_makes_no_roll_ov
     district.solve_ends.clear()
     district.run_until(136)
     assert len(district.solve_ends) <= 12 and list_final_failures(district) == []
-    assert not any(item.overdue_count for item in warm_starts if item)
+    # The first plan at the offer is provisional until its repeat has awaited the agent.
+    assert len({id(item) for item in warm_starts if item and item.overdue_count}) == 1
 
 
 def start_own_generator_district(*events, other_sites=()):

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.solve import failures
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
@@ -26,6 +25,7 @@ from tests.market.plant_district import (
     list_final_failures,
     start_district,
 )
+from tests.market.trades import assert_same_trades
 
 GRID, WORKS = range(2)
 PROCESS = CurtailableLoad("electricity", 1.0, 600, 0.0, cost_per_kwh=0.6)
@@ -69,14 +69,13 @@ def test_solve_that_failed_without_a_site_is_repeated_and_costs_nothing():
     assert district.state.credit.claims == ()
 
 
-def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):
-    monkeypatch.setattr(failures, "LARGE_SUPPLY_DIVISOR", 0)  # No supplier is large.
+def test_solve_that_discarded_an_outdated_bid_is_repeated():
     district = start_engine_district(
         OUTAGE, SiteSilent(sites=("grid",), at_solve=3, at_round=2, duration_seconds=30)
     )
     run_in_seconds(district, 1, 2)
     district.run_until(2.2)
-    assert district.state.schedule.plan.rounds[GRID] == 1
+    assert district.state.schedule.plan.rounds[GRID] == 0
     run_in_seconds(district, 2, 4)
     check_grid_covers_outage(district)
 
@@ -92,13 +91,17 @@ def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):
 )
 @pytest.mark.parametrize("min_fraction", [0.0, 1.0])
 @pytest.mark.usefixtures("vary_grid_offer")
-def test_no_plan_is_published_without_a_large_supplier_that_returns_within_seconds(event, min_fraction):
-    district = start_engine_district(OUTAGE, event, min_fraction=min_fraction)
+def test_nothing_is_traded_without_a_large_supplier_that_returns_within_seconds(event, min_fraction):
+    district, punctual = (
+        start_engine_district(OUTAGE, *events, min_fraction=min_fraction) for events in ([event], [])
+    )
     district.run_until(2)
     district.solve_ends.clear()
-    district.run_until(2.01)
-    assert [end.is_retried for end in district.solve_ends] == [True] * (event.at_round is not None) + [False]
+    for item in (district, punctual):
+        item.run_until(3)
+    assert len(district.solve_ends) <= 2 and list_final_failures(district) == []
     check_grid_covers_outage(district)
+    assert_same_trades(district, punctual)
 
 
 def test_slow_site_that_was_silent_in_the_last_solve_is_awaited_after_its_request(monkeypatch):
@@ -169,13 +172,13 @@ def test_silent_generator_on_a_congested_feeder_fails_no_roll():
 
 
 @pytest.mark.parametrize("round_number", [3, 4, 5])
-def test_grid_connection_that_falls_silent_again_in_the_retry_leaves_no_stale_bid(round_number):
+def test_grid_connection_that_falls_silent_again_in_the_repeat_leaves_no_stale_bid(round_number):
     district = start_engine_district(
         OUTAGE,
         SiteSilent(("grid",), at_solve=3, at_round=2, duration_seconds=3),
         SiteSilent(("grid",), at_solve=4, at_round=round_number, duration_seconds=30),
     )
-    district.run_until(2.01)
+    district.run_until(2.2)
     assert district.state.schedule.plan.solve == 4
     check_grid_covers_outage(district)
 
@@ -203,7 +206,7 @@ def test_grid_connection_that_falls_silent_in_a_correction_leaves_no_stale_bid(r
 
 
 def run_slow_outage(monkeypatch, grid, silent_site, round_ms, round_number):
-    """Return the plan after an outage in whose solve `silent_site` stops answering."""
+    """Return the district after an outage in whose solve `silent_site` stops answering."""
     line = CurtailableLoad("electricity", 1.0, 500, 0, cost_per_kwh=2)
     engine = Generator("electricity", 400, 0.05)
     sites = (
@@ -217,14 +220,16 @@ def run_slow_outage(monkeypatch, grid, silent_site, round_ms, round_number):
     district.run_until(1)
     monkeypatch.setattr(in_process, "ROUND_MS", round_ms)
     district.run_until(2.01)
-    return district.state.schedule.plan
+    return district
 
 
 @pytest.mark.parametrize(("round_ms", "round_number"), [(1000, 2), (1200, 2), (1500, 2), (700, 3)])
 def test_grid_connection_that_falls_silent_in_a_slow_solve_leaves_no_stale_bid(
     monkeypatch, round_ms, round_number
 ):
-    plan = run_slow_outage(monkeypatch, create_grid_site(1500, 0), "grid", round_ms, round_number)
+    plan = run_slow_outage(
+        monkeypatch, create_grid_site(1500, 0), "grid", round_ms, round_number
+    ).state.schedule.plan
     assert plan.power_w[GRID, ELECTRICITY] == pytest.approx(-600_000, abs=3000)
     assert plan.prices[ELECTRICITY] / PRICE_SCALE == pytest.approx(0.2, rel=0.05)
 
@@ -232,12 +237,21 @@ def test_grid_connection_that_falls_silent_in_a_slow_solve_leaves_no_stale_bid(
 def test_first_silence_of_a_grid_connection_keeps_the_supply_of_its_own_generator(monkeypatch):
     grid = create_grid_site(550, 0, Generator("electricity", 300, 0.3))
     grid = replace(grid, electricity=ConnectionLimits(0, 1000))
-    plan = run_slow_outage(monkeypatch, grid, "grid", 1000, 8)
+    plan = run_slow_outage(monkeypatch, grid, "grid", 1000, 8).state.schedule.plan
     assert (plan.power_w[GRID, ELECTRICITY] < -570_000).all()
 
 
-@mark_known_bug("nothing can answer for a supplier without an offer")
-def test_supplier_that_falls_silent_in_a_slow_solve_gets_the_cost_of_its_row(monkeypatch):
-    plan = run_slow_outage(monkeypatch, create_grid_site(100, 0), "standby", 1000, 4)
-    is_running = plan.power_w[2, ELECTRICITY] < -10_000
-    assert (plan.prices[ELECTRICITY, is_running] / PRICE_SCALE > 0.38).all()
+def test_supplier_that_falls_silent_in_a_slow_solve_trades_at_the_cost_of_its_row(monkeypatch):
+    """Its agent is down for 90 s, in which no plan is certified."""
+    district = run_slow_outage(monkeypatch, create_grid_site(100, 0), "standby", 1000, 4)
+    for minute in (2.5, 3, 3.4):
+        assert not district.state.schedule.plan.is_certified
+        district.run_until(minute)
+    district.run_until(10)
+    plan = district.state.schedule.plan
+    assert plan.is_certified and (plan.power_w[2, ELECTRICITY] < -10_000).all()
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(0.4, abs=0.02)
+    monkeypatch.undo()
+    punctual = run_slow_outage(monkeypatch, create_grid_site(100, 0), "standby", in_process.ROUND_MS, 10**6)
+    punctual.run_until(10)
+    assert_same_trades(district, punctual)

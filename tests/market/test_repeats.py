@@ -2,8 +2,10 @@
 
 import pytest
 
-from gridquorum.market.solve.repeats import HELD_REPEAT_DELAY_MS
+from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
+from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import District
 
 SITE = 0
@@ -37,15 +39,44 @@ def test_search_that_ran_out_of_time_is_resumed_at_once():
     assert not district.state.is_repeat_due
 
 
-@pytest.mark.parametrize("is_back", [True, False])
-def test_held_site_has_time_to_return_and_a_certified_plan_follows_within_a_minute(is_back):
+def run_without_site(district):
+    return district.run_solve(lambda: district.create_bids(excluded=[SITE]))
+
+
+@pytest.mark.parametrize("absence_ms", [0, RETURN_TIMEOUT_MS - 1000])
+def test_repeat_opens_at_once_and_awaits_a_held_site(absence_ms):
     district = open_warm_solve()
     district.commit(district.create_bids())
-    district.run_solve(lambda: district.create_bids(excluded=[SITE]))
+    run_without_site(district)
     end_ms = district.time_ms
-    delays_ms = run_until_certified(district, lambda: district.create_bids(excluded=[SITE] * (not is_back)))
-    assert delays_ms == [HELD_REPEAT_DELAY_MS]
+    assert district.state.schedule.plan.deniers == (SITE,)
+
+    def create_entries():
+        return district.create_bids(excluded=[SITE] * (district.time_ms < end_ms + absence_ms))
+
+    assert run_until_certified(district, create_entries) == [pytest.approx(0, abs=100)]
     assert district.time_ms - end_ms < MarketParameters().solve_timeout_ms
+
+
+def test_provisional_prices_are_not_certified_while_their_denier_is_silent():
+    district = open_warm_solve()
+    run_without_site(district)
+    end_ms = district.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS
+    while district.time_ms < end_ms:
+        assert district.state.schedule.plan.deniers == (SITE,)
+        assert run_without_site(district).failure is None
+    assert district.state.schedule.plan.is_certified
+    assert district.state.solve_count == 3 + MAX_PROVISIONAL_INTERVAL_COUNT + 1, "only one solve is a repeat"
+
+
+def test_wide_site_still_counts_after_a_solve_that_did_not_need_it():
+    district = District()
+    district.run_solve()
+    for change_w, is_certified in ((0, True), (0, True), (300_000, False)):
+        district.demand_w[1] += change_w
+        district.request_solve(1)
+        run_without_site(district)
+        assert district.state.schedule.plan.is_certified == is_certified
 
 
 def test_site_that_leaves_every_solve_causes_only_one_repeat():

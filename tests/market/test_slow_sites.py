@@ -4,6 +4,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.balancing import drift_trigger
 from gridquorum.market.solve import releases
@@ -23,7 +24,6 @@ from gridquorum.protocol.units import (
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -33,6 +33,7 @@ from tests.market.plant_district import (
     list_final_failures,
     start_district,
 )
+from tests.market.trades import assert_same_trades
 
 
 @pytest.fixture(autouse=True)
@@ -45,6 +46,11 @@ def postpone_release(monkeypatch):
     """An infeasible shift is then dropped only after its proof, as an infeasible range or margin is."""
     rows = [row._replace(results=row.results & ~releases.Result.PACED) for row in releases.RELEASES]
     monkeypatch.setattr(releases, "RELEASES", rows)
+
+
+def record_slow_site(district, site):
+    """The next solve awaits `site` from its start, as after any solve that has heard its late bids."""
+    district.state = replace(district.state, slow_sites=(site,))
 
 
 @cache
@@ -127,31 +133,34 @@ def start_chp_district(events, on_block, **keys):
     return start_district(sites, events, columns, on_block=on_block, **keys)
 
 
-@pytest.mark.parametrize(
-    ("delay_ms", "solve_index"),
-    [
-        (3000, -1),
-        (3700, -1),
-        (4500, -1),
-        pytest.param(3000, 0, marks=mark_known_bug("the first solve is overdue")),
-    ],
-)
-def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms, solve_index):
-    slow = SiteSlow(sites=("boiler",), at_solve=1, at_round=1, delay_ms=delay_ms)
-    prices = []
+def run_cold_solves(*events):
+    """Return the district after its first roll, and the plans that it has published."""
+    plans = []
 
-    def record_prices(_, transition):
+    def record_plan(_, transition):
         if (end := transition.outcome.solve_end) and end.failure is None:
-            prices.append(transition.state.schedule.plan.prices / PRICE_SCALE)
+            plans.append(transition.state.schedule.plan)
 
-    district = start_chp_district([slow], record_prices)
+    district = start_chp_district(events, record_plan)
+    district.run_until(-1)
+    return district, plans
+
+
+@pytest.mark.parametrize(
+    ("site", "delay_ms"), [("boiler", 3000), ("boiler", 3700), ("boiler", 4500), ("offices", 1900)]
+)
+def test_cold_solve_beside_a_slow_site_certifies_no_wrong_plan_and_trades_at_no_wrong_price(site, delay_ms):
+    district, plans = run_cold_solves(SiteSlow(sites=(site,), at_solve=1, at_round=1, delay_ms=delay_ms))
+    assert not plans[0].is_certified and plans[-1].is_certified
+    heat_prices = plans[-1].prices[HEAT] / PRICE_SCALE
+    assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)
+    assert sum(plan.is_certified for plan in plans) == 1
+    assert_same_trades(district, run_cold_solves()[0])
     district.run_until(1)
     assert list_final_failures(district) == []
-    heat_prices = prices[solve_index][HEAT]
-    assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)
 
 
-def run_load_steps(slow_site, delay_ms, step_times_s):
+def run_load_steps(slow_site, delay_ms, step_times_s, awaited_site=None):
     """Return the district, and for each step the seconds until a plan repays it."""
     markets = [index % MARKET_COUNT for index in range(len(step_times_s))]
     steps = [
@@ -172,6 +181,8 @@ def run_load_steps(slow_site, delay_ms, step_times_s):
     district = start_chp_district([slow, *steps], record_solve)
     start_ms = district.time_ms + INTERVAL_MS
     district.run_until(1)
+    if awaited_site is not None:
+        record_slow_site(district, awaited_site)
     for time_s in range(step_times_s[0] - 2, step_times_s[-1] + 60):
         district.run_until(time_s / 60)
     latencies_s = []
@@ -211,7 +222,7 @@ def test_inaccurate_solve_is_repeated_although_its_rounds_were_forced(monkeypatc
 
 
 def test_repeat_of_an_overdue_solve_gives_way_to_drift():
-    district, latencies_s = run_load_steps("grid", 4500, (120, 176))
+    district, latencies_s = run_load_steps("grid", 4500, (120, 160), awaited_site=0)
     causes = [(end.trigger, end.failure and end.failure.cause) for end in district.solve_ends[2:5]]
     assert causes == [
         (Trigger.DRIFT, None),
@@ -238,6 +249,7 @@ def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_taken_i
     )
     district = start_chp_district(events, None)
     district.run_until(1)
+    record_slow_site(district, 0)
     for time_s in range(118, 155):
         district.run_until(time_s / 60)
     (end,) = (end for end in district.solve_ends if end.trigger == Trigger.DRIFT)
@@ -246,7 +258,7 @@ def test_late_outage_fails_no_solve_that_awaits_a_slow_site(outage_s, is_taken_i
     assert not district.state.schedule.plan.power_w[2].any(), "the failed CHP is still scheduled"
 
 
-def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None):
+def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None, is_awaited=False):
     """The grid connection is marginal throughout. Return the district, and each plan after a load step."""
     sites = (
         create_grid_site(2000, 200, import_price="tariff"),
@@ -269,10 +281,20 @@ def run_drift_beside_slow_grid(events, *extra_sites, on_plan=None):
     step = LoadStep(sites=("offices",), market="electricity", delta_kw=150, at_minute=2)
     district = start_district(sites, (step, *events), columns, on_block=record_plan)
     district.run_until(1)
+    if is_awaited:
+        record_slow_site(district, 0)
     plans.clear()
     for time_s in range(118, 240):
         district.run_until(time_s / 60)
     return district, plans
+
+
+def assert_slow_sites_are_heard(district, plans, is_awaited):
+    """Until a solve has awaited them, a provisional plan may lack them, and its repeat may give way."""
+    causes = {end.failure.cause for end in district.solve_ends if end.failure}
+    assert causes <= (set() if is_awaited else {FailureCause.SUPERSEDED})
+    assert plans[-1].rounds.all()
+    assert all(plan.rounds.all() or not (is_awaited or plan.is_certified) for plan in plans)
 
 
 def assert_tariff_prices(plans):
@@ -282,13 +304,13 @@ def assert_tariff_prices(plans):
         assert (prices.min(), prices.max()) == pytest.approx((0.1, 0.31), abs=0.02)
 
 
+@pytest.mark.parametrize("is_awaited", [False, True])
 @pytest.mark.parametrize("delay_ms", [2200, 4500])
-def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms):
+def test_drift_fails_no_solve_that_only_a_slow_site_can_balance(delay_ms, is_awaited):
     slow = SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms)
     step = LoadStep(sites=("factory",), market="electricity", delta_kw=200, at_minute=2.1)
-    district, plans = run_drift_beside_slow_grid((slow, step))
-    assert not any(end.failure for end in district.solve_ends)
-    assert all(plan.rounds.all() for plan in plans)
+    district, plans = run_drift_beside_slow_grid((slow, step), is_awaited=is_awaited)
+    assert_slow_sites_are_heard(district, plans, is_awaited)
     assert_tariff_prices(plans)
 
 
@@ -324,7 +346,8 @@ def test_search_restarts_for_a_large_slow_site_while_a_small_one_paces(delay_ms)
 
 
 @pytest.mark.parametrize(("outage_minute", "delay_ms"), [(2.1, 2500), (2.25, 2500), (2.1, 4100), (2.1, 4500)])
-def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, delay_ms):
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, delay_ms, is_awaited):
     battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
     generator = Generator(market="electricity", max_kw=400, cost_per_kwh=0.15)
     events = (
@@ -335,10 +358,11 @@ def test_outage_during_a_drift_solve_is_covered_by_a_slow_site(outage_minute, de
         events,
         create_site("plant", generator, electricity=(0, 400)),
         create_site("store", battery, electricity=(200, 200)),
+        is_awaited=is_awaited,
     )
-    assert not any(end.failure for end in district.solve_ends)
-    assert any(Revision.WITHDRAWAL in end.revisions for end in district.solve_ends)
-    assert all(plan.rounds.all() for plan in plans)
+    assert not is_awaited or any(Revision.WITHDRAWAL in end.revisions for end in district.solve_ends)
+    assert not plans[-1].power_w[3].any(), "the failed plant is still scheduled"
+    assert_slow_sites_are_heard(district, plans, is_awaited)
     assert_tariff_prices(plans)
 
 
@@ -353,6 +377,8 @@ def test_late_release_awaits_the_first_bid_of_a_slow_site(delay_ms):
         LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    district.run_until(0.9)
+    record_slow_site(district, 0)
     district.run_until(2.01)
     assert district.solve_ends[2].revisions == (Revision.SHIFT,) and list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
@@ -369,6 +395,8 @@ def test_pacing_leaves_time_to_drop_an_infeasible_shift(delay_ms):
         LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
     )
     district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    district.run_until(0.9)
+    record_slow_site(district, 2)
     district.run_until(2.01)
     assert district.solve_ends[2].revisions == (Revision.SHIFT,) and list_final_failures(district) == []
     assert district.state.schedule.plan.rounds.all()
@@ -382,7 +410,8 @@ def test_infeasible_shift_of_heat_leaves_a_slow_site_time_for_the_shift_of_elect
     laundry = create_site("laundry", create_load(1000, "heat"), heat=(1500, 0))
     district, plans = run_drift_beside_slow_grid(events, laundry, create_boiler_site(1000))
     assert list_final_failures(district) == []
-    assert len(plans) > 1 and all(plan.rounds.all() for plan in plans)
+    assert len(plans) > 1
+    assert_slow_sites_are_heard(district, plans, is_awaited=False)
     assert all(plan.shift_w[ELECTRICITY].any() for plan in plans)
     assert_tariff_prices(plans)
 
@@ -408,15 +437,6 @@ def test_late_release_beside_four_slow_sites_has_accurate_prices():
         create_boiler_site(1000),
     )
     assert_tariff_prices(plans)
-
-
-@mark_known_bug("rounds wait for a site that delays its bids, until the solve is overdue")
-def test_site_that_delays_its_bids_does_not_make_a_solve_overdue():
-    overdue_marks = []
-    slow = SiteSlow(sites=("offices",), at_solve=1, at_round=1, delay_ms=1900)
-    district = start_chp_district([slow], lambda _, result: overdue_marks.append(result.state.is_repeat_due))
-    district.run_until(0)
-    assert not any(overdue_marks)
 
 
 @pytest.mark.parametrize("delay_ms", [1900, 2500])

@@ -108,6 +108,8 @@ def test_silent_site_gets_one_grace_period_and_is_held_at_its_row_and_fallback()
     assert district.get_rows()[2].round == 0
     np.testing.assert_array_equal(district.get_schedule_w()[2], np.c_[row_w[:, 1:], fallback_w[:, 5]])
 
+    # The fallback has moved the price, so one repeat awaits the site.
+    assert district.run_solve(lambda: district.create_bids(excluded=[2])).trigger == Trigger.REQUEST
     district.open_solve()
     assert 2 not in get_awaited_sites(district)
     solve_end = district.run_solve(lambda: district.create_bids(excluded=[2]))
@@ -131,7 +133,7 @@ def test_site_censored_after_its_first_bid_also_gets_grace():
     district.open_solve()
     district.commit(district.create_bids())
     assert district.run_solve(lambda: district.create_bids(excluded=[0])).round_count >= 4000 // ROUND_MS
-    assert district.get_rows()[0].round == 1
+    assert district.state.schedule.plan.deniers == (0,)
 
 
 def test_changing_terms_cannot_extend_grace_to_the_deadline():

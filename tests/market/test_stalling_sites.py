@@ -6,7 +6,6 @@ from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage
 from gridquorum.site.specification import CurtailableLoad, Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -14,6 +13,7 @@ from tests.market.plant_district import (
     list_final_failures,
     start_district,
 )
+from tests.market.trades import assert_same_trades
 
 STANDBY_COST = 0.4
 
@@ -23,7 +23,7 @@ def close_rounds_quickly(monkeypatch):
     monkeypatch.setattr(in_process, "ROUND_MS", 25)
 
 
-def replan_outage(site, standby_kw, pause_ms, run_ms):
+def replan_outage(site, standby_kw, pause_ms, run_ms, is_certified_only=False):
     """Stall the agent of `site` while an engine fails and returns. The standby plant is marginal throughout.
 
     Return the district, and the price of the 11th interval in each plan that is published meanwhile.
@@ -43,7 +43,9 @@ def replan_outage(site, standby_kw, pause_ms, run_ms):
 
     def record_price(_, transition):
         if (end := transition.outcome.solve_end) and end.failure is None:
-            prices.append(transition.state.schedule.plan.prices[ELECTRICITY, 10] / PRICE_SCALE)
+            plan = transition.state.schedule.plan
+            if plan.is_certified or not is_certified_only:
+                prices.append(plan.prices[ELECTRICITY, 10] / PRICE_SCALE)
 
     def delay_entry(entry, *_):
         remaining_ms = -(district.time_ms + 1) % (run_ms + pause_ms)
@@ -68,10 +70,14 @@ def test_stalling_supplier_determines_the_prices(standby_kw, pause_ms, run_ms):
     assert prices == pytest.approx([STANDBY_COST] * len(prices), abs=0.03)
 
 
-@mark_known_bug("a site that has not yet stalled in a solve counts as silent after the grace period")
-def test_supplier_that_stalls_beyond_the_grace_period_determines_the_prices():
-    _, prices = replan_outage("standby", 700, 4000, 100)
-    assert prices == pytest.approx([STANDBY_COST] * len(prices), abs=0.03)
+@pytest.mark.parametrize("pause_ms", [2500, 4000])
+def test_supplier_that_stalls_beyond_the_grace_period_causes_no_wrong_certificate_or_trade(pause_ms):
+    district, prices = replan_outage("standby", 700, pause_ms, 100, is_certified_only=True)
+    punctual, _ = replan_outage("standby", 700, 0, 100)
+    for item in (district, punctual):
+        item.run_until(10)
+    assert prices and prices == pytest.approx([STANDBY_COST] * len(prices), abs=0.03)
+    assert_same_trades(district, punctual)
 
 
 @pytest.mark.parametrize("site", ["grid", "mill", "standby"])

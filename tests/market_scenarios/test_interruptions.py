@@ -55,9 +55,9 @@ def test_supplier_that_restarts_during_a_solve_is_awaited(start_district):
     district = start_engine_district(start_district)
     district.start_event(DeviceOutage, "works", device_type="generator")
     district.start_event(SiteSilent, "grid", at_solve=3, at_round=2, duration_seconds=8)
-    first_solve = district.run_until(3)[0]
-    assert first_solve.schedule.held_sites == []
-    assert first_solve.duration_s < 60
+    solves = district.run_until(3)
+    index = [solve.schedule.held_sites for solve in solves].index([])
+    assert sum(solve.duration_s for solve in solves[: index + 1]) < 60
     assert_grid_replaces_engine(district)
 
 

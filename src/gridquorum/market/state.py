@@ -27,6 +27,7 @@ from gridquorum.market.settlement.settlement import Settlement, create_settlemen
 from gridquorum.market.solve.deferred_requests import DeferredRequests
 from gridquorum.market.solve.repeats import Repeat
 from gridquorum.market.solve.round_views import RoundViews
+from gridquorum.market.solve.site_tracker import MissingSite
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.protocol.changes import AppliedChange
@@ -84,6 +85,7 @@ class State(Record, frozen=True):
     drift_wait_start_ms: int | None = None
     # The slow sites of the last solve, if one of them missed a whole paced round.
     slow_sites: tuple[int, ...] = ()
+    missing_sites: dict[int, MissingSite] = msgspec.field(default_factory=dict)
     # The time of the block that confirmed the last schedule.
     confirmation_ms: int = 0
     # Of the last plan for a whole day.

@@ -25,6 +25,8 @@ CHUNK_SITE_COUNT: Final = 400
 MAX_NAMED_HELD_SITE_COUNT: Final = 16
 # A span that ends sooner after a correction may still show the old set-points.
 RESPONSE_MS: Final = 4000
+# How long a trade can await a certificate; see journal/provisional-trades.md.
+MAX_PROVISIONAL_INTERVAL_COUNT: Final = 8
 
 # By feeder, for those whose prices differ from their parent's: the difference.
 Premiums = tuple[tuple[int, Int64Array], ...]

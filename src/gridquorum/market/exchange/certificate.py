@@ -79,6 +79,9 @@ OFFSET_ROUNDING_W: Final = 2
 ROUNDING_W: Final = 4
 # A site is wide with this fraction of a market's widths.
 WIDE_SITE_DIVISOR: Final = 8
+# Any other held site counts beyond this fraction of the scale, if its room exceeds this multiple of R.
+FAR_OFFSET_DIVISOR: Final = 8
+FAR_ROOM_FACTOR: Final = 4
 # Held sites may move a price by this fraction of its scale.
 HELD_SHIFT_DIVISOR: Final = 32
 # In the rank of a site's regret, a term that fails test 1 is shifted by this.
@@ -228,7 +231,7 @@ def find_wide_sites(width_w: Int64Array) -> Mask:
     return np.asarray((WIDE_SITE_DIVISOR * width_w >= width_w.sum(0)) & (width_w > 0))
 
 
-def may_held_sites_move_prices(
+def find_influential_sites(
     tolerances: Tolerances,
     zones: Zones,
     answers: Answers,
@@ -237,10 +240,11 @@ def may_held_sites_move_prices(
     step_bits: StepBits,
     total_step_w: Int64Array,
     first_prices: Int64Array,
-) -> bool:
-    """Whether answers of held sites could change the prices. The arguments by site have only their rows.
+) -> Mask:
+    """Return the held sites whose answers could change the prices. Arguments by site have only their rows.
 
-    That is so if a wide one has |e| > s / 64, or if the last bids at `step_bits` would shift a price.
+    Those are the wide ones with |e| > s / 64, those with |e| > s / 8 and a room of 4 R, and those whose bids
+    at `step_bits` together shift a price.
     A site without a bid has `first_prices`, at which it chose its held row, as its marginal values.
     `total_step_w` is by zone, and includes all sites.
     """
@@ -250,14 +254,17 @@ def may_held_sites_move_prices(
     )
     room_w = np.where(offsets > 0, limits_w[..., :1] + answers.power_w, limits_w[..., 1:] - answers.power_w)
     distances = np.abs(offsets) - _compute_rounding(answers.step_bits) * has_bid
-    if (is_wide[..., None] & (room_w > 0) & (distances > scales // OFFSET_DIVISOR)).any():
-        return True
+    is_influential = is_wide[..., None] & (room_w > 0) & (distances > scales // OFFSET_DIVISOR)
+    has_room = room_w > FAR_ROOM_FACTOR * zones.spread(tolerances.max_imbalance_w)
+    is_influential |= has_room & (distances > scales // FAR_OFFSET_DIVISOR)
     response_w = np.minimum(multiply_by_total_steps(distances, expand_steps(step_bits)), room_w).clip(0)
     congestion = tolerances.congestion
     max_response_w = multiply_by_total_steps(
         tolerances.scales // HELD_SHIFT_DIVISOR, congestion.sum_pool(total_step_w)
     )
-    return bool((congestion.sum_pool(zones.sum_rows(response_w * has_bid)) > max_response_w).any())
+    is_shifted = congestion.sum_pool(zones.sum_rows(response_w * has_bid)) > max_response_w
+    is_influential |= (zones.spread(is_shifted.astype(np.int64)) * response_w * has_bid) > 0
+    return np.asarray(is_influential.any((1, 2)))
 
 
 def multiply_exactly(first: Int64Array, second: Int64Array) -> int:

@@ -14,21 +14,18 @@ to the balancing pool.
 """
 
 from collections.abc import Mapping, Sequence
-from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.core.schedule import Plan
+from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Plan
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position, ProvisionalTrade
 from gridquorum.market.settlement.prices import PriceHistory, ScarceIntervals
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
-
-MAX_PROVISIONAL_INTERVAL_COUNT: Final = 8
 
 
 class Denial(Record, frozen=True):

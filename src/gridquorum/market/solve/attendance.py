@@ -5,13 +5,11 @@
    when it would end or fail, or becomes long. So no solve ends before they have answered its last prices.
 2. Until a LAGGING site's first bid, each round repeats its requests.
 3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline.
-4. If the grace period ends without a large supplier, and its market's prices change, the search begins again
-   and awaits that site once more, as if it were LAGGING.
-5. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
+4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
    period, or from a LAGGING site. Any other is held, and asks for the next solve.
-6. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
-   for it (see `grid_offer.py`). Rule 4 applies to it whatever the prices.
-7. A solve has failed as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If
+5. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
+   for it (see `grid_offer.py`). The offer also replaces a stale bid, unless that has power which it lacks.
+6. A solve has failed as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If
    no site is heard at all, it times out sooner.
 """
 
@@ -24,10 +22,10 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.exchange.convexity import derive_answers
 from gridquorum.market.exchange.update import Exchange, start_exchange
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.membership.roster import Roster
 from gridquorum.market.solve.admission import Admission
 from gridquorum.market.solve.budget import Budget, Stage
-from gridquorum.market.solve.failures import list_lost_suppliers
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.site_tracker import (
     CONNECTING_GRACE_FACTOR,
@@ -54,7 +52,7 @@ UNHEARD_TIMEOUT_DIVISOR: Final = 3
 
 
 def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
-    """Apply a block's time and term: rule 7, and the start of a grace period."""
+    """Apply a block's time and term: rule 6, and the start of a grace period."""
     gap_ms, budget, tracker = block.time_ms - solve.time_ms, solve.task.budget, solve.tracker
     follows_halt = gap_ms > MAX_BLOCK_GAP_MS
     # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
@@ -95,11 +93,8 @@ def admit_round(
 ) -> Solve:
     """Admit the bids that close the open round. If the search must wait, the result has the next one open."""
     parameters = roster.parameters
+    solve = _discard_stale_grid_bid(solve)
     parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
-    if absent_sites := _list_absent_suppliers(solve):
-        tracker = solve.tracker.await_sites(absent_sites, Stage.BALANCE)
-        solve = replace(solve, tracker=tracker, task=replace(solve.task, lost_sites=absent_sites))
-        return _restart_search(solve.include_all_rows(), parameters)
     solve = _await_large_sites(parent, solve, parameters)
     if solve.round > parent.round:
         return solve
@@ -169,18 +164,10 @@ def _admit_bids(
 
 
 def _find_joinable_sites(solve: Solve, parameters: MarketParameters, is_overdue: bool) -> Mask:
-    """Apply rule 5. Shrinking steps could not follow a new vector."""
+    """Apply rule 4. Shrinking steps could not follow a new vector."""
     is_early = solve.task.budget.is_early(solve.time_ms) or solve.round <= parameters.min_round_count
     is_open = is_early or solve.is_cold or solve.is_in_grace
     return (solve.tracker.find_sites(SiteState.LAGGING) | is_open) & (not is_overdue)
-
-
-def _list_absent_suppliers(solve: Solve) -> tuple[int, ...]:
-    """Apply rule 4."""
-    is_absent = solve.tracker.was_present & (solve.tracker.heard_rounds == 0)
-    if solve.is_waiting or solve.search.phase == Phase.BALANCING or not is_absent.any():
-        return ()
-    return tuple(site for site in list_lost_suppliers(solve) if is_absent[site])
 
 
 def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
@@ -224,8 +211,23 @@ def _restart_search(full: Solve, parameters: MarketParameters) -> Solve:
     return replace(full, search=search, bids=replace(full.bids, rounds={}), round=round_number)
 
 
+def _discard_stale_grid_bid(solve: Solve) -> Solve:
+    """Apply rule 5. The other sites would balance around that bid at any price."""
+    offer, bids = solve.grid_offer, solve.bids
+    if offer is None or solve.is_closing or solve.tracker.states[offer.site] != SiteState.HELD:
+        return solve
+    if not bids.accepted_rounds[offer.site] or bids.violation_counts[offer.site]:
+        return solve
+    (power_w,) = bids.answers.power_w[bids.sites == offer.site]
+    replaced_w = bids.held_w[offer.site].copy()
+    replaced_w[ELECTRICITY] = power_w[ELECTRICITY].clip(-offer.max_import_w, offer.max_export_w)
+    if (np.abs(power_w - replaced_w) > MIN_TOLERANCE_W).any():
+        return solve
+    return replace(solve, bids=bids.discard_vectors([offer.site]))
+
+
 def _answer_for_grid(solve: Solve) -> Solve:
-    """Apply rule 6. Every round asks a silent site."""
+    """Apply rule 5. Every round asks a silent site."""
     offer, bids = solve.grid_offer, solve.bids
     if offer is None or not (bids.is_silent[offer.site] and find_held_sites(solve)[offer.site]):
         return solve

@@ -14,7 +14,7 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range, measure_range
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_missing_sites
+from gridquorum.market.solve.failures import exceeds_shift, find_failing_excesses, find_silent_sites
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.payloads import Bid
@@ -67,7 +67,7 @@ def plan_containment(
             has_violator = (is_suspended & (bids.violation_counts > 0)).any()
             is_in_margin = find_excesses(bids.limits.history_w, signs) & (last.had_excess | has_violator)
             # The solve is repeated when a silent site returns, which may make a further cut needless.
-            missing_w = bids.max_width_w[find_missing_sites(solve)].sum()
+            missing_w = bids.max_width_w[find_silent_sites(solve)].sum()
             if not is_in_margin.any() or missing_w >= np.abs(excess_w).max():
                 return _restore_cut_rows(bids, last, signs)
             has_no_margin = has_no_margin | is_in_margin

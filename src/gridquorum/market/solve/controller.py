@@ -3,7 +3,7 @@
 When a round has closed, the first of these that applies is done:
 
 1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
-2. If it has ended without a large supplier that has just fallen silent, a retry awaits that site.
+2. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
 3. It gives up a constraint, or a retry contains the bids that stop it (see `releases.py`).
 4. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
 5. It has failed. A retry follows a halt of the ledger.
@@ -24,6 +24,7 @@ from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
+from gridquorum.market.solve.deniers import update_missing_sites
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
@@ -38,7 +39,6 @@ from gridquorum.market.solve.rounds import close_round
 from gridquorum.market.solve.search_state import Verdict
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task
-from gridquorum.market.solve.stale_grid import discard_stale_grid_bid
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
@@ -63,6 +63,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
+    task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat))
     if is_repeat:
         task = _resume_task(state, block, task)
     if state.is_solve_requested or state.deferred_requests.priority is not None:
@@ -78,7 +79,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         deferred_requests=state.deferred_requests.record_solve_start(),
     )
     # The grace period would end before the slow sites' first bids.
-    return _open_solve(state, block, task, state.slow_sites)
+    return _open_solve(state, block, task, state.slow_sites + task.awaited_sites)
 
 
 def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
@@ -100,20 +101,18 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return _end_solve(state, solve, block, findings)
     if not block.closes_round:
         return replace(state, solve=solve)
-    solve = close_round(
-        discard_stale_grid_bid(solve), current, state.roster, block.check_signatures, findings
-    )
+    solve = close_round(solve, current, state.roster, block.check_signatures, findings)
     return _decide_next_step(state, record_first_values(solve), block, findings)
 
 
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     if solve.pending_revisions:
         return take_in_pending(state, solve, block)
-    if solve.has_ended and (lost_sites := list_lost_suppliers(solve, state.membership.declarations)):
+    tolerance_w = state.roster.parameters.balance_tolerance_w
+    if lost_sites := list_lost_suppliers(solve, state.membership.declarations, tolerance_w):
         # A restarted agent can answer only a solve with a new number.
-        cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
-        solve = solve.fail(cause)
-        return _end_solve(state, solve, block, findings, replace(solve.task, lost_sites=lost_sites))
+        task = replace(solve.task, awaited_sites=solve.task.awaited_sites + lost_sites)
+        return _end_solve(state, solve, block, findings, task)
     if release := plan_release(state, solve):
         revision, task = release
         if revision is None:
@@ -185,10 +184,24 @@ def _record_attendance(state: State, solve: Solve) -> State:
     tracker = solve.tracker
     if solve.failure_cause != FailureCause.INTERRUPTED and tracker.heard_rounds.any():
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
-        state = replace(state, is_site_expected=tracker.heard_rounds > 0)
+        missing_sites = update_missing_sites(solve)
+        state = replace(state, is_site_expected=tracker.heard_rounds > 0, missing_sites=missing_sites)
     if solve.correction is None and not state.roster.parameters.min_round_count:
         state = replace(state, slow_sites=tracker.list_slow_sites())
     return state
+
+
+def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[int, ...]:
+    """Apply rule 5 of `deniers.py`."""
+    deniers = state.schedule.plan.deniers if state.schedule else ()
+    standings, timeout_ms = state.membership.declarations, state.roster.parameters.solve_timeout_ms
+    return tuple(
+        site
+        for site, missing in state.missing_sites.items()
+        if site in deniers
+        and missing.next_wait_ms <= time_ms
+        and (is_repeat or standings[site].has_recent_request(time_ms, timeout_ms))
+    )
 
 
 def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
@@ -220,8 +233,8 @@ def _open_retry(state: State, ended: Solve, block: BlockInput, task: Task) -> St
     """It has no time to find the lagging sites again."""
     task, tracker = defer_late_task(task, block.time_ms), ended.tracker
     lagging_sites = tuple(np.flatnonzero(tracker.find_sites(SiteState.LAGGING)).tolist())
-    if task.lost_sites != ended.task.lost_sites:
-        return _open_solve(state, block, task, task.lost_sites + lagging_sites)
+    if lost_sites := task.awaited_sites[len(ended.task.awaited_sites) :]:
+        return _open_solve(state, block, task, lost_sites + lagging_sites)
     if tracker.paced_stage is None:
         return _open_solve(state, block, task)
     return _open_solve(state, block, task, lagging_sites, tracker.paced_stage)

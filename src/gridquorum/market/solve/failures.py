@@ -7,7 +7,7 @@ import numpy as np
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import SUPPLY, clip_to_range
-from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
+from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.membership.declarations import CHANGE_ALLOWANCE, SiteDeclarations
 from gridquorum.market.solve.budget import Stage
 from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, RETURN_TIMEOUT_MS
@@ -17,8 +17,6 @@ from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
-# A price that differs from the first by less than this fraction is as accurate as any other.
-CHANGED_PRICE_DIVISOR: Final = 20
 # A large supplier has this fraction of a market's supply bounds.
 LARGE_SUPPLY_DIVISOR: Final = 4
 
@@ -45,44 +43,39 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
 def describe_missed_solve(solve: Solve, is_failed: bool) -> MissedSolve | None:
     """Name the sites that an ended solve has lacked, if they broke no rule and had a choice."""
     bids = solve.bids
-    sites = np.flatnonzero(find_missing_sites(solve) & ((bids.accepted_rounds > 0) | is_failed))
+    sites = np.flatnonzero(find_silent_sites(solve) & ((bids.accepted_rounds > 0) | is_failed))
     # The widest, which are the likeliest to change the result.
     sites = sites[np.argsort(-bids.max_width_w[sites], kind="stable")][:MAX_NAMED_SITE_COUNT]
     return MissedSolve(solve.number, tuple(sites.tolist())) if len(sites) else None
 
 
-def may_await_suppliers(solve: Solve) -> bool:
-    """Whether `solve` is no correction, has awaited no lost supplier yet, and has the time to do so."""
-    stage = solve.task.budget.get_stage(solve.time_ms + RETURN_TIMEOUT_MS, solve.tracker.round_ms)
-    return stage == Stage.SEARCH and not solve.task.lost_sites and solve.correction is None
+def list_lost_suppliers(
+    solve: Solve, standings: Sequence[SiteDeclarations], tolerance_w: int
+) -> tuple[int, ...]:
+    """Return the silent large suppliers that the infeasible `solve` has not awaited, if it has time to.
 
-
-def list_lost_suppliers(solve: Solve, standings: Sequence[SiteDeclarations] = ()) -> tuple[int, ...]:
-    """Return the large suppliers that have just fallen silent, if `solve` is to await them.
-
-    That is so once, unless the solve is a correction, is late, or has kept the prices of their markets.
-    Prices that a grid connection's offer has kept do not count, since its own bids may differ.
-    An infeasible solve also awaits those whose `standings` show a recent request for a solve.
+    Those are the ones that it has expected, and those whose `standings` show a recent request for a solve.
     """
-    prices, tracker = solve.search.prices, solve.tracker
-    has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
-    if prices is None or has_expired or not may_await_suppliers(solve):
+    stage = solve.task.budget.get_stage(solve.time_ms + RETURN_TIMEOUT_MS, solve.tracker.round_ms)
+    is_infeasible = solve.failure_cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED)
+    if not is_infeasible or stage != Stage.SEARCH or solve.correction is not None:
         return ()
-    limits = (np.abs(solve.first_prices) + PRICE_FLOOR) // CHANGED_PRICE_DIVISOR
-    is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
-    is_needed = is_changed | solve.is_at_offer[:, None]
+    is_failing = find_failing_excesses(solve, tolerance_w).any((0, 2))
     supply_w = solve.bids.bounds_w[..., SUPPLY]
-    is_large = (supply_w * (LARGE_SUPPLY_DIVISOR * supply_w >= supply_w.sum(0)) * is_needed).any(1)
-    was_present = tracker.was_present | (tracker.heard_rounds > 0)
+    is_large = (supply_w * (LARGE_SUPPLY_DIVISOR * supply_w >= supply_w.sum(0)) * is_failing).any(1)
     # A slow supplier stops being expected like a dead one, but it requests a solve whenever it is held.
-    if standings and solve.failure_cause == FailureCause.INFEASIBLE:
-        was_present |= np.array(
-            [item.has_recent_request(solve.time_ms, CHANGE_ALLOWANCE.period_ms) for item in standings]
+    return tuple(
+        site
+        for site in np.flatnonzero(is_large & find_silent_sites(solve)).tolist()
+        if solve.may_await(site)
+        and (
+            solve.tracker.is_present[site]
+            or standings[site].has_recent_request(solve.time_ms, CHANGE_ALLOWANCE.period_ms)
         )
-    return tuple(np.flatnonzero(is_large & was_present & find_missing_sites(solve)).tolist())
+    )
 
 
-def find_missing_sites(solve: Solve) -> Mask:
+def find_silent_sites(solve: Solve) -> Mask:
     bids = solve.bids
     is_stale = (bids.accepted_rounds == 0) | (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
     is_missing: Mask = is_stale & ~bids.is_contained & (bids.max_width_w > 0)

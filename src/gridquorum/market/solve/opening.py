@@ -96,6 +96,10 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
         margins=margins,
         correction=correction,
         grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
+        missing_sites={
+            site: item for site, item in state.missing_sites.items() if item.end_ms > block.time_ms
+        },
+        earlier_deniers=state.schedule.plan.deniers if state.schedule else (),
     )
 
 

@@ -137,10 +137,19 @@ def _create_proof(
         width_w, total_step_w = standing.exchange.width_w, total_step_w + standing.total_step_w
         power_w = standing.answers.power_w.copy()
         power_w[search.sites] = search.answers.power_w
+    deniers = _list_deniers(search, round_input.is_awaited & ~is_tested, tolerances, width_w, total_step_w)
+    imbalances = observation.accepted_imbalance_w, observation.is_exhausted
+    return Proof(tolerances, search.step_count, power_w, is_tested, *imbalances, deniers, search)
+
+
+def _list_deniers(
+    search: Search, is_held: Mask, tolerances: Tolerances, width_w: Int64Array, total_step_w: Int64Array
+) -> tuple[int, ...]:
     # Every round asks a site without a recent answer.
-    rows = np.flatnonzero((round_input.is_awaited & ~is_tested)[search.sites])
-    sites = search.sites[rows]
-    is_complete = not rows.size or not certificate.may_held_sites_move_prices(
+    if not (rows := np.flatnonzero(is_held[search.sites])).size:
+        return ()
+    exchange, sites = search.exchange, search.sites[rows]
+    is_influential = certificate.find_influential_sites(
         tolerances,
         replace(exchange.zones, site_zones=exchange.zones.site_zones[rows]),
         search.answers.select(rows),
@@ -150,8 +159,7 @@ def _create_proof(
         total_step_w,
         search.first_prices,
     )
-    imbalances = observation.accepted_imbalance_w, observation.is_exhausted
-    return Proof(tolerances, search.step_count, power_w, is_tested, *imbalances, is_complete, search)
+    return tuple(sites[is_influential].tolist())
 
 
 def check_closing(search: Search, proof: Proof, observation: Observation) -> Search:

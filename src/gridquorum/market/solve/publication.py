@@ -10,6 +10,7 @@ from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.solve.correction_shortages import describe_shortage
+from gridquorum.market.solve.deniers import list_deniers
 from gridquorum.market.solve.failures import describe_failure
 from gridquorum.market.solve.feeder_reversals import attribute_imbalance
 from gridquorum.market.solve.relief_prices import limit_relief_prices
@@ -26,6 +27,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
     if (result := limit_relief_prices(state.roster.topology, solve).get_result()) is None:
         raise ValueError(f"solve {solve.number} has not ended in balance")
     (plan, warm_start), max_imbalance_w = result, solve.max_imbalance_w
+    plan = replace(plan, deniers=list_deniers(solve))
     if state.schedule is not None:
         plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)
     if plan.correction is not None and (position := state.settlement.positions.get(plan.first_interval)):
@@ -34,7 +36,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
         plan = amend_plan(state.schedule.plan, plan)
         max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
     else:
-        state = _record_search(_withdraw_claim(state, plan), solve, warm_start)
+        state = _record_search(_withdraw_claim(state, plan), solve, warm_start, plan.deniers)
     if plan.correction is None:
         state = _record_extensions(state, solve)
     schedule, document = publish_plan(plan, height, state.roster.topology)
@@ -67,9 +69,9 @@ def charge_failure(state: State, solve: Solve, failure: SolveFailure) -> State:
     return replace(state, credit=credit)
 
 
-def _record_search(state: State, solve: Solve, warm_start: WarmStart) -> State:
+def _record_search(state: State, solve: Solve, warm_start: WarmStart, deniers: tuple[int, ...]) -> State:
     """Keep what later solves start from."""
-    repeat = plan_repeat(solve, warm_start.overdue_count)
+    repeat = plan_repeat(solve, warm_start.overdue_count, deniers)
     return replace(
         state,
         warm_start=warm_start,

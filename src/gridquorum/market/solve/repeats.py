@@ -1,7 +1,8 @@
 """A provisional plan is followed by a *repeat*, which gives way to any other solve.
 
-If time has run out, the repeat opens at once and resumes the search. If only a held site has kept the plan
-from being certified, that site's agent asks for a solve when it returns. The repeat follows if it has not.
+It opens at once. If time has run out, it resumes the search. If a held site has kept the plan from being
+certified, the repeat awaits that site, whose agent may be slow or restarting. An agent that returns later
+asks for a solve.
 """
 
 from typing import Annotated, Final
@@ -15,31 +16,29 @@ from gridquorum.protocol.units import Int64Array
 
 # This many provisional plans fit between a roll and the next one.
 MAX_OVERDUE_REPEAT_COUNT: Final = 12
-# Longer than an agent needs to restart.
-HELD_REPEAT_DELAY_MS: Final = 20_000
 
 
 class Repeat(Record, frozen=True):
-    """What a repeat takes over. But for the last, the fields are those of `Task`."""
+    """What a repeat takes over. The fields are those of `Task`."""
 
     search: WarmStart | None = None
     range_extensions_w: tuple[Annotated[Int64Array, BY_SITE], ...] = ()
     min_allowed_w: Annotated[Int64Array, BY_SITE] | None = None
-    start_ms: int = 0
 
 
-def plan_repeat(solve: Solve, overdue_count: int) -> Repeat | None:
+def plan_repeat(solve: Solve, overdue_count: int, deniers: tuple[int, ...]) -> Repeat | None:
     """Return None if the published `solve` needs no repeat."""
     if not 0 < overdue_count <= MAX_OVERDUE_REPEAT_COUNT:
         return None
     is_out_of_time = solve.search.phase == Phase.BALANCING or solve.postponed_task is not None
-    # A site that has had its time to return could otherwise cause a solve every HELD_REPEAT_DELAY_MS.
-    if solve.task.is_repeat and not is_out_of_time:
+    # A site that is down, or that leaves every solve, would otherwise cause repeats without end.
+    may_help = solve.tracker.is_present | solve.is_at_offer
+    is_useful = any(may_help[site] and solve.may_await(site) for site in deniers)
+    if not is_out_of_time and (solve.task.is_repeat or not is_useful):
         return None
-    start_ms = solve.time_ms + HELD_REPEAT_DELAY_MS * (not is_out_of_time)
     # Containment has removed an excess on purpose.
     if solve.task.containment is not None:
-        return Repeat(solve.unfinished_search, start_ms=start_ms)
+        return Repeat(solve.unfinished_search)
     extensions_w = (solve.postponed_task or solve.task).range_extensions_w
     allowed_w = sum(extensions_w[len(solve.task.range_extensions_w) :], solve.bids.limits.allowed_w)
-    return Repeat(solve.unfinished_search, extensions_w, allowed_w, start_ms)
+    return Repeat(solve.unfinished_search, extensions_w, allowed_w)

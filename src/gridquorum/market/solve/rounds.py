@@ -2,7 +2,8 @@
 
 1. The search cannot end while the solve is waiting for a site, or has yet to run `min_round_count` rounds.
 2. A verdict also awaits a site that may return, or whose standing answer has expired (see `Solve.may_end`).
-3. Before a solve fails, a site that has stopped answering gets its held vector, if that helps.
+3. A site that has stopped answering gets its held vector if its last bid makes the solve fail. So it does if
+   that bid denies the certificate and the search has time, since it answers prices that have since moved.
 """
 
 import numpy as np
@@ -64,7 +65,7 @@ def _describe_round(solve: Solve, parameters: MarketParameters) -> RoundInput:
         is_held=find_held_sites(solve) & ~is_at_offer,
         is_contained=bids.is_contained,
         is_at_offer=is_at_offer,
-        is_awaited=(tracker.was_present | (bids.accepted_rounds > 0)) & (bids.violation_counts == 0),
+        is_awaited=solve.is_awaited,
         may_close=not (is_forced or solve.is_waiting),
         is_past_deadline=is_balancing or (solve.is_past_search_deadline and not is_forced),
     )
@@ -80,17 +81,24 @@ def _is_forced(solve: Solve, parameters: MarketParameters) -> bool:
 
 def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
     search = solve.search
+    has_time = search.phase == Phase.CLOSING and search.verdict == Verdict.PROVISIONAL
+    deniers = search.proof.deniers if has_time and search.proof else ()
+    if sites := [site for site in deniers if solve.bids.accepted_rounds[site]]:
+        return _discard_bids(solve, sites)
     if search.verdict in (Verdict.CERTIFIED, Verdict.PROVISIONAL):
         solve = replace(solve.include_all_rows(), is_published=True)
-        is_overdue = search.phase == Phase.BALANCING and not solve.is_certified
-        return limit_overdue_prices(solve, tolerance_w) if is_overdue else solve
+        return solve if solve.is_closed else limit_overdue_prices(solve, tolerance_w)
     is_proven = search.verdict == Verdict.INFEASIBLE
     if deferred := defer_failure(solve, is_proven):
         return deferred
     if sites := _list_obstructing_sites(search, solve.bids.held_w):
-        bids = solve.bids.discard_vectors(sites)
-        return replace(solve, bids=bids, search=reopen_search(search, bids.answers))
+        return _discard_bids(solve, sites)
     return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
+
+
+def _discard_bids(solve: Solve, sites: list[int]) -> Solve:
+    bids = solve.include_all_rows().bids.discard_vectors(sites)
+    return replace(solve, bids=bids, search=reopen_search(solve.search, bids.answers))
 
 
 def _list_obstructing_sites(search: Search, held_w: Int64Array) -> list[int]:

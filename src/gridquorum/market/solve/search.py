@@ -239,7 +239,7 @@ def _has_smallest_steps(search: Search) -> bool:
 
 def _decide_verdict(search: Search, observation: Observation) -> Verdict | None:
     if (proof := search.proof) is not None and is_closed(search, proof, observation):
-        return Verdict.CERTIFIED if proof.is_complete else Verdict.PROVISIONAL
+        return Verdict.PROVISIONAL if proof.deniers else Verdict.CERTIFIED
     if search.phase == Phase.BALANCING and _is_balanced(search, observation):
         return Verdict.PROVISIONAL
     if (signs := search.failing_signs) is None or search.standing is not None:

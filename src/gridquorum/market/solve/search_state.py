@@ -64,8 +64,8 @@ class Proof(Struct, frozen=True):
     # By zone, as in `Observation`.
     imbalance_w: Int64Array
     is_exhausted: Mask
-    # Whether no held site could change the prices.
-    is_complete: bool
+    # The held sites that could change the prices.
+    deniers: tuple[int, ...]
     # As it was then.
     search: "Search"
 

@@ -39,6 +39,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.solve.budget import Stage
+from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 
 # A bid counts until this many full rounds after the one that it answers, and longer if they are quick.
@@ -94,6 +95,14 @@ class Grace(Struct, frozen=True):
         return time_ms < (self.max_end_ms if round_number < self.end_round else self.end_ms)
 
 
+class MissingSite(Record, frozen=True):
+    """A site that an earlier solve has ended without; see `deniers.py`."""
+
+    # Until when its silence counts, and from when a solve may await it.
+    end_ms: int
+    next_wait_ms: int = 0
+
+
 class SiteTracker(Struct, frozen=True):
     """Arrays are by site. A round number of 0 means never."""
 
@@ -143,6 +152,11 @@ class SiteTracker(Struct, frozen=True):
     def missed_counts(self) -> Int64Array:
         """How many consecutive rounds before the open one have asked a site, and closed without a bid."""
         return self.round - 1 - np.maximum(self.arrival_rounds, self.skipped_rounds)
+
+    @property
+    def is_present(self) -> Mask:
+        """Whether a site was heard in this solve or the last, or has asked for this one."""
+        return np.asarray(self.was_present | (self.heard_rounds > 0))
 
     def find_sites(self, state: SiteState) -> Mask:
         is_in_state: Mask = self.states == state.value
@@ -199,7 +213,7 @@ class SiteTracker(Struct, frozen=True):
 
     def expect_held_sites(self) -> "SiteTracker":
         """Apply rule 2 for a new leader."""
-        is_expected = self.find_sites(SiteState.HELD) & (self.was_present | (self.heard_rounds > 0))
+        is_expected = self.find_sites(SiteState.HELD) & self.is_present
         return replace(self, states=np.where(is_expected, SiteState.EXPECTED, self.states))
 
     def await_sites(self, sites: Sequence[int], stage: Stage) -> "SiteTracker":

@@ -24,6 +24,7 @@ from gridquorum.market.solve.search_state import Phase, Search, Verdict
 from gridquorum.market.solve.site_tracker import (
     MAX_ACTIVE_ROUND_COUNT,
     MAX_STALE_ROUND_COUNT,
+    MissingSite,
     SiteState,
     SiteTracker,
 )
@@ -82,8 +83,8 @@ class Task(Struct, frozen=True):
     restored_markets: tuple[int, ...] = ()
     # What each release so far has added to the sites' allowed ranges.
     range_extensions_w: tuple[Int64Array, ...] = ()
-    # The silent large suppliers that this solve, or an earlier attempt, has awaited beyond the grace period.
-    lost_sites: tuple[int, ...] = ()
+    # The silent sites that this solve, or an earlier attempt, has awaited beyond the grace period.
+    awaited_sites: tuple[int, ...] = ()
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
     # By site and market: the first interval's power before the latest of those releases.
@@ -159,6 +160,9 @@ class Solve(Struct, frozen=True, dict=True):
     first_values: FirstValues | None = None
     # The task after a release for which the solve has had no time.
     postponed_task: Task | None = None
+    # As in `State`, and the deniers of the plan before this solve; see `deniers.py`.
+    missing_sites: dict[int, MissingSite] = field(default_factory=dict)
+    earlier_deniers: tuple[int, ...] = ()
 
     @property
     def site_count(self) -> int:
@@ -196,7 +200,37 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def is_certified(self) -> bool:
-        return self.is_published and self.search.verdict == Verdict.CERTIFIED
+        is_proved = self.is_published and self.search.verdict == Verdict.CERTIFIED
+        return is_proved and not self.find_unproved_sites().any()
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether the bids of the sites that are not held have a proof, unlike those of an overdue search."""
+        return self.search.phase == Phase.CLOSING or self.search.verdict == Verdict.CERTIFIED
+
+    @property
+    def is_awaited(self) -> Mask:
+        """By site: whether its silence can make the plan provisional."""
+        is_awaited = self.tracker.is_present
+        is_awaited[list(self.missing_sites)] = True
+        return np.asarray(is_awaited & (self.bids.violation_counts == 0))
+
+    def may_await(self, site: int) -> bool:
+        """Whether neither this solve nor a recent one has awaited the silent `site` in vain."""
+        missing = self.missing_sites.get(site)
+        return site not in self.task.awaited_sites and (
+            missing is None or missing.next_wait_ms <= self.time_ms
+        )
+
+    def find_unproved_sites(self) -> Mask:
+        """Return the sites without a bid that deny the certificate at any prices; see `deniers.py`."""
+        is_unproved = np.zeros(self.site_count, np.bool_)
+        is_unproved[list(self.earlier_deniers)] = True
+        if (offer := self.grid_offer) is not None and self.is_at_offer[offer.site]:
+            is_expected = is_unproved[offer.site] or self.tracker.is_present[offer.site]
+            is_unproved[offer.site] = is_expected and self.may_await(offer.site) and self.correction is None
+        is_silent = (self.bids.accepted_rounds == 0) & (self.bids.max_width_w > 0)
+        return np.asarray(is_unproved & is_silent & self.is_awaited)
 
     @property
     def is_in_grace(self) -> bool:

@@ -64,7 +64,7 @@ def _get_request_time_ms(state: State, time_ms: int, boundary_ms: int) -> int | 
     times_ms = (
         time_ms if state.is_solve_requested else None,
         # A repeat would take the drift that waits for a correction, and plan it without urgency.
-        max(state.repeat.start_ms, state.drift_delay_end_ms) if state.is_repeat_due else None,
+        state.drift_delay_end_ms if state.is_repeat_due else None,
         state.deferred_requests.get_due_ms(boundary_ms),
     )
     return min((max(item, time_ms) for item in times_ms if item is not None), default=None)

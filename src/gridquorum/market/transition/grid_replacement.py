@@ -35,7 +35,7 @@ def transfer_connection(state: State, site: int, successor: int) -> State:
 
 def _transfer_trades(state: State, site: int, successor: int) -> State:
     settlement, first_interval = state.settlement, state.roster.members.unmetered_intervals[site]
-    transfer = partial(_transfer_position, site, successor)
+    transfer = partial(_transfer_position, site=site, successor=successor)
     positions = {
         interval: position.apply_to_trades(transfer) if interval >= first_interval else position
         for interval, position in settlement.positions.items()
@@ -48,7 +48,7 @@ def _transfer_trades(state: State, site: int, successor: int) -> State:
     return state.replace_clearing(replace(settlement.clearing, open_losses_micros=losses_micros))
 
 
-def _transfer_position(site: int, successor: int, position: Position) -> Position:
+def _transfer_position(position: Position, site: int, successor: int) -> Position:
     return replace(
         position,
         packed_power_w=pack_array(_move_row(position.power_w, site, successor)),

@@ -21,7 +21,8 @@ def _migrate_schedule(old: layout_3.Schedule) -> Schedule:
 def migrate_state_fields(old: layout_3.State) -> Fields:
     return {
         "schedule": old.schedule and _migrate_schedule(old.schedule),
-        "repeat": copy_record(old.repeat, Repeat, start_ms=0),
+        "repeat": copy_record(old.repeat, Repeat),
+        "missing_sites": {},
         "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
         "deferred_requests": DeferredRequests(),
         "round_views": RoundViews(),

@@ -1,0 +1,65 @@
+"""The sites that keep a plan from being certified, and those whose silence the next solves still count.
+
+1. A held site *denies* the certificate if its answer could change the prices (see `proofs.py`). If time has
+   run out, so does one that has set the pace, a wide one that is late, and one that contradicts itself.
+2. A site that falls silent is *missing* until it bids again, or for as long as a trade can stay provisional.
+   It counts for rule 1 meanwhile.
+3. The prices of a provisional plan say nothing about a denier's costs. So it denies the next certificate too,
+   if it is missing and has no bid.
+4. A grid connection's offer counts as its answer in a correction, and once a solve has awaited its agent.
+5. A repeat awaits the missing deniers, and any other solve those that have just asked for one. After a wait
+   in vain, no solve awaits that site for WAIT_SPACING_MS.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
+from gridquorum.market.exchange.certificate import find_wide_sites
+from gridquorum.market.solve.failures import find_silent_sites
+from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS, MissingSite, SiteState
+from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.units import INTERVAL_MS
+
+# Bounds the size of a schedule's summary, and of the state. The widest sites have priority.
+MAX_DENIER_COUNT: Final = 64
+# A site that only asks for solves then keeps them open for a thirtieth of the time.
+WAIT_SPACING_MS: Final = 30 * RETURN_TIMEOUT_MS
+
+
+def list_deniers(solve: Solve) -> tuple[int, ...]:
+    """Apply rules 1, 3 and 4 to the published `solve`."""
+    bids, tracker, proof = solve.bids, solve.tracker, solve.search.proof
+    if solve.is_certified:
+        return ()
+    is_denier = np.zeros(solve.site_count, np.bool_)
+    if solve.is_closed and proof is not None:
+        is_denier[list(proof.deniers)] = True
+    else:
+        is_wide = find_wide_sites(bids.bounds_w.sum(2)).any(1)
+        is_late = tracker.punctual_rounds < solve.round - 2
+        is_slow = tracker.find_sites(SiteState.LAGGING) & (tracker.paced_stage is not None)
+        is_absent = find_silent_sites(solve) & (bids.accepted_rounds > 0)
+        is_denier |= solve.is_awaited & (
+            is_slow | is_absent | (is_wide & is_late) | bids.find_contradictions()
+        )
+    return _select_widest(solve, (is_denier & ~solve.is_at_offer) | solve.find_unproved_sites())
+
+
+def update_missing_sites(solve: Solve) -> dict[int, MissingSite]:
+    """Apply rules 2 and 5 to the ended `solve`."""
+    new, missing_sites = MissingSite(solve.time_ms + MAX_PROVISIONAL_INTERVAL_COUNT * INTERVAL_MS), {}
+    for site in _select_widest(solve, solve.is_awaited & find_silent_sites(solve)):
+        missing_sites[site] = solve.missing_sites.get(site, new)
+        if site in solve.task.awaited_sites:
+            missing_sites[site] = replace(missing_sites[site], next_wait_ms=solve.time_ms + WAIT_SPACING_MS)
+    return missing_sites
+
+
+def _select_widest(solve: Solve, is_selected: Mask) -> tuple[int, ...]:
+    sites = np.flatnonzero(is_selected)
+    sites = sites[np.argsort(-solve.bids.max_width_w[sites], kind="stable")][:MAX_DENIER_COUNT]
+    return tuple(sorted(sites.tolist()))

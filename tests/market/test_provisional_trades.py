@@ -1,0 +1,109 @@
+"""The next plan replaces the trades of a provisional one."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.market.core.columns import Axis, add_rows
+from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Correction, Plan
+from gridquorum.market.settlement.settlement import book_plan
+from gridquorum.market.state import State, decode_snapshot, encode_state
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from tests.market.district import FIRST_INTERVAL, District
+
+BUYER, SELLER = 1, 2
+
+
+def create_plan(state, row_w, price, is_certified=True, offset=0, deniers=()):
+    """BUYER buys `row_w` of electricity from SELLER. Both that and `price` may be by interval."""
+    power_w = np.zeros((state.roster.topology.site_count, *VECTOR_SHAPE), np.int64)
+    power_w[BUYER, 0], power_w[SELLER, 0] = row_w, np.negative(row_w)
+    prices = np.broadcast_to(np.rint(np.multiply(price, PRICE_SCALE)), VECTOR_SHAPE).astype(np.int64)
+    rounds = np.ones(len(power_w), np.int64)
+    plan = Plan(1, FIRST_INTERVAL + offset, prices, 0 * prices, power_w, rounds)
+    return replace(plan, is_certified=is_certified, deniers=deniers)
+
+
+def book_plans(state, *plans):
+    for plan in plans:
+        terms = state.roster.topology, state.settlement, state.credit
+        settlement, credit = book_plan(*terms, plan, plan.first_interval)
+        state = replace(state, settlement=settlement, credit=credit)
+    return state
+
+
+def get_cost(state, offset, site=BUYER):
+    return state.settlement.positions[FIRST_INTERVAL + offset].traded_micros[site, 0] / MICROS_PER_CURRENCY
+
+
+def draw_plan(state, random, is_certified, offset):
+    prices = random.choice([-2, 0.125, 0.25, 0.5, 3, 100], HORIZON)
+    return create_plan(state, random.integers(-500_000, 500_000, HORIZON), prices, is_certified, offset)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_provisional_plans_leave_no_trace_once_a_certified_plan_follows(seed):
+    random, state = np.random.default_rng(seed), District().state
+    marks = [*(random.random(7) < 0.4).tolist(), True]
+    plans = [draw_plan(state, random, is_certified, 0) for is_certified in marks]
+    actual, expected = book_plans(state, *plans), book_plans(state, *(p for p in plans if p.is_certified))
+    assert actual.settlement.positions == expected.settlement.positions
+    assert actual.settlement.price_history == expected.settlement.price_history
+    assert (actual.credit.ranges.available_micros == expected.credit.ranges.available_micros).all()
+
+
+def test_interval_that_begins_under_a_provisional_plan_has_its_prices():
+    state = District().state
+    state = book_plans(
+        state,
+        create_plan(state, 400_000, 0.25),
+        create_plan(state, 500_000, 1, is_certified=False),
+        create_plan(state, 600_000, 0.75, is_certified=False),
+        create_plan(state, 600_000, 0.5, offset=1),
+    )
+    assert [get_cost(state, 0), get_cost(state, 1)] == [25 + 50 * 0.75, 25 + 50 * 0.5]
+
+
+def test_correction_keeps_the_provisional_trade_of_its_own_interval():
+    state = District().state
+    first = create_plan(state, 400_000, 0.25)
+    start_ms, row_w = FIRST_INTERVAL * INTERVAL_MS + 60_000, first.power_w[..., 0]
+    correction = Correction(start_ms, start_ms + 60_000, row_w, row_w, row_w)
+    state = book_plans(
+        state,
+        first,
+        create_plan(state, 500_000, 1, is_certified=False),
+        replace(create_plan(state, 600_000, 0.5), correction=correction),
+    )
+    assert [get_cost(state, 0), get_cost(state, 1)] == [25 + 25 * 1 + 25 * 0.5, 25 + 50 * 0.5]
+
+
+def test_trades_become_final_if_no_certificate_comes():
+    """Otherwise the last plan, here one with a scarce price, would trade everything."""
+    state = District().state
+    for offset in range(MAX_PROVISIONAL_INTERVAL_COUNT + 1):
+        state = book_plans(state, create_plan(state, 400_000, 0.25, False, offset))
+    state = book_plans(state, create_plan(state, 400_000, 1, offset=MAX_PROVISIONAL_INTERVAL_COUNT))
+    costs = [get_cost(state, MAX_PROVISIONAL_INTERVAL_COUNT + column) for column in range(HORIZON)]
+    assert costs == [25] * (HORIZON - MAX_PROVISIONAL_INTERVAL_COUNT) + [100] * MAX_PROVISIONAL_INTERVAL_COUNT
+
+
+@pytest.mark.parametrize(("price", "expected_loss"), [(0.125, 96 * 100 * 0.625), (0.75, 96 * 100 * 0.5)])
+def test_credit_assumes_the_worse_price(price, expected_loss):
+    """The site has bought at 0.75, and the last certified price is 0.25."""
+    state = District().state
+    certified = create_plan(state, 400_000, 0.75), create_plan(state, 400_000, 0.25)
+    state = book_plans(state, *certified, create_plan(state, 0, price, is_certified=False))
+    assert state.credit.ranges.losses_micros[BUYER] == expected_loss * MICROS_PER_CURRENCY
+
+
+def test_provisional_trade_survives_a_snapshot_and_a_new_site():
+    district = District()
+    state = district.state
+    state = book_plans(state, create_plan(state, 1000, 0.25), create_plan(state, 0, 1, is_certified=False))
+    restored = decode_snapshot(district.genesis, encode_state(state), State)
+    assert restored.settlement.positions == state.settlement.positions
+    site_count = state.roster.topology.site_count
+    position = add_rows(restored.settlement, Axis.SITE, site_count).positions[FIRST_INTERVAL]
+    assert len(position.final.power_w) == len(position.power_w) == site_count + 1
