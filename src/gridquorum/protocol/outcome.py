@@ -103,6 +103,10 @@ class Revision(IntEnum):
     DRIFT = 5
     LIMIT = 6
     WITHDRAWAL = 7
+    REQUEST = 8
+    # A correction has given up the later intervals, or a part of the relief.
+    HORIZON = 9
+    RELIEF = 10
 
 
 class Rejection(Record, frozen=True):
@@ -202,6 +206,8 @@ class SolveEnd(Record, frozen=True):
     is_retried: bool = False
     # Each kind once, in the order of its first use. It includes those of the solves that this one retries.
     revisions: tuple[Revision, ...] = ()
+    # Of a correction that has given up a part of the relief: what the current interval lacked.
+    shortage: SolveFailure | None = None
 
 
 class MissedSolve(Record, frozen=True):
@@ -385,6 +391,8 @@ class ScheduleSummary(Record, frozen=True):
     amended_interval: Counter | None = None
     # Whether the bids prove its accuracy. If not, it is provisional. None before rules version 4.
     is_certified: bool | None = None
+    # The held or late sites that have kept it from being certified. They trade at the worse of two prices.
+    deniers: tuple[Index, ...] = ()
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

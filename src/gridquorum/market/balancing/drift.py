@@ -213,11 +213,14 @@ def record_correction(
 
 
 def plan_shift(
-    topology: Topology, drift: Drift, positions: Positions, time_ms: int
+    topology: Topology, drift: Drift, positions: Positions, time_ms: int, is_shifted: Mask | bool = True
 ) -> tuple[Drift, Int64Array]:
-    """Return the target of a solve that starts now: the shifts in force less equal shares of new drift."""
+    """Return the target of a solve that starts now: the shifts in force less equal shares of new drift.
+
+    `is_shifted` is by site and market. A correction trades the current interval's drift of the others.
+    """
     limits_qwh = np.maximum(_compute_limits_qwh(topology, drift, positions), np.abs(drift.counted_qwh))
-    planned_qwh = (drift.counted_qwh + drift.projected_qwh).clip(-limits_qwh, limits_qwh)
+    planned_qwh = (drift.counted_qwh + drift.projected_qwh).clip(-limits_qwh, limits_qwh) * is_shifted
     projected_qwh = (planned_qwh - drift.counted_qwh).sum(axis=0).tolist()
     shift_w = np.zeros(VECTOR_SHAPE, np.int64)
     for market, account in enumerate(drift.accounts):

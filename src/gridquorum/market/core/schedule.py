@@ -25,6 +25,8 @@ CHUNK_SITE_COUNT: Final = 400
 MAX_NAMED_HELD_SITE_COUNT: Final = 16
 # A span that ends sooner after a correction may still show the old set-points.
 RESPONSE_MS: Final = 4000
+# How long a trade can await a certificate; see journal/provisional-trades.md.
+MAX_PROVISIONAL_INTERVAL_COUNT: Final = 8
 
 # By feeder, for those whose prices differ from their parent's: the difference.
 Premiums = tuple[tuple[int, Int64Array], ...]
@@ -76,6 +78,14 @@ class Plan(Record, frozen=True):
     curtailed_sites: tuple[int, ...] = ()
     # Whether the bids prove its accuracy. None before rules version 4.
     is_certified: bool | None = None
+    # The sites that have kept it from being certified; see `settlement/uncertified_trades.py`.
+    deniers: tuple[int, ...] = ()
+
+    def list_traded_intervals(self, binding_interval: int) -> range:
+        first, count = (
+            (self.first_interval, HORIZON) if self.amended_interval is None else (self.amended_interval, 1)
+        )
+        return range(max(first, binding_interval), first + count)
 
     @property
     def amended_interval(self) -> int | None:

@@ -3,10 +3,10 @@
 When a round has closed, the first of these that applies is done:
 
 1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
-2. If it has ended without a large supplier that has just fallen silent, a retry awaits that site.
+2. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
 3. It gives up a constraint, or a retry contains the bids that stop it (see `releases.py`).
 4. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
-5. It has failed. A retry follows a halt of the ledger, and a correction that asked for too much relief.
+5. It has failed. A retry follows a halt of the ledger.
 
 A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
 budget and the sites that set the pace.
@@ -22,7 +22,9 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
-from gridquorum.market.solve.correction_retries import relax_correction, reopen_limits
+from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
+from gridquorum.market.solve.deferred_requests import Priority
+from gridquorum.market.solve.deniers import update_missing_sites
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
@@ -30,7 +32,6 @@ from gridquorum.market.solve.releases import may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
 from gridquorum.market.solve.revisions import (
     defer_late_task,
-    has_taken_request,
     revise_solve,
     take_in_pending,
 )
@@ -38,7 +39,6 @@ from gridquorum.market.solve.rounds import close_round
 from gridquorum.market.solve.search_state import Verdict
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task
-from gridquorum.market.solve.stale_grid import discard_stale_grid_bid
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
@@ -55,15 +55,22 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         state.roster.parameters.solve_timeout_ms,
     )
     if request.correction is not None:
-        budget = Budget(block.time_ms, min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS))
-        # Margins that the plan in force could not keep would only cost a retry.
+        timeout_ms = min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS)
+        budget = Budget.create(block.time_ms, timeout_ms, trigger_ms, is_urgent=True)
+        # Margins that the plan in force could not keep would only cost a release.
         return _open_solve(state, block, Task(*terms, budget, None, state.margin_cuts, request.correction))
     if is_cold := state.warm_start is None:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
+    task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat))
     if is_repeat:
         task = _resume_task(state, block, task)
+    if state.is_solve_requested or state.deferred_requests.priority is not None:
+        # Solves that keep timing out must leave idle time, so a request has the higher priority only once.
+        task = replace(
+            task, request_priority=Priority.LIMIT if state.is_solve_requested else Priority.ROUTINE
+        )
     state = replace(
         state,
         rolled_interval=task.first_interval,
@@ -72,7 +79,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         deferred_requests=state.deferred_requests.record_solve_start(),
     )
     # The grace period would end before the slow sites' first bids.
-    return _open_solve(state, block, task, state.slow_sites)
+    return _open_solve(state, block, task, state.slow_sites + task.awaited_sites)
 
 
 def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
@@ -94,20 +101,18 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return _end_solve(state, solve, block, findings)
     if not block.closes_round:
         return replace(state, solve=solve)
-    solve = close_round(
-        discard_stale_grid_bid(solve), current, state.roster, block.check_signatures, findings
-    )
+    solve = close_round(solve, current, state.roster, block.check_signatures, findings)
     return _decide_next_step(state, record_first_values(solve), block, findings)
 
 
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     if solve.pending_revisions:
         return take_in_pending(state, solve, block)
-    if solve.has_ended and (lost_sites := list_lost_suppliers(solve, state.membership.declarations)):
+    tolerance_w = state.roster.parameters.balance_tolerance_w
+    if lost_sites := list_lost_suppliers(solve, state.membership.declarations, tolerance_w):
         # A restarted agent can answer only a solve with a new number.
-        cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
-        solve = solve.fail(cause)
-        return _end_solve(state, solve, block, findings, replace(solve.task, lost_sites=lost_sites))
+        task = replace(solve.task, awaited_sites=solve.task.awaited_sites + lost_sites)
+        return _end_solve(state, solve, block, findings, task)
     if release := plan_release(state, solve):
         revision, task = release
         if revision is None:
@@ -133,6 +138,8 @@ def _end_solve(
         state = _open_retry(state, solve, block, retry)
     else:
         state = _handle_failure(state, solve, failure, block)
+    if state.solve is None:
+        state = give_up_limits(state, solve, failure)
     # A correction that fails, or that plans one interval, does not make up for the solve before it.
     is_complete = solve.correction is None or not (failure or solve.correction.is_single_interval)
     if state.solve is None and (is_complete or (failure and state.missed_solve is None)):
@@ -149,6 +156,7 @@ def _end_solve(
         failure,
         is_retried=state.solve is not None,
         revisions=tuple(dict.fromkeys(solve.task.revisions)),
+        shortage=solve.task.correction.shortage if solve.task.correction else None,
     )
     return state
 
@@ -156,17 +164,19 @@ def _end_solve(
 def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     task = solve.task
     state = replace(state, balancing=replace(state.balancing, after_failure_ms=block.time_ms + 1))
+    if (
+        failure.cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
+        and task.request_priority is not None
+    ):
+        state = replace(state, deferred_requests=state.deferred_requests.add_request(task.request_priority))
     if failure.cause == FailureCause.INTERRUPTED:
         return _restart_after_halt(state, solve, block)
     # The solve had only part of its timeout for the requests that it took in.
-    if failure.cause != FailureCause.INFEASIBLE and has_taken_request(solve):
+    if failure.cause != FailureCause.INFEASIBLE and task.senders:
         state = replace(state, is_solve_requested=True)
-    if failure.cause == FailureCause.TIMEOUT:
+    if failure.cause == FailureCause.TIMEOUT or task.correction is not None:
         return state
-    if task.correction is None:
-        return charge_failure(state, solve, failure)
-    state, correction = relax_correction(state, task.correction, solve, failure, block.time_ms)
-    return _open_retry(state, solve, block, replace(task, correction=correction)) if correction else state
+    return charge_failure(state, solve, failure)
 
 
 def _record_attendance(state: State, solve: Solve) -> State:
@@ -174,10 +184,24 @@ def _record_attendance(state: State, solve: Solve) -> State:
     tracker = solve.tracker
     if solve.failure_cause != FailureCause.INTERRUPTED and tracker.heard_rounds.any():
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
-        state = replace(state, is_site_expected=tracker.heard_rounds > 0)
+        missing_sites = update_missing_sites(solve)
+        state = replace(state, is_site_expected=tracker.heard_rounds > 0, missing_sites=missing_sites)
     if solve.correction is None and not state.roster.parameters.min_round_count:
         state = replace(state, slow_sites=tracker.list_slow_sites())
     return state
+
+
+def _list_awaited_sites(state: State, time_ms: int, is_repeat: bool) -> tuple[int, ...]:
+    """Apply rule 5 of `deniers.py`."""
+    deniers = state.schedule.plan.deniers if state.schedule else ()
+    standings, timeout_ms = state.membership.declarations, state.roster.parameters.solve_timeout_ms
+    return tuple(
+        site
+        for site, missing in state.missing_sites.items()
+        if site in deniers
+        and missing.next_wait_ms <= time_ms
+        and (is_repeat or standings[site].has_recent_request(time_ms, timeout_ms))
+    )
 
 
 def _resume_task(state: State, block: BlockInput, task: Task) -> Task:
@@ -209,8 +233,8 @@ def _open_retry(state: State, ended: Solve, block: BlockInput, task: Task) -> St
     """It has no time to find the lagging sites again."""
     task, tracker = defer_late_task(task, block.time_ms), ended.tracker
     lagging_sites = tuple(np.flatnonzero(tracker.find_sites(SiteState.LAGGING)).tolist())
-    if task.lost_sites != ended.task.lost_sites:
-        return _open_solve(state, block, task, task.lost_sites + lagging_sites)
+    if lost_sites := task.awaited_sites[len(ended.task.awaited_sites) :]:
+        return _open_solve(state, block, task, lost_sites + lagging_sites)
     if tracker.paced_stage is None:
         return _open_solve(state, block, task)
     return _open_solve(state, block, task, lagging_sites, tracker.paced_stage)

@@ -3,6 +3,8 @@
 The connection itself stays in service, so the change moves no price and costs its former holder nothing.
 """
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -33,8 +35,9 @@ def transfer_connection(state: State, site: int, successor: int) -> State:
 
 def _transfer_trades(state: State, site: int, successor: int) -> State:
     settlement, first_interval = state.settlement, state.roster.members.unmetered_intervals[site]
+    transfer = partial(_transfer_position, site=site, successor=successor)
     positions = {
-        interval: _transfer_position(position, site, successor) if interval >= first_interval else position
+        interval: position.apply_to_trades(transfer) if interval >= first_interval else position
         for interval, position in settlement.positions.items()
     }
     tariffs = dict(settlement.tariffs)

@@ -35,10 +35,13 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         accounts,
         Settlement,
         positions={
-            interval: copy_record(item, Position, baselines=None)
+            interval: copy_record(item, Position, baselines=None, provisional=None)
             for interval, item in accounts.positions.items()
         },
-        tariffs={site: copy_record(item, Tariff, offer_steps=()) for site, item in accounts.tariffs.items()},
+        tariffs={
+            site: copy_record(item, Tariff, offer_steps=(), outage=None)
+            for site, item in accounts.tariffs.items()
+        },
         days=days,
         invoices=UtilityInvoices(),
         final_bills=FinalBillsLog(),
