@@ -75,7 +75,7 @@ def test_gap_waits_in_the_suspense_account_so_that_no_neighbour_pays_for_it():
 
 
 def test_ruling_ends_the_doubt_after_its_interval():
-    """The check meter reads 1% high throughout, which the sites share again after the ruling."""
+    """The check meter reads 1% high throughout, which the sites share before the theft and after the ruling."""
     district = District(0, day_count=2)
     district.gains[7, 0], district.gains[0, 0, 40:100] = 1.01, 0.5
     ledger = start_ledger(district)
@@ -87,7 +87,7 @@ def test_ruling_ends_the_doubt_after_its_interval():
     assert ledger.findings[-1].flag.heights[1] == FIRST_INTERVAL + 99
     assert ledger.days.history.meters.doubted_nodes == ()
     gaps_wh = district.metered_wh[7, 0] - district.metered_wh[[0, 2, 4], 0].sum(0)
-    shared_micros = (gaps_wh * district.prices[0])[101 : 2 * HORIZON].sum() / 1000
+    shared_micros = (gaps_wh * district.prices[0])[np.r_[:40, 101 : 2 * HORIZON]].sum() / 1000
     assert ledger.sum_lines(LineKind.FEEDER_LOSS).sum() == pytest.approx(shared_micros, abs=10)
 
 
@@ -119,7 +119,7 @@ def test_dismissed_gap_is_shared_below_its_feeder_by_the_energy_while_it_was_in_
     district = create_chain(day_count=2)
     district.gains[2, 0, 40:110] = 0.5
     ledger = settle_with_ruling(district, GapRuling(3, Verdict.DISMISSED))
-    weights_wh = np.abs(district.metered_wh[:13, 0, :121]).sum(1) * (district.tree.site_nodes[:, 0] >= 3)
+    weights_wh = np.abs(district.metered_wh[:13, 0, 40:121]).sum(1) * (district.tree.site_nodes[:, 0] >= 3)
     gap_micros = 200 * (district.true_wh - district.metered_wh)[2, 0].sum()
     assert ledger.sum_lines(LineKind.FEEDER_LOSS) == pytest.approx(
         gap_micros * weights_wh / weights_wh.sum(), abs=1

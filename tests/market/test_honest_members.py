@@ -14,6 +14,7 @@ from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation import suspects
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.parameters import BillingParameters, MarketParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage
@@ -238,6 +239,7 @@ def test_bills_pay_the_grid_connection_its_peak_charge():
     load = plant_district.create_load(600, profile="load")
     works = plant_district.create_site("works", load, electricity=(1000, 0))
     profile = np.where(np.arange(HORIZON) == 1, 1, 0.5)
-    district = plant_district.start_district((grid, works), columns={"load": profile})
+    parameters = MarketParameters(billing=BillingParameters(peak_charge_micros_per_kw=1_000_000))
+    district = plant_district.start_district((grid, works), columns={"load": profile}, parameters=parameters)
     district.run_until(31)
     assert -finalize_days(district.state).sum_lines(0) / 1e6 > (300 + 600) / 4 * 0.2 + 100 - 1

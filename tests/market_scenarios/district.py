@@ -23,6 +23,9 @@ from tests.market_scenarios.observer import Observer
 
 START = datetime.datetime(2027, 1, 11, tzinfo=datetime.UTC)
 FORECAST_DAY_COUNT = 16
+DAY_MINUTES = 24 * 60
+# From the end of a day until every meter has reported enough for its final run.
+FINAL_RUN_DELAY_MINUTES = 121
 # Meters report a change of power within this time, so blocks are then as frequent as in a real district.
 CHANGE_DURATION_MS = 20_000
 # How many of the four validators' owners must sign.
@@ -100,6 +103,14 @@ class District(Observer):
         self._simulation.run_until(minute)
         self.print_results()
         return self.solves[solve_count:]
+
+    def finish_day(self):
+        """Run until the first open day is final. A halt skips the rolls, and the sites follow their rows."""
+        day_count = len(self.final_bills) + 1
+        end_minute = day_count * DAY_MINUTES + FINAL_RUN_DELAY_MINUTES
+        self.halt_ledger(end_minute - self.minute)
+        self.run_until(end_minute + 4)
+        assert len(self.final_bills) == day_count, "a meter has not reported"
 
     def start_event(self, event_type, *site_ids, **keys):
         """Start an event of `docs/scenarios.md`: in the next block, unless `keys` have another trigger."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY, Bill, BillsSummary
 from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64
+from gridquorum.protocol.final_bills import FinalBill, FinalDay
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import DocumentKind, Reason, ScheduleRow, ScheduleSummary, SolveEnd
 from gridquorum.protocol.units import (
@@ -78,13 +79,15 @@ class Observer:
         self.rejection_counts = Counter()
         # By interval from the scenario's start: the summary, and the bills by site id.
         self.summaries, self.bills = [], []
+        # By day: the same for the final runs.
+        self.final_summaries, self.final_bills, self._final_parts = [], [], {}
         # The ids of the connected sites, for each market that has some.
         self._market_sites = {}
         for market, card in itertools.product(range(MARKET_COUNT), genesis.sites):
             if card.bounds[market] != Bounds(0, 0):
                 self._market_sites.setdefault(market, []).append(card.site_id)
         self._attempts, self._start_minute = [], None
-        self._printed_schedule, self._printed_bill_count = None, 0
+        self._printed_schedule, self._printed_bill_count, self._printed_day_count = None, 0, 0
 
     def convert_to_minute(self, time_ms):
         return (time_ms - self.genesis.first_interval * INTERVAL_MS) / MINUTE_MS
@@ -96,6 +99,11 @@ class Observer:
                 self.schedule = schedule = self._decode_schedule(*document.leaves)
             elif kind == DocumentKind.BILLS:
                 self._add_bills(*document.leaves)
+            elif kind == DocumentKind.FINAL_BILLS:
+                bills = (decode(leaf, FinalBill) for leaf in document.leaves)
+                self._final_parts |= {self.site_ids[bill.site]: bill for bill in bills}
+            elif kind == DocumentKind.FINAL_DAY:
+                self._add_final_day(decode(document.leaves[0], FinalDay).summary)
         for rejection in outcome.rejections:
             site_id = self._get_site_id(rejection.site)
             self.rejection_counts[site_id, rejection.reason] += 1
@@ -129,11 +137,14 @@ class Observer:
         return sorted({flag.case for flag in self.flags} - {0})
 
     def sum_lines(self, site_id, *kinds, intervals=slice(None)):
-        """Return what the site pays in the currency: for the lines of `kinds`, or else for all."""
-        lines = [line for bills in self.bills[intervals] for line in bills[site_id].lines]
-        return (
-            sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / MICROS_PER_CURRENCY
-        )
+        """Return the provisional lines of `kinds`, or else all, in the currency."""
+        return _sum_lines(self.bills[intervals], site_id, kinds)
+
+    def sum_final_lines(self, site_id, *kinds):
+        return _sum_lines(self.final_bills, site_id, kinds)
+
+    def get_blocked_amount(self, site_id):
+        return self.bills[-1][site_id].account.blocked_micros / MICROS_PER_CURRENCY
 
     def print_results(self):
         """Print the schedule in force and the sum of the bills, as far as they are new."""
@@ -143,6 +154,9 @@ class Observer:
         if len(self.bills) > self._printed_bill_count:
             self._print_bills(self._printed_bill_count)
             self._printed_bill_count = len(self.bills)
+        for day in range(self._printed_day_count, len(self.final_bills)):
+            self._print_final_bills(day)
+        self._printed_day_count = len(self.final_bills)
 
     def _get_site_id(self, site):
         return "no site" if site is None else self.site_ids[site]
@@ -174,11 +188,20 @@ class Observer:
     def _add_bills(self, summary_leaf, *bill_leaves):
         summary, bills = decode(summary_leaf, BillsSummary), [decode(leaf, Bill) for leaf in bill_leaves]
         assert summary.interval == self.genesis.first_interval + len(self.bills), "an interval has no bills"
-        total_micros = sum(bill.total_micros for bill in bills) + sum(summary.feeder_payments_micros)
-        total_micros += summary.escrow_payment_micros + summary.balancing_payment_micros
+        total_micros = sum(bill.total_micros for bill in bills) + summary.balancing_payment_micros
         assert total_micros == 0, f"the payments of interval {len(self.bills)} do not sum to 0"
         self.summaries.append(summary)
         self.bills.append(dict(zip(self.site_ids, bills, strict=True)))
+
+    def _add_final_day(self, summary):
+        bills, self._final_parts = self._final_parts, {}
+        total_micros = sum(bill.total_micros for bill in bills.values()) + summary.balancing_payment_micros
+        total_micros += summary.default_fund_payment_micros + sum(
+            dict(summary.suspense_payments_micros).values()
+        )
+        assert total_micros == 0, f"the final payments of day {len(self.final_bills)} do not sum to 0"
+        self.final_summaries.append(summary)
+        self.final_bills.append(bills)
 
     def _add_attempt(self, minute, end, schedule):
         assert (schedule is None) == (end.failure is not None), f"solve {end.solve}"
@@ -236,10 +259,22 @@ class Observer:
             }
             bill = self.bills[-1][site_id]
             balances = {
-                "balance.held": bill.held_micros,
+                "balance.blocked": bill.account.blocked_micros,
                 "balance.called": bill.account.called_micros,
                 "balance.arrears": bill.account.arrears_micros,
             }
             amounts |= {name: micros / MICROS_PER_CURRENCY for name, micros in balances.items()}
             suffix = " estimated" * bill.is_estimated
             self.lines.append(f"  {site_id:<14}{format_fields(amounts, 2)}{suffix}".rstrip())
+
+    def _print_final_bills(self, day):
+        self.lines.append(f"final bills of day {day}")
+        for site_id, bill in self.final_bills[day].items():
+            kinds = sorted({line.kind for line in bill.lines})
+            amounts = {kind.name.lower(): _sum_lines([{site_id: bill}], site_id, [kind]) for kind in kinds}
+            self.lines.append(f"  {site_id:<14}{format_fields(amounts, 2)}".rstrip())
+
+
+def _sum_lines(documents, site_id, kinds):
+    lines = [line for bills in documents for line in bills[site_id].lines]
+    return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / MICROS_PER_CURRENCY

@@ -47,10 +47,10 @@ def test_deviation_pays_the_price_and_a_fee(start_district, delta_kw):
 
 def test_feeder_losses_are_shared_by_energy(start_district):
     district = start_metered_district(start_district, feeder_loss_fraction=0.02)
-    district.run_until(20)
+    district.finish_day()
     for site_id, load_kw in (("works", 600), ("office", 200)):
-        expected = 0.02 * IMPORT_PRICE * load_kw / 4
-        assert district.sum_lines(site_id, LineKind.FEEDER_LOSS) == approx(expected, rel=0.03)
+        expected = 0.02 * IMPORT_PRICE * load_kw * 24
+        assert district.sum_final_lines(site_id, LineKind.FEEDER_LOSS) == approx(expected, rel=0.03)
 
 
 def run_with_late_readings(start_district, delay_minutes, is_lost=False):
@@ -60,7 +60,8 @@ def run_with_late_readings(start_district, delay_minutes, is_lost=False):
     district.delay_readings("works", delay_minutes, is_lost)
     district.start_event(LoadStep, "works", market="electricity", delta_kw=12, duration_minutes=25)
     district.run_until(50)
-    district.run_until(125)
+    district.run_until(70)
+    district.finish_day()
     return district
 
 
@@ -69,7 +70,7 @@ def test_late_readings_replace_an_estimate(start_district, is_lost):
     timely, late = (run_with_late_readings(start_district, minutes, is_lost) for minutes in (0, 50))
     assert late.bills[1]["works"].is_estimated
     for site_id in timely.site_ids:
-        assert late.sum_lines(site_id) == approx(timely.sum_lines(site_id), abs=0.05)
+        assert late.sum_final_lines(site_id) == approx(timely.sum_final_lines(site_id), abs=0.05)
 
 
 def test_intervals_of_a_halt_are_billed_afterwards(start_district):
@@ -87,7 +88,8 @@ def test_price_is_capped_in_a_shortage(start_district):
     cap = district.genesis.parameters.billing.price_cap_micros_per_kwh / 1e6
     assert district.sum_lines("works", LineKind.TRADE) == approx(cap * 500 / 4, rel=0.01)
     # The rent is taken from the grid connection, which keeps its tariff.
-    assert district.sum_lines("grid") == approx(-IMPORT_PRICE * 500 / 4, rel=0.05)
+    district.finish_day()
+    assert district.sum_final_lines("grid") == approx(-IMPORT_PRICE * 500 * 24, rel=0.05)
 
 
 def test_new_monthly_peak_is_paid_to_the_grid_connection_once(start_district):
@@ -97,4 +99,5 @@ def test_new_monthly_peak_is_paid_to_the_grid_connection_once(start_district):
         parameters=MarketParameters(billing=BillingParameters(peak_charge_micros_per_kw=2_000_000)),
     )
     district.run_until(50)
-    assert district.sum_lines("grid", LineKind.PEAK_CHARGE) == approx(-2 * 100, rel=0.02)
+    district.finish_day()
+    assert district.sum_final_lines("grid", LineKind.PEAK_CHARGE) == approx(-2 * 100, rel=0.02)

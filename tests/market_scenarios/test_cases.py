@@ -1,4 +1,4 @@
-"""Tampering opens a case that holds money, until a ruling says who pays."""
+"""Tampering opens a case that blocks payouts, until a ruling says who pays."""
 
 import pytest
 from pytest import approx
@@ -30,9 +30,11 @@ def test_liable_site_pays_for_the_stolen_energy(start_district):
     district.run_until(200)
     assert district.outcome.open_case_count == 0
     assert district.sum_lines("thief", LineKind.PENALTY) == approx(50 * len(cases))
-    hours = len(district.bills) / 4
-    assert district.sum_lines("thief") >= IMPORT_PRICE * 600 * hours + 40
-    assert district.sum_lines("depot") <= IMPORT_PRICE * 400 * hours * 1.01
+    blocked_amount = district.get_blocked_amount("thief")
+    district.finish_day()
+    assert district.sum_final_lines("thief", LineKind.RESTITUTION) == approx(blocked_amount, rel=0.01)
+    assert district.sum_final_lines("thief") >= IMPORT_PRICE * 600 * 24 + 40
+    assert district.sum_final_lines("depot") <= IMPORT_PRICE * 400 * 24 + 2
 
 
 def test_dismissed_gap_is_shared_by_its_feeder(start_district):
@@ -42,8 +44,11 @@ def test_dismissed_gap_is_shared_by_its_feeder(start_district):
         district.rule_on_case(case, Verdict.DISMISSED)
     district.run_until(200)
     assert district.outcome.open_case_count == 0
-    assert district.bills[-1]["thief"].held_micros == 0
-    shares = [district.sum_lines(site_id, LineKind.FEEDER_LOSS) for site_id in ("thief", "office", "depot")]
+    assert district.get_blocked_amount("thief") == 0
+    district.finish_day()
+    shares = [
+        district.sum_final_lines(site_id, LineKind.FEEDER_LOSS) for site_id in ("thief", "office", "depot")
+    ]
     assert min(shares[:2]) > 0.3 * sum(shares) > 0
     assert shares[2] == approx(0, abs=0.1)
 
@@ -53,7 +58,7 @@ def test_dismissed_gap_is_shared_by_its_feeder(start_district):
     [("meter_rollback", "meter_rollback"), ("meter_forge", "meter_forgery")],
     ids=["rollback", "forgery"],
 )
-def test_tampering_holds_earnings_until_the_ruling(start_district, mode, rule):
+def test_tampering_blocks_payouts_until_the_ruling(start_district, mode, rule):
     district = start_district(
         create_grid(1000),
         create_site("works", create_load(600), feeder="east"),
@@ -63,12 +68,11 @@ def test_tampering_holds_earnings_until_the_ruling(start_district, mode, rule):
     district.start_event(SiteAttack, "engine", mode=mode, duration_minutes=20)
     district.run_until(80)
     assert ("engine", rule) in district.list_flags()
-    assert district.bills[-1]["engine"].held_micros > 0
+    assert district.get_blocked_amount("engine") == district.bills[-1]["engine"].deposit_micros / 1e6 > 0
     for case in district.list_cases():
         district.rule_on_case(case, Verdict.DISMISSED)
     district.run_until(110)
-    assert district.bills[-1]["engine"].held_micros == 0
-    assert district.sum_lines("engine", LineKind.HELD) == 0
+    assert district.get_blocked_amount("engine") == 0
 
 
 def test_false_check_meter_costs_no_site(start_district):
@@ -83,7 +87,8 @@ def test_false_check_meter_costs_no_site(start_district):
     (case,) = district.list_cases()
     district.rule_on_case(case, Verdict.CHECK_METER_FALSE)
     district.run_until(95)
-    assert district.sum_lines("works") == approx(IMPORT_PRICE * 600 * len(district.bills) / 4, rel=0.01)
+    district.finish_day()
+    assert district.sum_final_lines("works") == approx(IMPORT_PRICE * 600 * 24, abs=2)
 
 
 def test_silent_meter_is_flagged_until_its_readings_arrive(start_district):
@@ -100,5 +105,6 @@ def test_silent_meter_is_flagged_until_its_readings_arrive(start_district):
     assert district.list_flags() == [("works", "meter_silent")]
     district.run_until(200)
     assert district.outcome.open_case_count == 0
-    assert district.bills[-1]["works"].held_micros == 0
-    assert district.sum_lines("office", LineKind.FEEDER_LOSS) == approx(0, abs=0.05)
+    assert district.get_blocked_amount("works") == 0
+    district.finish_day()
+    assert district.sum_final_lines("office", LineKind.FEEDER_LOSS) == approx(0, abs=0.05)

@@ -20,11 +20,10 @@ def start_metered_district(start_district, minute):
 
 
 def assert_true_energy_is_billed(district):
+    district.finish_day()
     assert district.list_flags() == []
     for site_id, load_kw in (("works", 600), ("office", 200)):
-        assert district.sum_lines(site_id) == approx(
-            IMPORT_PRICE * load_kw * len(district.bills) / 4, abs=0.5
-        )
+        assert district.sum_final_lines(site_id) == approx(IMPORT_PRICE * load_kw * 24, abs=0.5)
 
 
 @pytest.mark.parametrize(

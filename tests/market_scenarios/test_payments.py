@@ -5,9 +5,11 @@ from pytest import approx
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
+from tests.market_scenarios.district import DAY_MINUTES
 from tests.market_scenarios.sites import IMPORT_PRICE, create_grid, create_load, create_site
 
-DAY_MINUTES = 24 * 60
+# The first day is final, and so has its invoices.
+INVOICE_MINUTE = DAY_MINUTES + 120
 DAILY_INVOICES = MarketParameters(
     billing=BillingParameters(period_day_count=1, payment_term_day_count=0, payment_grace_day_count=0),
     metering=MeteringParameters(deposit_micros_per_kw=10_000),
@@ -54,11 +56,11 @@ def test_unpaid_call_is_flagged_until_it_is_paid(start_district):
 def test_default_is_shared_and_reversed_by_a_late_payment(start_district):
     district = start_invoiced_district(start_district)
     district.record_payments(works=10_000, debtor=100)
-    skip_to(district, DAY_MINUTES + 20)
+    skip_to(district, INVOICE_MINUTE + 20)
     (invoice,) = district.bills[-1]["debtor"].account.invoices
     assert invoice.amount_micros / 1e6 == approx(480, rel=0.01)
     district.record_payments()
-    district.run_until(DAY_MINUTES + 50)
+    district.run_until(INVOICE_MINUTE + 50)
     arrears = district.bills[-1]["debtor"].account.arrears_micros / 1e6
     assert arrears == approx(480 - 102, rel=0.01)
     assert district.sum_lines("works", LineKind.DEFAULT) > 0
@@ -66,18 +68,18 @@ def test_default_is_shared_and_reversed_by_a_late_payment(start_district):
         "grid", LineKind.DEFAULT
     ) == approx(arrears)
     district.record_payments(debtor=get_due(district, "debtor"))
-    district.run_until(DAY_MINUTES + 80)
+    district.run_until(INVOICE_MINUTE + 80)
     assert district.bills[-1]["debtor"].account.arrears_micros == 0
     assert district.sum_lines("works", LineKind.DEFAULT) == approx(0, abs=0.01)
 
 
 def test_creditor_is_paid_out_only_what_has_been_collected(start_district):
     district = start_invoiced_district(start_district)
-    skip_to(district, DAY_MINUTES + 20)
+    skip_to(district, INVOICE_MINUTE + 20)
     district.record_payments(debtor=get_due(district, "debtor"), works=get_due(district, "works"))
-    district.run_until(DAY_MINUTES + 35)
+    district.run_until(INVOICE_MINUTE + 35)
     payable = district.bills[-1]["grid"].account.payable_micros / 1e6
     assert payable == approx(IMPORT_PRICE * 400 * 24, rel=0.02)
     district.record_payments(grid=-2 * payable)
-    district.run_until(DAY_MINUTES + 36)
+    district.run_until(INVOICE_MINUTE + 36)
     assert Reason.NOT_PAYABLE in {reason for _, reason in district.rejection_counts}

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.market.settlement.open_days import REPORTED_INTERVAL_COUNT
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.changes import Proposal
@@ -105,6 +106,21 @@ class ChangingDistrict(District):
             self.rows_w = self.get_schedule_w()
             assert np.abs(self.rows_w.sum(0) - self.state.schedule.plan.shift_w).max() <= 10_000
             self.commit()
+
+    def finish_due_work(self):
+        """Run the solves, the provisional runs and the final runs that are due."""
+        while self.state.solve or market.get_due_time_ms(self.state) <= self.time_ms:
+            self.run_solve() if self.state.solve else self.commit()
+
+    def finish_day(self):
+        """Run until a bill follows the final run of the last settled interval's day. That needs two solves."""
+        days = self.state.settlement.days
+        end_interval = next(day.end_interval for day in days.days if day.end_interval >= days.next_interval)
+        intervals = range(self.get_interval() + 1, end_interval + REPORTED_INTERVAL_COUNT + 1)
+        readings = [entry for interval in intervals for entry in self._sign_readings(interval * INTERVAL_MS)]
+        self.commit(readings, elapsed_ms=intervals[-1] * INTERVAL_MS - self.time_ms)
+        self.finish_due_work()
+        self.run_intervals(1)
 
     @property
     def signers(self):

@@ -144,10 +144,12 @@ def test_deposit_of_a_site_that_has_left_waits_for_its_case():
     assert bill.interval == district.members.final_intervals[1]
     assert (bill.account.required_collateral_micros, bill.account.payable_micros) == (2000 * 1_000_000, 0)
     del district.meters[1]
+    district.finish_day()
+    assert district.bills[-1][1].account.required_collateral_micros == 2000 * 1_000_000
     district.commit([district.sign_with(Ruling(1, 1, Verdict.DISMISSED), "holder", i) for i in range(3)])
-    district.run_intervals(1)
+    district.finish_day()
     bill = district.bills[-1][1]
-    assert (bill.held_micros, bill.account.required_collateral_micros) == (0, 0)
+    assert (bill.account.blocked_micros, bill.account.required_collateral_micros) == (0, 0)
     assert bill.salt != derive_salt(encode((b"", bill.interval)))
 
 
@@ -200,25 +202,17 @@ def test_restored_snapshot_continues_with_the_same_roots():
     assert restored.rows_w[NEW_SITE].any()
 
 
-def test_bills_sum_to_zero_and_the_final_one_releases_the_collateral():
+def test_bills_sum_to_zero_and_a_leavers_collateral_waits_for_its_last_final_run():
     district = run_all_changes()
     for summary, bills in zip(district.summaries, district.bills, strict=True):
-        accounts_micros = summary.escrow_payment_micros + summary.balancing_payment_micros
-        payments_micros = accounts_micros + sum(summary.feeder_payments_micros)
-        assert sum(bill.total_micros for bill in bills) + payments_micros == 0
+        assert sum(bill.total_micros for bill in bills) + summary.balancing_payment_micros == 0
     assert district.bills[-1][NEW_SITE].metered_wh == (DRAWN_WH, 0)
     assert district.bills[-1][NEW_SITE].deposit_micros == 2000 * 1_000_000
     assert not district.rows_w[1].any()
     bills = {bills[1].interval: bills[1] for bills in district.bills}
     final_interval = district.members.final_intervals[1]
-    final = bills[final_interval]
-    assert bills[final_interval - 1].account.required_collateral_micros == 2000 * 1_000_000
-    assert final.account.payable_micros == 2000 * 1_000_000 - max(final.account.uninvoiced_micros, 0) > 0
-    assert (final.held_micros, final.account.required_collateral_micros, bills[final_interval + 1].lines) == (
-        0,
-        0,
-        (),
-    )
+    assert bills[final_interval + 1].account.required_collateral_micros == 2000 * 1_000_000
+    assert bills[final_interval + 1].lines == ()
     assert district.state.credit.cases.open_cases == {}
 
 

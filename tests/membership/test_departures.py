@@ -6,12 +6,13 @@ import pytest
 from gridquorum.protocol.changes import GridReplacement, ParameterChange, SiteExit
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS
+from tests.market.final_days import finalize_days
 from tests.membership.changing_district import DRAWN_WH, ChangingDistrict, start_district
 from tests.membership.test_terms import NEW_GRID_CARD, apply_change
 
 
 def sum_billed_wh(bills_by_interval, site):
-    return sum(bills[site].metered_wh[0] + bills[site].correction_wh[0] for bills in bills_by_interval)
+    return sum(bills[site].metered_wh[0] for bills in bills_by_interval)
 
 
 def settle_intervals(district, count, late_name=None):
@@ -39,7 +40,11 @@ def test_leaver_is_billed_for_every_reading_up_to_the_end_of_its_final_interval(
     district.run_intervals(count)
     assert district.bills[-1][1].interval == district.members.final_intervals[1]
     assert sum_billed_wh(district.bills[first_index:], 1) == count * DRAWN_WH
-    assert district.bills[-1][1].account.required_collateral_micros == 0
+    assert district.bills[-1][1].account.required_collateral_micros > 0
+    district.finish_day()
+    account = district.bills[-1][1].account
+    assert account.required_collateral_micros == 0
+    assert account.payable_micros == 2000 * 1_000_000 - max(account.uninvoiced_micros, 0) > 0
 
 
 @pytest.mark.parametrize("later_count", [1, 4])
@@ -59,7 +64,7 @@ def test_replaced_grid_connection_is_paid_for_its_backlog(later_count):
     )
     last_wh = np.interp(district.members.unmetered_intervals[0] * INTERVAL_MS, times_ms, values_wh)
     queue = settle_intervals(district, 2, 0)
-    assert sum_billed_wh(district.bills[first_index:], 0) == first_wh - last_wh
+    assert sum(finalize_days(district.state).list_energies_wh(0)[first_index:]) == first_wh - last_wh
     assert district.list_reasons(queue) == [Reason.METER_SUSPENDED] * 2
     assert district.state.credit.cases.open_cases == {}
 

@@ -141,7 +141,7 @@ def test_collateral_covers_the_payment_term_whatever_part_of_a_period_was_billed
     district.step_by_meter[3] = 10 * DRAWN_WH
     district.run_intervals(3)
     apply_change(district, ParameterChange(0, {"billing.period_day_count": 1}))
-    district.run_intervals(1)
+    district.finish_day()
     debts_micros = district.state.settlement.clearing.term_debts_micros
     for site, first_interval in ((1, district.genesis.first_interval), (3, join_interval)):
         (invoice,) = district.bills[-1][site].account.invoices
@@ -166,6 +166,7 @@ def test_case_that_opens_after_a_final_bill_requires_no_collateral():
     district.run_solve()
     district.step_by_meter = {2: 0, GRID: DRAWN_WH, "check": DRAWN_WH}
     settle_intervals(district, HORIZON + 4)
+    district.finish_day()
     assert district.bills[-1][2].account.required_collateral_micros == 0
     district.commit([district.sign(Reading(1, district.time_ms, (0, 0, 0, 0), bytes(32)), 1)])
     settle_intervals(district, 1)

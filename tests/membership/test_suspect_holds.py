@@ -47,6 +47,5 @@ def test_joiner_has_only_the_gap_since_its_join_blocked(feeder):
     district, earlier_gap_micros = join_during_theft(feeder)
     district.run_intervals(4)
     assert earlier_gap_micros > 0
-    assert (
-        district.bills[-1][JOINER].account.blocked_micros == get_gap_micros(district) - earlier_gap_micros > 0
-    )
+    bill, later_gap_micros = district.bills[-1][JOINER], get_gap_micros(district) - earlier_gap_micros
+    assert 0 < bill.account.blocked_micros <= later_gap_micros

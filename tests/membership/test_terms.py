@@ -23,6 +23,7 @@ from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.audit.statements import open_reader, read_site_statement
 from tests.market.district import LIMIT_W, create_key
+from tests.market.final_days import finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
 from tests.membership.test_changes import create_replacement, get_key
 
@@ -112,7 +113,8 @@ def test_site_on_an_added_feeder_pays_that_feeders_losses(tmp_path):
         district.install_meter(name)
     district.step_by_meter = {0: 3 * DRAWN_WH + 100, "check": 2 * DRAWN_WH, "north": DRAWN_WH + 100}
     district.run_intervals(4)
-    assert [sum_lines(bill, LineKind.FEEDER_LOSS) != 0 for bill in district.bills[-1]] == [False] * 3 + [True]
+    final = finalize_days(district.state)
+    assert [final.sum_lines(site, LineKind.FEEDER_LOSS) > 0 for site in range(4)] == [False] * 3 + [True]
     assert district.state.credit.cases.open_cases == {}
     meters = district.members.list_meters()
     serials = [meters[district.members.get_meter_index(number)].serial for number in range(6)]

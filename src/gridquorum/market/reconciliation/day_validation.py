@@ -36,6 +36,7 @@ from gridquorum.market.reconciliation.gap_monitors import (
     Observation,
     check_interval,
     create_gap_flag,
+    find_undecided_nodes,
     list_levels,
 )
 from gridquorum.market.reconciliation.glitches import Glitch, Repair
@@ -101,6 +102,8 @@ class DayValidation(Record, frozen=True):
     is_blackout: Mask
     # Until CHECK has ended: whether there is a finding.
     is_in_doubt: Mask
+    # As `find_undecided_nodes` returns it.
+    is_undecided: Mask
     tally: Int64Array
     phase: Phase = Phase.MEASURE
     # The number of meters, nodes, intervals or chunks that the phase has completed.
@@ -132,6 +135,7 @@ def start_validation(
         by_meter,
         LateEnergy(by_meter, by_meter),
         create_counts(network.node_count, len(window.indexes)),
+        by_node,
         by_node,
         by_node,
         np.zeros((0, *glitch_rules.TALLY_SHAPE), np.int64),
@@ -232,7 +236,7 @@ def _check_intervals(
         day.installations.get_meters(network.site_count),
         day.installations.starts_ms // INTERVAL_MS,
     )
-    glitches = (*history.glitches, *day.glitches)
+    glitches, is_undecided = (*history.glitches, *day.glitches), day.is_undecided.copy()
     for position, index in enumerate(indexes):
         plan = inputs.plans[index]
         observation = Observation(
@@ -248,14 +252,17 @@ def _check_intervals(
         )
         monitors, new_findings = check_interval(network, levels, monitors, observation)
         is_in_doubt[[get_node(finding.flag.feeder) for finding in new_findings], index] = True
+        is_undecided[:, index] = find_undecided_nodes(monitors)
         findings += new_findings
     day, history = (
-        replace(day, is_in_doubt=is_in_doubt, cursor=indexes.stop),
+        replace(day, is_in_doubt=is_in_doubt, is_undecided=is_undecided, cursor=indexes.stop),
         replace(history, monitors=monitors),
     )
     if indexes.stop < window.billed_count:
         return Step(day, history, findings)
-    is_in_doubt, doubted_nodes = _spread_doubts(is_in_doubt, history.doubted_nodes, inputs.plans)
+    is_in_doubt, doubted_nodes = _spread_doubts(
+        is_in_doubt, is_undecided, history.doubted_nodes, inputs.plans
+    )
     carried = glitch_rules.carry_glitches(glitches, window.billed_count)
     repairable = glitch_rules.select_repairable(day.glitches, np.asarray(is_in_doubt.any(1)))
     tally = np.zeros((len(repairable), *glitch_rules.TALLY_SHAPE), np.int64)
@@ -265,15 +272,21 @@ def _check_intervals(
 
 
 def _spread_doubts(
-    has_finding: Mask, doubted_nodes: tuple[int, ...], plans: Sequence[PlannedInterval]
+    has_finding: Mask, is_undecided: Mask, doubted_nodes: tuple[int, ...], plans: Sequence[PlannedInterval]
 ) -> tuple[Mask, tuple[int, ...]]:
-    """A gap is in doubt from the day's start or the last ruling until the next. Also return the open ones."""
+    """A gap is in doubt from the undecided intervals before a finding until a ruling.
+
+    A ruling without a finding covers the time since the day's start or the last ruling. Also return the nodes
+    that await a ruling.
+    """
     is_ruled = np.zeros_like(has_finding)
     for index in range(has_finding.shape[1]):
         is_ruled[list(plans[index].ruled_nodes), index] = True
-    has_case = has_finding | is_ruled
-    has_case[list(doubted_nodes), 0] = True
-    is_in_doubt = sum_gaps(has_case.astype(np.int64), ~is_ruled) > 0
+    is_in_doubt = sum_gaps(has_finding.astype(np.int64), is_undecided & ~is_ruled) > 0
+    is_in_doubt[list(doubted_nodes), 0] = True
+    for index in range(1, is_in_doubt.shape[1]):
+        is_in_doubt[:, index] |= is_in_doubt[:, index - 1] & ~is_ruled[:, index - 1]
+    is_in_doubt |= sum_gaps((is_ruled & ~is_in_doubt).astype(np.int64), ~is_ruled) > 0
     return is_in_doubt, tuple(np.flatnonzero(is_in_doubt[:, -1] & ~is_ruled[:, -1]).tolist())
 
 

@@ -133,7 +133,7 @@ def bill_interval(
     clearing, defaults = clearing_rules.collect_invoices(parameters, clearing)
     fixed_postings.append(defaults)
 
-    excess_micros = (gaps.gaps_micros - gaps.losses_micros + gaps.premiums_micros).sum(1)
+    excess_micros = (gaps.gaps_micros - gaps.losses_micros + gaps.premiums_micros).sum(1) * is_in_doubt
     days = record_interval(old.days, network, terms, fixed_postings, time_ms, excess_micros)
     cases = replace(cases, resolutions=())
     clearing = clearing_rules.book_provisional_bills(

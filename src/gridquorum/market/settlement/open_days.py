@@ -60,7 +60,7 @@ class OpenDay(Record, frozen=True):
     # Of its last provisional run, and None until then.
     network: MeterNetwork | None = None
     provisional_ms: int = 0
-    # By node: the provisional value of its gap, beyond the expected losses.
+    # By node: the provisional value of its gap while that was in doubt, beyond the expected losses.
     gaps_micros: Int64Array = field(default_factory=_NO_GAPS.copy)
 
 
