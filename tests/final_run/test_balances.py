@@ -75,7 +75,7 @@ def test_gap_waits_in_the_suspense_account_so_that_no_neighbour_pays_for_it():
 
 
 def test_ruling_ends_the_doubt_after_its_interval():
-    """The check meter reads 1% high throughout, which the sites share before the theft and after the ruling."""
+    """The check meter reads 1% high throughout, which the sites share except during the case."""
     district = District(0, day_count=2)
     district.gains[7, 0], district.gains[0, 0, 40:100] = 1.01, 0.5
     ledger = start_ledger(district)

@@ -422,7 +422,9 @@ def test_theft_behind_late_readings_is_found_when_they_arrive(silent_count):
     assert district.final.findings[-1].flag.rule == "feeder_gap"
     # The prompt check needs an interval with both of its readings, and postpones its first alarm.
     district.run(2)
-    assert (list_findings(district)[-1], district.list_blocked_sites()) == (("feeder_gap", None), [0])
+    assert list_findings(district)[-1] == ("feeder_gap", None)
+    district.run(1)
+    assert district.list_blocked_sites() == [0]
 
 
 def run_with_meter_outages(seed, day_count):

@@ -33,7 +33,9 @@ def test_liable_site_pays_for_the_stolen_energy(start_district):
     blocked_amount = district.get_blocked_amount("thief")
     district.finish_day()
     assert district.sum_final_lines("thief", LineKind.RESTITUTION) == approx(blocked_amount, rel=0.01)
-    assert district.sum_final_lines("thief") >= IMPORT_PRICE * 600 * 24 + 40
+    energy_kinds = LineKind.TRADE, LineKind.DEVIATION, LineKind.RESTITUTION
+    assert district.sum_final_lines("thief", *energy_kinds) == approx(IMPORT_PRICE * 600 * 24, abs=1)
+    assert district.sum_final_lines("thief") > IMPORT_PRICE * 600 * 24 + 25
     assert district.sum_final_lines("depot") <= IMPORT_PRICE * 400 * 24 + 2
 
 

@@ -113,7 +113,7 @@ class ChangingDistrict(District):
             self.run_solve() if self.state.solve else self.commit()
 
     def finish_day(self):
-        """Run until a bill follows the final run of the last settled interval's day. That needs two solves."""
+        """Run until a bill follows the final run of the last settled interval's day."""
         days = self.state.settlement.days
         end_interval = next(day.end_interval for day in days.days if day.end_interval >= days.next_interval)
         intervals = range(self.get_interval() + 1, end_interval + REPORTED_INTERVAL_COUNT + 1)

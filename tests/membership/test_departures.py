@@ -41,6 +41,7 @@ def test_leaver_is_billed_for_every_reading_up_to_the_end_of_its_final_interval(
     assert district.bills[-1][1].interval == district.members.final_intervals[1]
     assert sum_billed_wh(district.bills[first_index:], 1) == count * DRAWN_WH
     assert district.bills[-1][1].account.required_collateral_micros > 0
+    district.step_by_meter = {1: 0, 0: DRAWN_WH, "check": DRAWN_WH}
     district.finish_day()
     account = district.bills[-1][1].account
     assert account.required_collateral_micros == 0

@@ -48,4 +48,5 @@ def test_joiner_has_only_the_gap_since_its_join_blocked(feeder):
     district.run_intervals(4)
     assert earlier_gap_micros > 0
     bill, later_gap_micros = district.bills[-1][JOINER], get_gap_micros(district) - earlier_gap_micros
-    assert 0 < bill.account.blocked_micros <= later_gap_micros
+    is_named = JOINER in {case.flag.site for case in district.state.credit.cases.open_cases.values()}
+    assert 0 < bill.account.blocked_micros <= (bill.deposit_micros if is_named else later_gap_micros)

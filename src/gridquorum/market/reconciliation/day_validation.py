@@ -264,7 +264,10 @@ def _check_intervals(
         is_in_doubt, is_undecided, history.doubted_nodes, inputs.plans
     )
     carried = glitch_rules.carry_glitches(glitches, window.billed_count)
-    repairable = glitch_rules.select_repairable(day.glitches, np.asarray(is_in_doubt.any(1)))
+    has_case = np.asarray(is_in_doubt.any(1))
+    # A false check meter is a step in the balance above too, where its two sides can look like glitches.
+    has_case[network.parents[has_case]] = True
+    repairable = glitch_rules.select_repairable(day.glitches, has_case)
     tally = np.zeros((len(repairable), *glitch_rules.TALLY_SHAPE), np.int64)
     day = _end_phase(replace(day, is_in_doubt=is_in_doubt, glitches=repairable, tally=tally))
     history = replace(history, glitches=carried, doubted_nodes=doubted_nodes)
