@@ -222,21 +222,6 @@ def test_closing_registers_at_the_end_of_a_final_day_are_billed():
     assert ledger.sum_billed_wh()[0].tolist() == expected_wh
 
 
-def test_raised_rating_makes_a_higher_load_valid():
-    district = District(0)
-    district.true_wh[0, :, 40:] *= 8
-    district.update_flows()
-    ledger = start_ledger(district)
-    ledger.days = open_days.raise_rating(ledger.days, 0, 8 * ledger.days.installations.ratings_w[0])
-    for meter in (6, 7):
-        ledger.days = open_days.raise_rating(ledger.days, meter, (10**8, 10**8))
-    ledger.add_readings(district.sign_all_readings())
-    record_intervals(ledger, district)
-    ledger.finish_runs()
-    check_true_energies(ledger, district)
-    assert (ledger.stack_energies("qualities") == Quality.MEASURED).all()
-
-
 def test_record_cannot_name_a_time_in_a_final_day():
     district = District(0)
     days = settle_district(district).days

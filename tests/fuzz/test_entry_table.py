@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import astuple
 
 from gridquorum.protocol.encoding import decode_power_vector, encode, encode_power_vector
 from gridquorum.protocol.entries import PAYLOAD_OFFSET, parse_entry, sign_entry
@@ -13,11 +14,9 @@ from gridquorum.protocol.entry_table import EntryTable, check_signatures
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import (
-    UNKNOWN_CLOCK_STEP_MS,
     Bid,
     Payload,
     Reading,
-    ReadingAfterGap,
     SampledReading,
     SolveRequest,
     get_offsets_wh,
@@ -69,13 +68,10 @@ def check_table(entry_bytes):
         assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])
-        fields, step_ms = (*numbers, bytes(readings.previous_digests[row])), readings.clock_steps_ms[row]
-        expected = Reading(*fields) if step_ms == UNKNOWN_CLOCK_STEP_MS else ReadingAfterGap(*fields, step_ms)
+        fields = *numbers, bytes(readings.previous_digests[row])
         payload, sampled = entries[index].payload, (readings.offsets_wh[row], readings.power_bounds_w[row])
+        assert astuple(payload)[:4] == fields
         assert (get_offsets_wh(payload), get_power_bounds_w(payload)) == tuple(map(tuple, sampled))
-        assert payload == (
-            SampledReading(*fields, *map(tuple, sampled)) if type(payload) is SampledReading else expected
-        )
         assert entries[index].digest == bytes(readings.digests[row])
     for columns in (bids, readings):
         for index, key in zip(columns.indexes, columns.public_keys, strict=True):

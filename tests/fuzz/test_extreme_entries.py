@@ -12,7 +12,7 @@ import pytest
 from msgspec import structs
 
 from gridquorum import market
-from gridquorum.market.metering.register_checks import MAX_RATING_W, MAX_STEP_WH
+from gridquorum.market.metering.register_steps import MAX_RATING_W, MAX_STEP_WH
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import (

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from gridquorum.market.metering.register_checks import infer_resolution_wh
 from gridquorum.meter.policy import Sample, SigningPolicy
 from gridquorum.protocol.units import HOUR_MS
 from tests.known_bugs import mark_known_bug
@@ -82,7 +81,8 @@ def test_constant_load_starts_no_drift_solve(monkeypatch):
 @pytest.mark.parametrize("seed", range(4))
 def test_register_that_counts_in_megajoules_is_believed(seed, unit_mj, convert):
     """The gateway selects the readings, and interpolates those on the boundaries."""
-    generator, district, policy, samples = random.Random(seed), SingleMeter(20), SigningPolicy(), []
+    generator, policy, samples = random.Random(seed), SigningPolicy(), []
+    district = SingleMeter(20, resolution_wh=278 * unit_mj)
     energy_mj, period_ms = generator.choice([0, generator.uniform(0, 1e6)]), generator.randrange(1000, 9000)
     power_w = generator.uniform(0.3, 0.9) * district.rating_w
     for time_ms in range(generator.randrange(1000), HOUR_MS * 3 // 2, period_ms):
@@ -91,14 +91,3 @@ def test_register_that_counts_in_megajoules_is_believed(seed, unit_mj, convert):
         signed = policy.add_sample(Sample(time_ms, (value_wh, 0, 0, 0)))
         samples += [(item.time_ms, *item.registers_wh[:2]) for item in signed]
     assert check_honest(district, samples, samples[-1][1] - samples[0][1]) == []
-
-
-@pytest.mark.parametrize("unit_wh", [1, 10, 1000, 2500, 5000])
-@pytest.mark.parametrize("seed", range(20))
-def test_decimal_resolution_is_not_taken_for_megajoules(seed, unit_wh):
-    generator, resolution_wh = random.Random(seed), 0
-    value_wh = 5000 * generator.randrange(1000)
-    for step_wh in [5000] * 3 + [unit_wh * generator.randrange(20) for _ in range(40)]:
-        resolution_wh = infer_resolution_wh(resolution_wh, value_wh, step_wh)
-        value_wh += step_wh
-    assert resolution_wh == unit_wh

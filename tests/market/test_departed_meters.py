@@ -2,6 +2,7 @@
 
 import pytest
 
+from gridquorum.market.transition.installations import remove_departing_meter
 from gridquorum.protocol.changes import AppliedChange, SiteExit
 from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -12,12 +13,14 @@ LEAVER = 2
 def remove_sites(district, sites, age_ms):
     changes = [AppliedChange(district.height, district.time_ms - age_ms, SiteExit(site)) for site in sites]
     district.replace_changes(changes)
+    for site in sites:
+        district.state = remove_departing_meter(district.state, site)
 
 
 def test_bypass_beside_a_departed_site_opens_a_case_against_the_others():
-    """The departed site's register has never advanced, so its inferred resolution is the largest."""
-    district = ExactDistrict(0, deviating_sites=())
-    remove_sites(district, [LEAVER], 2 * DAY_MS)
+    """The departed site's register has the largest resolution."""
+    district = ExactDistrict(0, deviating_sites=(), resolution_wh=[1, 1, 1_000_000, 1, 1])
+    remove_sites(district, [LEAVER], DAY_MS + INTERVAL_MS)
     district.true_wh[LEAVER] = 0
     district.true_wh[SITE_COUNT:] = district.true_wh[:SITE_COUNT].sum(0)
     district.true_wh[SITE_COUNT:, 8:20] += 50_000

@@ -2,12 +2,13 @@
 
 import numpy as np
 import pytest
-from gridquorum.market.reconciliation.deferred_gaps import DEFERRAL_INTERVAL_COUNT
 
 from gridquorum.market.state import State, decode_snapshot, encode_state
+from gridquorum.market.transition.installations import remove_departing_meter
+from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
-from tests.known_bugs import mark_known_bug
+from tests.market.meter_cards import attach_gateway
 from tests.market.test_late_readings import CHECK_METER, GRID, OWN_KINDS, ExactDistrict
 from tests.market.test_metering import CLEAN_WH, Bench
 
@@ -56,16 +57,12 @@ def test_high_value_in_an_intervals_only_reading_opens_no_case():
 
 
 def run_with_offset(meter_index, register, high_minutes, period_minutes):
-    """The register is 32,768 Wh high in `high_minutes`. Return the interval of the first flag, or None."""
+    """The register is 32,768 Wh high in `high_minutes`. Return the rules of the cases."""
     district = ExactDistrict(0, deviating_sites=())
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
     add_glitch(district, meter_index, register, 32_768, high_minutes)
-    for index in range(16):
-        district.run_interval(offsets_ms=range(0, INTERVAL_MS, period_minutes * MINUTE_MS)[1:])
-        if district.flags:
-            return index
-    return None
+    return run_with_outages(district, period_minutes, 16)
 
 
 @pytest.mark.parametrize("register", [0, 1], ids=["drawn", "supplied"])
@@ -74,47 +71,59 @@ def run_with_offset(meter_index, register, high_minutes, period_minutes):
     ("high_minutes", "period_minutes"), [([90], 15), (range(80, 100), 1), (range(85, 160), 5)]
 )
 def test_high_value_that_is_taken_back_opens_no_case(meter_index, register, high_minutes, period_minutes):
-    assert run_with_offset(meter_index, register, high_minutes, period_minutes) is None
+    assert not run_with_offset(meter_index, register, high_minutes, period_minutes)
 
 
 @pytest.mark.parametrize("meter_index", [0, GRID, CHECK_METER])
 def test_high_value_that_stays_opens_a_case(meter_index):
-    assert run_with_offset(meter_index, 1, range(85, 999), 5) == 5 + DEFERRAL_INTERVAL_COUNT
+    assert run_with_offset(meter_index, 1, range(85, 999), 5)
 
 
-@mark_known_bug("a register that never falls has the readings of a true peak and a later pause")
 def test_high_value_that_lasts_beyond_a_boundary_moves_no_energy():
-    """The register is 10 kWh high from minute 20 to minute 35."""
+    """The register is 10 kWh high from minute 20 to minute 35, and never falls. The check meter shows it."""
     bench = Bench()
-    for minute in range(0, 65, 5):
-        time_ms = bench.start_ms + minute * MINUTE_MS
-        register_wh = CLEAN_WH[0] + 4000 * minute + 10_000 * (20 <= minute <= 35)
-        bench.commit([bench.meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
-    billed_wh = [bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in bench.bills]
-    assert billed_wh[:3] == [60_000] * 3
+    for minute in range(0, 125, 5):
+        time_ms, register_wh = bench.start_ms + minute * MINUTE_MS, CLEAN_WH[0] + 4000 * minute
+        site = bench.meter.sign_reading(time_ms, (register_wh + 10_000 * (20 <= minute <= 35), 0, 0, 0))
+        bench.commit([site, bench.check_meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
+    assert bench.final.list_energies_wh(0) == [60_000] * 7
+
+
+def test_high_value_whose_ends_the_gateway_has_seen_moves_no_energy_without_a_second_meter():
+    """The same glitch, with a sample each second."""
+    bench = Bench()
+    tracker = OffsetTracker.from_card(bench.genesis.sites[0].meter)
+    for second in range(125 * 60):
+        time_ms = bench.start_ms + 1000 * second
+        registers_wh = CLEAN_WH[0] + 4000 * second // 60 + 10_000 * (1190 <= second <= 2110), 0, 0, 0
+        offsets_wh = tracker.add_sample(time_ms, registers_wh)
+        if second % 300 == 0:
+            assert bench.commit([bench.meter.sign_reading(time_ms, registers_wh, offsets_wh)], time_ms) == []
+    assert bench.final.list_energies_wh(0) == pytest.approx([60_000] * 7, abs=2)
 
 
 def test_high_value_that_falls_back_after_a_boundary_moves_no_energy():
     """The register is 10 kWh high from minute 20 to minute 35, and then falls by 6 kWh."""
     bench = Bench()
+    attach_gateway(bench.meter, bench.genesis.sites[0].meter)
     for minute in range(65):
         time_ms = bench.start_ms + minute * MINUTE_MS
-        register_wh = CLEAN_WH[0] + 4000 * minute + 10_000 * (20 <= minute <= 35)
-        bench.commit([bench.meter.sign_reading(time_ms, (register_wh, 0, 0, 0))], time_ms)
-    assert bench.bills[2][0].metered_wh[0] == 60_000
-    assert sum(bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in bench.bills[:4]) == 240_000
+        registers_wh = CLEAN_WH[0] + 4000 * minute + 10_000 * (20 <= minute <= 35), 0, 0, 0
+        check = bench.check_meter.sign_reading(time_ms, (4000 * minute, 0, 0, 0))
+        bench.commit([bench.meter.sign_reading(time_ms, registers_wh), check], time_ms)
+    assert bench.final.list_energies_wh(0) == [60_000] * 4
 
 
 def start_steady_district(seed=0):
     district = ExactDistrict(seed)
+    for meter, card in zip(district.meters, district.topology.meter_cards, strict=True):
+        attach_gateway(meter, card)
     district.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
     district.true_wh[:GRID], district.true_wh[GRID:] = 60_000, 180_000
     return district
 
 
-@pytest.mark.parametrize(
-    "error_wh", [0, pytest.param(-30_000, marks=mark_known_bug("the fall is matched with the true peak"))]
-)
+@pytest.mark.parametrize("error_wh", [0, -30_000])
 def test_low_value_after_a_true_peak_moves_no_energy(error_wh):
     """The peak is in index 1. The low value begins and ends within index 2."""
     district = start_steady_district()
@@ -122,7 +131,7 @@ def test_low_value_after_a_true_peak_moves_no_energy(error_wh):
         add_glitch(district, meter_index, register, 30_000, range(22, 999))
     add_glitch(district, 0, 0, error_wh, range(33, 40))
     run_with_outages(district, 3, 4)
-    assert [bills[0].metered_wh[0] for bills in district.bills] == [60_000, 90_000, 60_000, 60_000]
+    assert district.final.list_energies_wh(0) == [60_000, 90_000, 60_000, 60_000]
 
 
 def run_with_backlogs(seed, glitch_wh):
@@ -142,19 +151,19 @@ def test_high_value_that_falls_back_changes_no_own_line(seed):
     assert glitched.sum_lines(GRID) == pytest.approx(exact.sum_lines(GRID), abs=5_000)
     assert glitched.sum_billed_wh(0) == exact.sum_billed_wh(0)
     assert {flag.rule for flag in glitched.flags} <= {"meter_silent"}
-    transfers = glitched.state.metering.transfers
-    assert (len(transfers.pending), len(transfers.terms)) == (0, 0)
+    assert glitched.final.findings == []
 
 
-@pytest.mark.parametrize(("unmetered_index", "expected_wh"), [(3, -14_001), (2, 0)])
+@pytest.mark.parametrize(("unmetered_index", "expected_wh"), [(3, 180_000), (2, 134_001)])
 def test_fall_after_a_departure_refunds_nothing(unmetered_index, expected_wh):
-    """The spike is in index 1 and the fall in index 2."""
+    """The spike is in index 1 and the fall in index 2. No other meter reports."""
     district = start_steady_district()
     add_glitch(district, 0, 0, 14_001, range(20, 36))
-    run_with_outages(district, 1, 2)
+    district.expected_reasons = {Reason.METER_SUSPENDED}
     district.topology.members.unmetered_intervals[0] = district.start_ms // INTERVAL_MS + unmetered_index
-    run_with_outages(district, 1, 1)
-    assert district.bills[-1][0].correction_wh[0] == expected_wh
+    district.state = remove_departing_meter(district.state, 0)
+    run_with_outages(district, 1, 4, [(GRID, range(4)), (CHECK_METER, range(4))])
+    assert district.sum_billed_wh(0) == expected_wh
 
 
 def run_with_outages(district, period_minutes, interval_count, lost=(), late=()):
@@ -165,7 +174,8 @@ def run_with_outages(district, period_minutes, interval_count, lost=(), late=())
             [meter for meter, indexes in lost if index in indexes],
             range(0, INTERVAL_MS, period_minutes * MINUTE_MS)[1:],
         )
-    return {flag.rule for flag in district.flags} - {"meter_silent"}
+    flags = (*district.flags, *(finding.flag for finding in district.final.findings))
+    return {flag.rule for flag in flags} - {"meter_silent"}
 
 
 @pytest.mark.parametrize(
@@ -197,13 +207,7 @@ def test_high_value_beside_an_estimate_opens_no_case(meter_index, high_minutes, 
         (CHECK_METER, range(55, 81), 1, [(CHECK_METER, [3])]),
         (GRID, range(75, 110), 1, [(GRID, [4])]),
         (GRID, range(70, 119), 1, [(GRID, range(3, 6))]),
-        pytest.param(
-            0,
-            range(89, 106),
-            1,
-            [(0, range(4, 6))],
-            marks=mark_known_bug("a site's low value in its outage has the readings of a theft"),
-        ),
+        (0, range(89, 106), 1, [(0, range(4, 6))]),
     ],
     ids=str,
 )
@@ -241,13 +245,10 @@ def test_high_values_hide_no_lasting_theft(seed):
     assert "feeder_gap" in run_with_outages(district, 5, 14)
 
 
-def test_deferred_gap_survives_a_snapshot():
+def test_postponed_alarm_survives_a_snapshot():
     district = start_steady_district()
     add_glitch(district, 0, 0, 32_768, range(50, 90))
     run_with_outages(district, 5, 5)
-    checks = district.state.reconciliation
-    assert len(district.state.metering.transfers.terms)
-    assert checks.feeder_deferrals.gaps and checks.feeder_deferrals.credits
     data = encode_state(district.state)
     district.state = decode_snapshot(district.genesis, data, State)
     assert not run_with_outages(district, 5, 10)

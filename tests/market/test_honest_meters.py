@@ -2,11 +2,18 @@
 
 import random
 
+import numpy as np
 import pytest
 
-from gridquorum.market.metering.meter_table import RATINGS_W
+from gridquorum.market.metering.installations import select_rows
+from gridquorum.market.metering.measurement import measure_installations
+from gridquorum.market.metering.meter_table import BASE, REGISTERS_WH
+from gridquorum.market.metering.usage import list_spans
+from gridquorum.market.metering.window import Window
+from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import HEAT, HOUR_MS, INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MINUTE_MS
+from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 SEEDS = range(12)
@@ -15,25 +22,47 @@ SEEDS = range(12)
 class SingleMeter(MeteredDistrict):
     """Site 0's meter is rated at least twice `load_kw`. The other meters are silent."""
 
-    def __init__(self, load_kw=100):
+    # Whether its gateway signs offsets, as one of release 0.3.0 does not.
+    has_offsets = False
+
+    def __init__(self, load_kw=100, resolution_wh=1, heat_rating_w=0):
         super().__init__(create_scenario([load_kw]))
         self.publish()
         self.rating_w = self.genesis.sites[0].meter.rating_w[0]
+        card = declare_registers(self, 0, resolution_wh, rating_w=(self.rating_w, heat_rating_w))
+        self._tracker = OffsetTracker.from_card(card)
 
     def submit(self, samples):
-        """Each sample is the time since the start, and the registers of drawn and supplied electricity."""
-        meter = self.physics.meters[0]
-        entries = [meter.sign_reading(self.start_ms + ms, (*values, 0, 0)) for ms, *values in samples]
+        """Each sample is the time since the start, and two or four registers."""
+        entries = []
+        for ms, *values_wh in samples:
+            sample = self.start_ms + ms, (*values_wh, 0, 0)[:4]
+            offsets_wh = self._tracker.add_sample(*sample) if self.has_offsets else (0, 0, 0, 0)
+            entries.append(self.physics.meters[0].sign_reading(*sample, offsets_wh))
         return self.commit(entries, self.start_ms + max(sample[0] for sample in samples))
 
+    def sum_valid_wh(self, market=0):
+        """Return the net energy that a final run of all intervals so far measures. It estimates 0."""
+        days, first = self.state.settlement.days, np.zeros(1, np.int64)
+        window = Window(self.genesis.first_interval, (self.time_ms - self.start_ms) // INTERVAL_MS + 1)
+        zeros = np.zeros((1, 2, len(window.indexes)), np.int64)
+        records = select_rows(days.installations, first), select_rows(days.history.meters.anchors, first)
+        measured = measure_installations(days.pages, *records, first, window, zeros, zeros[..., :2], zeros)
+        return measured.series.net_wh[0, market].sum()
+
     def sum_spans_wh(self):
-        billed_wh = sum(bills[0].metered_wh[0] for bills in self.bills)
-        assert not billed_wh
-        steps_wh = sum(spans[:, 3:5].sum(0) for spans in self.state.metering.usage.span_batches)
-        return steps_wh[0] - steps_wh[1]
+        """Return the energy that drift has counted."""
+        drawn_wh, supplied_wh = list_spans(self.state.metering.usage, [0])[:, 3:5].sum(0)
+        return drawn_wh - supplied_wh
 
     def list_rules(self):
         return [flag.rule for flag in self.flags]
+
+
+@pytest.fixture(autouse=True, params=["no offsets", "offsets"])
+def has_offsets(request, monkeypatch):
+    monkeypatch.setattr(SingleMeter, "has_offsets", request.param == "offsets")
+    return SingleMeter.has_offsets
 
 
 def draw_registers(generator, district, count, period_ms=MINUTE_MS, first_wh=5_000_001, max_share=0.5):
@@ -47,10 +76,12 @@ def draw_registers(generator, district, count, period_ms=MINUTE_MS, first_wh=5_0
     return samples
 
 
-def check_honest(district, samples, expected_wh):
+def check_honest(district, samples, expected_wh, is_drift_checked=True):
     reasons = district.submit(samples)
     assert district.list_rules() == []
-    assert district.sum_spans_wh() == expected_wh
+    assert district.sum_valid_wh() == expected_wh
+    # Drift can miss the load of the readings around a glitch.
+    assert not is_drift_checked or abs(district.sum_spans_wh() - expected_wh) <= district.rating_w // 30
     return reasons
 
 
@@ -89,8 +120,8 @@ def test_fall_after_a_long_outage_of_a_lightly_loaded_meter_is_no_wrap():
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_coarse_registers_are_believed(seed):
-    generator, district = random.Random(seed), SingleMeter(12)
-    resolution_wh = generator.choice([1_000, 2_500, 10_000])
+    generator = random.Random(seed)
+    district = SingleMeter(12, resolution_wh := generator.choice([1_000, 2_500, 10_000]))
     first_wh, period_ms = generator.choice([0, 5_000_000]), generator.choice([4_000, MINUTE_MS])
     samples = draw_registers(generator, district, 400, period_ms, first_wh + resolution_wh - 50, 1)
     samples = [(ms, value_wh - value_wh % resolution_wh, 0) for ms, value_wh, _ in samples]
@@ -98,7 +129,7 @@ def test_coarse_registers_are_believed(seed):
 
 
 def test_coarse_steps_cannot_add_up_beyond_the_rating():
-    district = SingleMeter(12)
+    district = SingleMeter(12, 10_000)
     district.submit([(1000 * second, 10_000 * (500 + second), 0) for second in range(100)])
     assert district.sum_spans_wh() == 10_000
 
@@ -110,17 +141,18 @@ def test_clock_that_is_set_back_by_hours_loses_no_energy(seed):
     index, setback_ms = generator.randrange(2, 20), generator.choice([1, 2, 9]) * HOUR_MS
     for sample in samples[index:]:
         sample[0] -= setback_ms
-    check_honest(district, samples, samples[-1][1] - samples[0][1])
+    check_honest(district, samples, samples[-1][1] - samples[0][1], is_drift_checked=False)
 
 
 @pytest.mark.parametrize("zero_count", [1, 5])
 @pytest.mark.parametrize("first_wh", [700_001, 50_600_000])
-def test_zeros_before_the_first_value_are_no_base(zero_count, first_wh):
+def test_zeros_before_the_first_value_are_no_base(zero_count, first_wh, has_offsets):
     district = SingleMeter()
     samples = draw_registers(random.Random(0), district, 200, first_wh=first_wh)
     samples[:zero_count] = [(ms, 0, 0) for ms, *_ in samples[:zero_count]]
-    reasons = check_honest(district, samples, samples[-1][1] - samples[zero_count + 1][1])
-    assert reasons == [Reason.IMPLAUSIBLE_REGISTER]
+    # The zero is the first reading of its page, so the bill estimates that interval.
+    reasons = check_honest(district, samples, samples[-1][1] - samples[15][1], is_drift_checked=False)
+    assert reasons == [Reason.IMPLAUSIBLE_REGISTER] * (not has_offsets)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -195,11 +227,13 @@ def test_undone_spikes_never_take_a_register_below_its_earlier_value(seed):
         end_wh = register_wh + rise_wh - int(generator.uniform(0.7, max_ratio) * rise_wh)
         values_wh = [register_wh] * 2 + [register_wh + rise_wh] * generator.randrange(1, 4) + [end_wh] * 2
         district.submit([(10_000 * number, value_wh, 0) for number, value_wh in enumerate(values_wh, index)])
-        assert 5_000_001 + district.sum_spans_wh() >= register_wh
+        index += len(values_wh)
         if end_wh < register_wh:
+            district.submit([(10_000 * index + 91 * MINUTE_MS, end_wh, 0)])
+            assert district.list_rules() == ["meter_rollback"]
             break
-        assert (5_000_001 + district.sum_spans_wh(), district.list_rules()) == (end_wh, [])
-        register_wh, index = end_wh, index + len(values_wh)
+        assert (district.state.metering.table[0, BASE + REGISTERS_WH], district.list_rules()) == (end_wh, [])
+        register_wh = end_wh
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -219,18 +253,22 @@ def test_high_values_have_no_lasting_effect_if_the_load_changes_at_their_ends(se
 
 @pytest.mark.parametrize("rollback_wh", [0, 2_000_000])
 def test_first_heat_value_leaves_electricity_billed_and_checked(rollback_wh):
-    district = SingleMeter()
-    district.state.metering.table[0, RATINGS_W + HEAT] = 500_000
-    entries = [
-        district.physics.meters[0].sign_reading(
-            district.start_ms + index * MINUTE_MS,
-            (5_000_001 + 501 * index - rollback_wh * (index > 3), 0, 70_000_123 * (index > 3), 0),
-        )
-        for index in range(120)
-    ]
-    district.commit(entries, district.start_ms + 120 * MINUTE_MS)
+    district = SingleMeter(heat_rating_w=500_000)
+    district.submit(
+        [
+            (
+                index * MINUTE_MS,
+                5_000_001 + 501 * index - rollback_wh * (index > 3),
+                0,
+                70_000_123 * (index > 3),
+                0,
+            )
+            for index in range(120)
+        ]
+    )
     assert district.list_rules() == ["meter_rollback"] * bool(rollback_wh)
-    assert district.sum_spans_wh() == 501 * (3 if rollback_wh else 119)
+    assert district.sum_valid_wh(market=1) == 0
+    assert rollback_wh or district.sum_valid_wh() == 501 * 119
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -254,12 +292,12 @@ def test_zeros_after_a_registers_first_step_have_no_lasting_effect(zero_count, s
         (number * MINUTE_MS, 5_000_001, value_wh * (not index <= number < index + zero_count))
         for number, value_wh in enumerate(supplied_wh)
     ]
-    check_honest(SingleMeter(), samples, -supplied_wh[-1])
+    check_honest(SingleMeter(), samples, -supplied_wh[-1], is_drift_checked=False)
 
 
 @pytest.mark.parametrize("seed", range(40))
 def test_high_values_of_a_coarse_register_have_no_lasting_effect(seed):
-    generator, district = random.Random(seed), SingleMeter(1_000)
+    generator, district = random.Random(seed), SingleMeter(1_000, 1_000)
     step_wh, glitch_wh = generator.randrange(100, 1_500), 1_000 * generator.randrange(1, 6)
     start = generator.randrange(3, 30)
     end = start + generator.randrange(1, 60)
@@ -276,17 +314,12 @@ def test_high_values_of_a_coarse_register_have_no_lasting_effect(seed):
 
 @pytest.mark.parametrize("seed", range(60))
 def test_overlapping_high_values_of_all_registers_have_no_lasting_effect(seed):
-    generator, district, columns_wh = random.Random(seed), SingleMeter(1_000), []
-    district.state.metering.table[0, RATINGS_W + HEAT] = district.rating_w
+    generator, district, columns_wh = random.Random(seed), SingleMeter(1_000, heat_rating_w=2_000_000), []
     for _ in range(4):
         step_wh, glitch_wh = generator.choice([0, 501, 2_003]), generator.randrange(3_000, 16_000)
         start = generator.randrange(3, 9)
         end = start + generator.randrange(1, generator.choice([5, 5, 50]))
         columns_wh.append([5_000_001 + step_wh * i + glitch_wh * (start <= i < end) for i in range(160)])
-    entries = [
-        district.physics.meters[0].sign_reading(district.start_ms + index * MINUTE_MS, registers_wh)
-        for index, registers_wh in enumerate(zip(*columns_wh, strict=True))
-    ]
-    district.commit(entries, district.start_ms + 160 * MINUTE_MS)
+    samples = [(index * MINUTE_MS, *row_wh) for index, row_wh in enumerate(zip(*columns_wh, strict=True))]
     drawn_wh, supplied_wh = (values_wh[-1] - values_wh[0] for values_wh in columns_wh[:2])
-    assert (district.list_rules(), district.sum_spans_wh()) == ([], drawn_wh - supplied_wh)
+    check_honest(district, samples, drawn_wh - supplied_wh)

@@ -16,6 +16,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.simulation.physics.meters import SimulatedMeter
+from tests.market.meter_cards import attach_gateway, declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_honest_meters import SingleMeter
 
@@ -52,6 +53,8 @@ class ExactDistrict(MeteredDistrict):
             scenario = replace(scenario, sites=sites)
         super().__init__(scenario, **parameters)
         generator, self.resolution_wh = np.random.default_rng(seed), resolution_wh
+        for meter, value_wh in enumerate(np.broadcast_to(resolution_wh, CHECK_METER + 1).tolist()):
+            declare_registers(self, meter, value_wh)
         power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
         power_w[:-1, 0] = 4 * generator.integers(0, scale_w // 4, (SITE_COUNT, HORIZON))
         # Every price is at least the tariff, so the connection's rent is positive.
@@ -460,7 +463,7 @@ def test_service_record_with_the_same_card_covers_a_rollback_in_the_backlog():
 @pytest.mark.parametrize("is_late", [False, True], ids=["within the timeout", "after the timeout"])
 def test_high_reading_of_a_gateway_at_a_boundary_changes_no_total(seed, meter, is_late):
     exact, glitched = ExactDistrict(seed), ExactDistrict(seed)
-    glitched.expected_reasons = {Reason.IMPLAUSIBLE_REGISTER}
+    attach_gateway(glitched.meters[meter], glitched.topology.meter_cards[meter])
     for district in (exact, glitched):
         for index in range(8):
             district.sign_readings(10 * MINUTE_MS)

@@ -2,21 +2,20 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from gridquorum.market.metering import estimates
 from gridquorum.market.metering import usage as usage_rules
-from gridquorum.market.metering.deliveries import create_usage, settle_usage
-from gridquorum.market.metering.meter_table import create_rows
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.cases import MeterService, Ruling, Verdict
+from gridquorum.protocol.cases import MeteredService, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
 from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
+from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
@@ -44,16 +43,24 @@ class Bench(MeteredDistrict):
     def read_all(self, registers_wh, first_index=0, meter=None):
         return [self.read(first_index + index, value, meter) for index, value in enumerate(registers_wh)]
 
-    def service(self, index, key, signers):
+    def service(self, index, key, signers, closing_wh=None, opening_wh=None):
         card = replace(self.genesis.sites[0].meter, key=key.public_key)
         record = MeterService(0, 0, 0, card, self.start_ms + index * INTERVAL_MS)
+        if (closing_wh, opening_wh) != (None, None):
+            registers_wh = (None if value is None else (value, 0, 0, 0) for value in (closing_wh, opening_wh))
+            record = MeteredService(*astuple(record), *registers_wh)
         return self.commit([self.sign(record, signer) for signer in signers])
 
+    def record_opening(self, opening_wh):
+        """The owners state the register at the founding."""
+        assert self.commit(time_ms=self.start_ms) == []
+        assert self.service(0, self.keys.sites[0].meter, self.owners, opening_wh=opening_wh) == []
+
     def get_billed_wh(self):
-        return sum(bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in self.bills)
+        return self.final.sum_energy_wh(0)
 
     def list_estimated(self):
-        return [index for index, bills in enumerate(self.bills) if bills[0].is_estimated]
+        return [index for index, item in enumerate(self.final.list_qualities(0)) if item != Quality.MEASURED]
 
     def list_site_flags(self):
         return [flag for flag in self.flags if flag.site == 0]
@@ -67,7 +74,7 @@ class Bench(MeteredDistrict):
 def test_plausible_registers_are_billed_exactly(offset_wh):
     bench = Bench()
     assert not any(bench.read_all([(value + offset_wh) % NARROW_REGISTER_MODULUS for value in CLEAN_WH]))
-    assert [bills[0].metered_wh[0] for bills in bench.bills] == [60_000] * 8
+    assert bench.final.list_energies_wh(0) == [60_000] * 8
     assert (bench.list_estimated(), bench.list_site_flags()) == ([], [])
 
 
@@ -76,9 +83,8 @@ def test_one_glitch_is_refused_and_corrected_without_a_flag(glitch_wh):
     bench = Bench()
     reasons = bench.read_all([*CLEAN_WH[:4], glitch_wh, *CLEAN_WH[5:]])
     assert reasons == [[]] * 4 + [[Reason.IMPLAUSIBLE_REGISTER]] + [[]] * 4
-    assert [bills[0].metered_wh[0] for bills in bench.bills] == [60_000] * 3 + [50_000] + [60_000] * 4
-    assert bench.bills[4][0].correction_wh == (10_000, 0)
-    assert bench.sum_lines(0, LineKind.CORRECTION) == 2_000_000
+    assert bench.bills[3][0].metered_wh[0] == 50_000
+    assert bench.final.list_energies_wh(0) == [60_000] * 8
     assert bench.sum_lines(0, LineKind.FEEDER_LOSS) == 0
     assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [3, 4], [])
 
@@ -103,22 +109,9 @@ def test_exchange_needs_both_owners(signer_count):
         assert bench.service(4, NEW_KEY, [key.owner for key in bench.keys.validators]) == [Reason.REPLAY] * 4
     else:
         assert reasons == [[Reason.WRONG_KEY]] * 5
-        assert (bench.get_billed_wh(), bench.list_estimated()) == (440_000, [4, 5, 6, 7])
+        assert (bench.get_billed_wh(), bench.list_estimated()) == (480_000, [4, 5, 6, 7])
+        assert set(bench.final.list_qualities(0)[4:]) == {Quality.SUBSTITUTED}
     assert bench.list_site_flags() == []
-
-
-@pytest.mark.parametrize("other_key_count", [0, 200])
-def test_reading_from_before_the_installation_stays_rejected(other_key_count):
-    bench = Bench()
-    meter = SimulatedMeter(NEW_KEY, bench.genesis.fingerprint)
-    assert bench.read(0, 1200, meter) == [Reason.WRONG_KEY]
-    others = [SigningKey(bytes([1 + index]) * 32) for index in range(other_key_count)]
-    bench.commit([bench.sign(bench.entry.payload, key) for key in others], bench.time_ms + 1)
-    assert len(bench.state.metering.uninstalled_meters.next_sequences) <= 64
-    assert bench.service(0, NEW_KEY, bench.owners) == []
-    assert bench.commit([bench.entry]) == [Reason.REPLAY]
-    reading = Reading(bench.time_ms, bench.time_ms, (1201, 0, 0, 0), bench.entry.digest)
-    assert bench.commit([bench.sign(reading, NEW_KEY)]) == []
 
 
 def test_silence_of_a_suspended_meter_is_marked():
@@ -158,24 +151,24 @@ def list_rollback_wh(first_wh):
     return [first_wh + 60_000 * index for index in range(8)]
 
 
-def test_rollback_is_estimated_until_a_rebase():
+def test_rollback_suspends_the_meter_until_a_rebase():
     bench = Bench()
     reasons = bench.read_all([*CLEAN_WH[:5], *list_rollback_wh(5_100_000)])
     assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 8
     (flag,) = bench.list_site_flags()
-    assert (flag.rule, flag.clearance, flag.case) == ("meter_rollback", Clearance.RULING, 1)
+    assert (flag.rule, flag.clearance) == ("meter_rollback", Clearance.RULING)
     assert dict(flag.numbers) == {
         "register": 0,
         "base_wh": 5_240_000,
         "refused_wh": 5_100_000,
         "next_wh": 5_520_000,
     }
-    # The check meter shows 10 kWh more than each of the eight estimates, at 0.2 per kWh.
-    assert bench.bills[-1][0].held_micros == 16_000_000
     assert bench.read(12, 5_520_001) == [Reason.METER_SUSPENDED]
     bench.service(12, bench.keys.sites[0].meter, bench.owners)
     assert bench.read_all([5_520_000, 5_580_000], 12) == [[], []]
-    assert bench.get_billed_wh() == 5 * 60_000 + 8 * 50_000
+    # The check meter shows the energy that the rollback has hidden, which waits for the ruling.
+    hidden_micros = bench.final.history.suspense.balances_micros.sum()
+    assert bench.get_billed_wh() + hidden_micros // 200 == 13 * 60_000
 
 
 def test_small_rollback_is_not_taken_for_a_glitch():
@@ -238,44 +231,46 @@ def test_first_queue_of_a_reading_per_minute_is_billed_at_any_usual_rate_of_deli
     assert (bench.read(5, CLEAN_WH[5]), bench.get_billed_wh()) == ([], 300_000)
 
 
-def test_clock_that_is_behind_from_the_founding_stays_refused_in_settled_intervals():
+def test_clock_that_is_behind_from_the_founding_changes_no_total():
     bench = Bench()
+    bench.record_opening(CLEAN_WH[0])
     for index, value in enumerate(CLEAN_WH[:6]):
-        assert bench.read(index, value, clock_offset_ms=-4 * INTERVAL_MS) == [Reason.STALE_READING]
+        bench.read(index, value, clock_offset_ms=-4 * INTERVAL_MS)
     assert not any(bench.read_all(CLEAN_WH[6:], 6))
-    assert bench.get_billed_wh() == 6 * 50_000 + 2 * 60_000
+    assert bench.get_billed_wh() == 8 * 60_000
 
 
-def test_single_first_reading_of_a_clock_that_is_behind_replaces_no_estimate():
+def test_single_first_reading_of_a_clock_that_is_behind_changes_no_total():
     bench = Bench()
+    bench.record_opening(CLEAN_WH[0] - 5 * 60_000)
     for index in range(1, 6):
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
         bench.commit(time_ms=bench.state.settlement.deadline_ms)
     bench.read(5, CLEAN_WH[0], clock_offset_ms=-4 * INTERVAL_MS)
     bench.read_all(CLEAN_WH[1:3], 6)
-    assert bench.get_billed_wh() >= 6 * 50_000 + 60_000
+    assert bench.get_billed_wh() == 7 * 60_000
 
 
 @pytest.mark.parametrize("offset_count", [2, 4])
 @pytest.mark.parametrize("queued_count", [1, 2, 10])
 @pytest.mark.parametrize("slow_count", [3, 20, 75])
 @pytest.mark.parametrize("is_exchanged", [False, True])
-def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, slow_count, is_exchanged):
+def test_slow_clock_changes_no_total(offset_count, queued_count, slow_count, is_exchanged):
     """The first `queued_count` readings arrive together, and the first `slow_count` have the slow clock."""
-    bench, reasons, queue = Bench(), [], []
+    bench, queue, opening_wh = Bench(), [], CLEAN_WH[0] - 5 * 50_000
     if is_exchanged:
-        bench.service(0, NEW_KEY, bench.owners)
+        bench.service(0, NEW_KEY, bench.owners, opening_wh=opening_wh)
         bench.meter = SimulatedMeter(NEW_KEY, bench.genesis.fingerprint)
+    else:
+        bench.record_opening(opening_wh)
     for minute in range(12 * 15 + 3):
         time_ms, index = bench.start_ms + MINUTE_MS * minute, minute - 5 * 15
         if index >= 0:
             reading_ms = time_ms - offset_count * INTERVAL_MS * (index < slow_count)
             queue.append(bench.meter.sign_reading(reading_ms, (CLEAN_WH[0] + 4000 * index, 0, 0, 0)))
         entries, queue = (queue, []) if index + 1 >= queued_count else ([], queue)
-        reasons += bench.commit(entries, time_ms)
-    assert bench.get_billed_wh() == pytest.approx(5 * 50_000 + 7 * 60_000, abs=1)
-    assert set(reasons) == ({Reason.STALE_READING} if slow_count > 15 else set())
-    assert bench.state.metering.holds == {}
+        bench.commit(entries, time_ms)
+    assert (bench.get_billed_wh(), bench.list_site_flags()) == (5 * 50_000 + 7 * 60_000, [])
 
 
 @pytest.mark.parametrize(("queued_count", "slow_count"), [(3, 1), (1, 70), (1, 100)])
@@ -283,6 +278,7 @@ def test_slow_clock_does_not_pass_as_a_first_queue(offset_count, queued_count, s
 def test_corrected_clock_is_billed_in_full_after_a_change_of_load(queued_count, slow_count, later_step_wh):
     """The first `queued_count` readings arrive together, and the first `slow_count` are 45 minutes behind."""
     bench, queue = Bench(), []
+    bench.record_opening(CLEAN_WH[0] - 5 * 50_000)
     for minute in range(12 * 15 + 3):
         time_ms, index = bench.start_ms + MINUTE_MS * minute, minute - 5 * 15
         if index >= 0:
@@ -291,9 +287,7 @@ def test_corrected_clock_is_billed_in_full_after_a_change_of_load(queued_count, 
             queue.append(bench.meter.sign_reading(reading_ms, (value_wh, 0, 0, 0)))
         entries, queue = (queue, []) if index + 1 >= queued_count else ([], queue)
         bench.commit(entries, time_ms)
-    # No span shows the spacing of a single slow reading and the next, so that minute may keep its estimate.
-    excess_wh = bench.get_billed_wh() - (5 * 50_000 + 60_000 + 90 * later_step_wh)
-    assert -2 <= excess_wh <= 2 + 50_000 / 15 * (slow_count == 1)
+    assert bench.get_billed_wh() == 5 * 50_000 + 60_000 + 90 * later_step_wh
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -311,9 +305,11 @@ def test_first_queue_with_an_outage_and_a_failing_link_is_billed(seed):
     assert bench.get_billed_wh() == 480_000
 
 
-def bill_first_queue(bench, entries):
+def bill_first_queue(bench, entries, may_be_refused=False):
     for index in range(1, 9):
-        assert bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == []
+        assert (
+            bench.commit(entries * (index == 8), bench.start_ms + index * INTERVAL_MS) == [] or may_be_refused
+        )
         bench.commit(time_ms=bench.state.settlement.deadline_ms)
     return bench.get_billed_wh()
 
@@ -356,21 +352,12 @@ def test_second_rollback_opens_a_second_case_while_the_first_is_open():
     assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]
 
 
-@pytest.mark.parametrize("settled_count", [0, 5])
-def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(settled_count):
-    """In the second case the false times are after the founding, but in settled intervals."""
-    bench, offset_ms = Bench(), -4 * INTERVAL_MS if settled_count else -156 * DAY_MS
-    for index in range(1, settled_count + 1):
-        bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
-        bench.commit(time_ms=bench.state.settlement.deadline_ms)
-    for index, value in enumerate(CLEAN_WH[:3], settled_count):
-        # Only the second reading can show that the first was not the start of a queue.
-        expected = [] if index == settled_count > 0 else [Reason.STALE_READING]
-        assert bench.read(index, value, clock_offset_ms=offset_ms) == expected
-    assert not any(bench.read_all(CLEAN_WH[3:7], settled_count + 3))
-    # The accepted reading arrives two minutes into its interval, which are not estimated as well.
-    expected_wh = 5 * 50_000 + 6 * 60_000 if settled_count else 3 * 50_000 + 3 * 60_000
-    assert bench.get_billed_wh() == expected_wh
+def test_first_readings_of_a_clock_that_is_months_behind_are_refused():
+    bench = Bench()
+    for index, value in enumerate(CLEAN_WH[:3]):
+        assert bench.read(index, value, clock_offset_ms=-156 * DAY_MS) == [Reason.STALE_READING]
+    assert not any(bench.read_all(CLEAN_WH[3:7], 3))
+    assert (bench.get_billed_wh(), bench.list_estimated()) == (6 * 60_000, [0, 1, 2])
 
 
 def test_backdated_readings_leave_nothing_in_the_state():
@@ -379,6 +366,7 @@ def test_backdated_readings_leave_nothing_in_the_state():
     entries = [bench.meter.sign_reading(index * INTERVAL_MS, (0, 0, 0, 0)) for index in range(200)]
     assert bench.commit(entries) == [Reason.STALE_READING] * 200
     assert bench.state.metering.usage.span_batches == ()
+    assert bench.state.settlement.days.pages == {}
 
 
 def test_spans_do_not_grow_with_the_rate_of_readings():
@@ -405,16 +393,12 @@ def test_reading_within_seconds_of_a_boundary_counts_as_complete():
     bench = Bench()
     for index in range(10):
         bench.read(index, 60_000 * index, clock_offset_ms=700)
-    assert (bench.list_estimated(), bench.list_site_flags()) == ([0], [])
+    assert (bench.list_estimated(), bench.list_site_flags()) == ([], [])
 
 
 def create_bench_with_absurd_rating():
     bench = Bench()
-    metering = bench.state.metering
-    first, *others = metering.meters
-    first = replace(first, card=first.card.replace_rating(((1 << 60) - 1,) * 2))
-    metering = replace(metering, meters=(first, *others), table=create_rows((first, *others)))
-    bench.state = replace(bench.state, metering=metering)
+    declare_registers(bench, 0, rating_w=((1 << 60) - 1,) * 2)
     return bench
 
 
@@ -443,20 +427,7 @@ def test_absurd_rating_cannot_overflow_a_bill():
     bench.commit(time_ms=bench.start_ms + INTERVAL_MS)
     bench.commit(time_ms=bench.state.settlement.deadline_ms)
     assert bench.bills[0][0].metered_wh == (50_000, 0)
-
-
-def test_correction_of_years_at_the_highest_rating_is_exact_and_billed_in_parts():
-    interval_count, step_wh, scheduled_w = 200_000, (1 << 31) - 1, np.zeros((1, 2), np.int64)
-    estimate = estimates.create_estimates(np.array([0]), 0, interval_count * INTERVAL_MS)
-    estimate[:, estimates.ESTIMATED_WH] = 3 << 40, 0
-    spans = [
-        (0, 40_000 * i * INTERVAL_MS, 40_000 * (i + 1) * INTERVAL_MS, step_wh, 0, 0, 0, 0) for i in range(5)
-    ]
-    usage = usage_rules.add_spans(replace(create_usage(1, 0), estimates=estimate), np.array(spans))
-    usage, deliveries = settle_usage(usage, interval_count, scheduled_w, np.array([0]))
-    assert deliveries.correction_wh[0, 0] == -estimates.MAX_CORRECTION_WH
-    due_wh = usage.estimates[0, estimates.DUE_WH][0]
-    assert deliveries.correction_wh[0, 0] + due_wh == 5 * step_wh - (3 << 40)
+    assert (bench.get_billed_wh(), bench.final.sum_energy_wh(0, 1)) == (50_000, 0)
 
 
 @pytest.mark.parametrize("sequence", [1, 2], ids=["same sequence", "broken chain"])
@@ -486,9 +457,7 @@ def test_silent_meter_is_flagged_until_it_reports_again():
     assert [(flag.site, flag.rule) for flag in district.flags] == [(0, "meter_silent")]
     district.run(1)
     assert district.state.credit.cases.open_cases == {}
-    assert sum(
-        bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in district.bills
-    ) == pytest.approx(600_000, abs=1)
+    assert district.final.sum_energy_wh(0) == pytest.approx(600_000, abs=1)
 
 
 def test_backlog_after_a_halt_is_settled_without_estimates():

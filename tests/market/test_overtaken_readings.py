@@ -7,12 +7,14 @@ import pytest
 
 from gridquorum.client.outbox import MAX_FLIGHT_SIZE, RECEIPT_TIMEOUTS_S, Outbox
 from gridquorum.market.metering.overtaken_readings import TRACKED_NUMBER_COUNT
+from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.blocks import Batch, build_entry_tree
 from gridquorum.protocol.client_messages import Receipt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.client.test_outbox import RecordingConnection
+from tests.market.final_days import finalize_days
 from tests.market.test_verdicts import sign_reading
 from tests.membership.changing_district import DRAWN_WH, ChangingDistrict, start_district
 from tests.membership.test_terms import assert_statements_match
@@ -83,7 +85,7 @@ def test_relay_cannot_turn_a_reading_into_a_replay(seed, monkeypatch):
 
 
 @pytest.mark.parametrize("last_offset_ms", [INTERVAL_MS - 60_000, INTERVAL_MS])
-def test_statement_ignores_overtaken_readings(last_offset_ms, tmp_path):
+def test_statement_matches_with_overtaken_readings(last_offset_ms, tmp_path):
     district = start_district()
     start_ms = district.get_interval() * INTERVAL_MS
     offsets_ms = (200_000, 400_000, last_offset_ms, INTERVAL_MS + 4_000, 2 * INTERVAL_MS)
@@ -98,10 +100,15 @@ def test_statement_ignores_overtaken_readings(last_offset_ms, tmp_path):
     assert_statements_match(district, tmp_path, [1])
 
 
-def test_overtaken_reading_that_could_change_a_bill_is_a_replay():
-    entries = sign_chain(district := start_district(), (INTERVAL_MS - 1, INTERVAL_MS + 1), (9_000, 1))
+def test_overtaken_reading_on_a_boundary_still_ends_its_interval():
+    entries = sign_chain(district := start_district(), (INTERVAL_MS, INTERVAL_MS + 300_000), (9_000, 30_000))
+    interval = district.get_interval()
     assert not commit_at(district, entries[1:], entries[1].payload.time_ms).rejections
-    assert district.list_reasons(entries[:1]) == [Reason.REPLAY]
+    assert district.list_reasons(entries[:1]) == []
+    district.commit(elapsed_ms=READING_TIMEOUT_MS)
+    assert (
+        finalize_days(district.state).list_energies_wh(1)[interval - district.genesis.first_interval] == 9_000
+    )
 
 
 @pytest.fixture

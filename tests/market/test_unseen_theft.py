@@ -139,11 +139,10 @@ def run_beside_coarse_meter(is_theft):
     return district
 
 
-@mark_known_bug("an idle register with a round value may be a coarse one that has not stepped yet")
 def test_theft_beside_an_idle_meter_opens_a_case_within_two_hours():
     assert run_beside_coarse_meter(is_theft=True).flags
 
 
-def test_theft_beside_an_idle_meter_has_the_readings_of_a_coarse_register():
-    tables = [run_beside_coarse_meter(is_theft).state.metering.table for is_theft in (False, True)]
-    assert np.array_equal(*tables)
+def test_coarse_register_with_the_same_readings_opens_no_case():
+    district = run_beside_coarse_meter(is_theft=False)
+    assert district.flags == district.final.findings == []

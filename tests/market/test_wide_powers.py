@@ -8,7 +8,7 @@ from numpy.testing import assert_array_equal
 from gridquorum.market.core.arrays import stack_vectors
 from gridquorum.market.metering.meter_table import Meter, create_rows
 from gridquorum.market.metering.readings import judge_readings
-from gridquorum.market.metering.register_checks import MAX_STEP_WH
+from gridquorum.market.metering.register_steps import MAX_STEP_WH
 from gridquorum.market.settlement.positions import assess_trades, create_empty_position
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH
 from gridquorum.protocol.encoding import (
@@ -106,4 +106,4 @@ def test_meter_of_20_gigawatts_is_believed_after_hours_of_silence(first_wh, hour
         entry = parse_entry(bytes(96) + encode(Reading(sequence, time_ms, (0, register_wh, 0, 0), digest)))
         readings, digest = EntryTable.from_entries([entry]).read_readings(), entry.digest
         spans = judge_readings(table, np.zeros(1, np.int64), readings, time_ms, sequence).spans
-    assert spans.tolist() == [[0, 0, hour_count * HOUR_MS, 0, step_wh, 0, 0, 0]] * is_believed
+    assert spans[spans[:, 2] > 0].tolist() == [[0, 0, hour_count * HOUR_MS, 0, step_wh, 0, 0]] * is_believed

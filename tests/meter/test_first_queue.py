@@ -1,19 +1,17 @@
-"""A new meter's first queue is billed once and at its true times, whatever its gaps and clock steps."""
+"""A new meter's first queue is billed once, whatever its gaps and clock steps."""
 
 import numpy as np
 import pytest
 
-from gridquorum.client import meter as chain_module
 from gridquorum.client.meter import ReadingChain
 from gridquorum.config.client_config import Credentials
 from gridquorum.meter.service import MeterService
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.payloads import ReadingAfterGap
 from gridquorum.protocol.units import MINUTE_MS
-from tests.known_bugs import mark_known_bug
 from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
 
-END_MINUTE, ESTIMATE_WH_PER_MINUTE = 8 * 15, 50_000 / 15
+END_MINUTE = 8 * 15
 
 
 class Gateway:
@@ -45,9 +43,11 @@ class Gateway:
             )
             self.entries.append(chain.sign_reading(time_ms, self.read_registers_wh()))
 
-    def check_billed_energy(self, first_minute=0):
-        expected_wh = first_minute * ESTIMATE_WH_PER_MINUTE + self.steps_wh[first_minute:].sum()
-        assert bill_first_queue(self.bench, self.entries) == pytest.approx(expected_wh, abs=2)
+    def check_billed_energy(self, has_wrong_clock=False):
+        """A wrong clock can hide the energy before the first reading, unless a record has the registers."""
+        if has_wrong_clock:
+            self.bench.record_opening(CLEAN_WH[0])
+        assert bill_first_queue(self.bench, self.entries, has_wrong_clock) == self.steps_wh.sum()
 
 
 @pytest.fixture
@@ -63,40 +63,34 @@ def test_gap_from_the_first_reading_to_the_queues_end_is_billed_once(period_minu
     gateway.check_billed_energy()
 
 
-@pytest.mark.parametrize(
-    "is_rebooted", [False, pytest.param(True, marks=mark_known_bug("no monotonic clock spans a reboot"))]
-)
-def test_first_queue_that_ends_with_an_idle_gap_is_billed_once(is_rebooted, gateway, monkeypatch):
+def test_first_queue_that_ends_with_an_idle_gap_is_billed_once(gateway):
     gateway.steps_wh[70:115] = 0
     gateway.sign_readings(range(71))
-    if is_rebooted:
-        monkeypatch.setattr(chain_module, "read_boot_id", lambda: "second boot")
     gateway.sign_readings(range(115, END_MINUTE + 1))
     gateway.check_billed_energy()
 
 
-def test_clock_that_is_corrected_within_a_first_queue_replaces_no_estimate(gateway):
+def test_clock_that_is_corrected_within_a_first_queue_changes_no_total(gateway):
     gateway.sign_readings(range(30, 45), lag_minutes=30)
     gateway.sign_readings(range(45, END_MINUTE + 1))
-    gateway.check_billed_energy(30)
+    gateway.check_billed_energy(has_wrong_clock=True)
 
 
-def test_renumbered_readings_keep_their_clock_step(gateway):
+def test_renumbered_readings_with_a_clock_step_change_no_total(gateway):
     gateway.sign_readings([30, 44], lag_minutes=30)
     gateway.sign_readings([45, END_MINUTE])
     readings = [entry.payload for entry in gateway.entries]
     signed = ReadingChain(*gateway.signer_arguments).renumber_readings(readings, 0)
     gateway.entries = [item.entry for item in signed]
-    gateway.check_billed_energy(30)
+    gateway.check_billed_energy(has_wrong_clock=True)
 
 
-def test_step_of_the_samples_own_clock_is_still_inferred(gateway):
+def test_step_of_the_samples_own_clock_changes_no_total(gateway):
     gateway.sign_readings(range(105, 110), age_minutes=45)
     gateway.sign_readings(range(110, END_MINUTE + 1))
-    gateway.check_billed_energy(105)
+    gateway.check_billed_energy(has_wrong_clock=True)
 
 
-@mark_known_bug("the gateway cannot measure the clock that dates old samples")
 def test_first_queue_of_old_samples_that_ends_with_an_idle_gap_is_billed_once(gateway):
     gateway.steps_wh[70:115] = 0
     for minute in (*range(71), *range(115, END_MINUTE + 1)):
@@ -118,11 +112,11 @@ def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, ga
         if not gap_minute < minute < gap_minute + 24:
             service.add_sample(None, gateway.read_registers_wh())
     gateway.entries = [parse_entry(path.read_bytes()) for path in sorted((tmp_path / "readings").iterdir())]
-    gateway.check_billed_energy(45)
+    gateway.check_billed_energy(has_wrong_clock=True)
 
 
 @pytest.mark.parametrize("step_ms", [110 * MINUTE_MS, END_MINUTE * MINUTE_MS, (1 << 60) - 1])
-def test_false_clock_step_compresses_no_energy_beyond_the_rating(step_ms, gateway):
+def test_queued_reading_of_the_previous_release_is_billed_whatever_its_clock_step(step_ms, gateway):
     gateway.sign_readings([0])
     (first,), gateway.minute = gateway.entries, END_MINUTE
     reading = ReadingAfterGap(

@@ -215,7 +215,7 @@ def test_reading_that_was_signed_a_day_ahead_is_sent_once(bench):
 
 def test_meter_is_unhealthy_while_its_readings_are_rejected_wait_or_are_missing(bench, monkeypatch):
     service = bench.create_service("meter")
-    for drawn_wh, expected in ((5, []), (10**9, ["readings_unsaved"]), (6, [])):
+    for drawn_wh, expected in ((5, []), (0xFFFF_FFFF, ["readings_unsaved"]), (6, [])):
         bench.add_sample(service, drawn_wh)
         assert bench.drain(service) == expected
     monkeypatch.setattr(reading_queue, "MAX_RECEIPT_WAIT_S", -1)

@@ -14,7 +14,7 @@ from gridquorum.config.client_config import Credentials
 from gridquorum.config.durable_files import PRIVATE_MODE, create_directory, lock_directory, replace_file
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.health.clock import BootClock, read_boot_id
+from gridquorum.health.clock import BootClock
 from gridquorum.network import Clock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
@@ -24,12 +24,10 @@ from gridquorum.protocol.payloads import (
     NO_OFFSETS,
     NO_POWER_BOUNDS,
     Reading,
-    ReadingAfterGap,
     create_reading,
     get_offsets_wh,
 )
 from gridquorum.protocol.registers import REGISTER_MODULUS
-from gridquorum.protocol.units import MINUTE_MS
 
 _KIND: Final = "meter chain"
 # Another copy of the meter may count on from the ledger's number, and two readings with one are tampering.
@@ -38,10 +36,6 @@ RENUMBERING_GAP: Final = 1_000_000
 RENUMBERING_RANGE: Final = 1 << 32
 # Copies may also start in one millisecond, so each takes one of this many numbers.
 START_COUNT_PER_MS: Final = 1 << 12
-# An older sample may have its time from another clock, whose steps this machine cannot measure.
-MAX_SAMPLE_AGE_MS: Final = 2 * MINUTE_MS
-# A longer time between two readings is a gap.
-MAX_SPACING_MS: Final = 2 * MINUTE_MS
 
 
 class _ChainTip(msgspec.Struct, frozen=True):
@@ -50,9 +44,6 @@ class _ChainTip(msgspec.Struct, frozen=True):
     digest: Digest
     # Readings with lower numbers precede the latest renumbering.
     min_sequence: int = 0
-    # The boot in which a sample last had the clock's time, and the clock's highest lead on monotonic time.
-    boot_id: str = ""
-    clock_offset_ms: int = 0
     # Of the latest reading. Release 0.3.0 stored neither.
     registers_wh: tuple[int, ...] = ()
     offsets_wh: tuple[int, ...] = NO_OFFSETS
@@ -62,7 +53,7 @@ class ReadingChain:
     """The chain's file is named after `base_path`. The caller must hold the lock of its directory."""
 
     def __init__(self, credentials: Credentials, base_path: Path, clock: Clock | None = None) -> None:
-        self._clock, self._boot_id = clock or BootClock(), read_boot_id()
+        self._clock = clock or BootClock()
         self._key, self._district = credentials.key, credentials.genesis.fingerprint
         self._path = base_path.with_name(f"{base_path.name}.{self._district[:8].hex()}.chain")
         self._tip = _read_tip(self._path) if self._path.exists() else None
@@ -90,14 +81,7 @@ class ReadingChain:
         """The new tip is durable before the reading is returned."""
         registers_wh = [value % REGISTER_MODULUS for value in registers_wh]
         reading = create_reading(0, time_ms, registers_wh, ZERO_DIGEST, offsets_wh, power_bounds_w)
-        tip, step_ms = self._measure_clock_step(self._tip or self._create_tip(time_ms), time_ms)
-        if (
-            step_ms is not None
-            and time_ms - tip.time_ms > MAX_SPACING_MS
-            and get_offsets_wh(reading) == NO_OFFSETS
-        ):
-            reading = ReadingAfterGap(0, time_ms, reading.registers_wh, ZERO_DIGEST, step_ms)
-        return self._extend_chain(tip, [reading])[0].entry
+        return self._extend_chain(self._tip or self._create_tip(time_ms), [reading])[0].entry
 
     def is_overtaken(self, next_sequence: int) -> bool:
         """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
@@ -114,18 +98,6 @@ class ReadingChain:
         distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
         tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence)
         return self._extend_chain(tip, distinct.values())
-
-    def _measure_clock_step(self, tip: _ChainTip, time_ms: int) -> tuple[_ChainTip, int | None]:
-        """Return `tip` with the clock's offset, and the clock's step forward since `tip`; None if unknown."""
-        now_ms = self._clock.get_time_ms()
-        if abs(now_ms - time_ms) > MAX_SAMPLE_AGE_MS:
-            return tip, None
-        offset_ms = round(now_ms - self._clock.get_monotonic_ms())
-        if tip.boot_id != self._boot_id:
-            return replace(tip, boot_id=self._boot_id, clock_offset_ms=offset_ms), None
-        # A step that only undoes a step back does not move the readings before both.
-        step_ms = max(offset_ms - tip.clock_offset_ms, 0)
-        return replace(tip, clock_offset_ms=tip.clock_offset_ms + step_ms), step_ms
 
     def _create_tip(self, time_ms: int) -> _ChainTip:
         """Starting from the clock puts a meter that lost its file beyond every number that it has used."""

@@ -11,6 +11,7 @@ from typing import Final
 from gridquorum.protocol.encoding import MAX_COUNTER
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.registers import (
+    MAX_GLITCH_MS,
     MAX_SAMPLE_AGE_MS,
     ROUNDING_ALLOWANCE_WH,
     compute_step_wh,
@@ -21,6 +22,8 @@ from gridquorum.protocol.units import HOUR_MS
 LastSample = tuple[int, Sequence[int], Sequence[int]]
 
 _NEVER_MS: Final = -MAX_COUNTER
+# Two changes are opposite if their sum is below this fraction of the first.
+_MATCH_DIVISOR: Final = 4
 
 
 class OffsetTracker:
@@ -33,6 +36,8 @@ class OffsetTracker:
         self._offsets_wh, self._powers_w = [0] * len(resolutions_wh), [0] * len(resolutions_wh)
         # By register: the time of its latest change.
         self._change_times_ms = [_NEVER_MS] * len(resolutions_wh)
+        # By register: the negative change of its offset that nothing has undone, and the time of that.
+        self._falls = [(0, 0)] * len(resolutions_wh)
         self._last_ms = 0
         self._last_wh: Sequence[int] = ()
 
@@ -61,12 +66,17 @@ class OffsetTracker:
         rating_w, span_ms = self._ratings_w[register], counted_ms + self._max_ages_ms[register]
         step_wh = compute_step_wh(old_wh, new_wh, rating_w, span_ms)
         allowance_wh = self._resolutions_wh[register] + ROUNDING_ALLOWANCE_WH
-        if step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms):
+        excess_wh = step_wh - self._powers_w[register] * elapsed_ms // HOUR_MS
+        fall_wh, fall_ms = self._falls[register]
+        # The end of a small dip is within the rating, and only its size identifies it.
+        is_return = (
+            time_ms - fall_ms <= MAX_GLITCH_MS and _MATCH_DIVISOR * abs(excess_wh + fall_wh) < -fall_wh
+        )
+        if step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms) and not is_return:
             self._powers_w[register] = min(step_wh * HOUR_MS // max(counted_ms, 1), rating_w)
         else:
-            offset_wh = (
-                self._offsets_wh[register] + step_wh - self._powers_w[register] * elapsed_ms // HOUR_MS
-            )
+            offset_wh = self._offsets_wh[register] + excess_wh
             self._offsets_wh[register] = max(min(offset_wh, MAX_COUNTER), -MAX_COUNTER)
+            self._falls[register] = min(excess_wh, 0), time_ms
         # After a fall, the return to the true value is no catching up.
         self._change_times_ms[register] = time_ms if step_wh > 0 else _NEVER_MS

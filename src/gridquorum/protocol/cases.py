@@ -30,11 +30,19 @@ class MeterService(Record, frozen=True, tag=20):
 class MeteredService(MeterService, frozen=True, tag=27):
     """A MeterService with the registers that its signers have read at `time_ms`. None is unknown.
 
-    For a site that leaves, a record with the installed card and no opening registers removes the meter.
+    A record at the end of a departed site's metering states only its closing registers.
     """
 
     closing_registers_wh: Registers | None
     opening_registers_wh: Registers | None
+
+
+def get_closing_registers_wh(service: MeterService) -> Registers | None:
+    return service.closing_registers_wh if isinstance(service, MeteredService) else None
+
+
+def get_opening_registers_wh(service: MeterService) -> Registers | None:
+    return service.opening_registers_wh if isinstance(service, MeteredService) else None
 
 
 class Dispute(Record, frozen=True, tag=21):

@@ -13,7 +13,7 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, MAX_POWER_VECTOR_SIZE, VEC
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.native_functions import SHA256_CONTEXT_SIZE, get_sha256_addresses
-from gridquorum.protocol.payloads import NO_POWER_BOUNDS, UNKNOWN_CLOCK_STEP_MS
+from gridquorum.protocol.payloads import NO_POWER_BOUNDS
 from gridquorum.protocol.units import Int64Array
 
 ByteArray = NDArray[np.uint8]
@@ -22,8 +22,7 @@ ByteArray = NDArray[np.uint8]
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
 SITE, SOLVE, ROUND, VIEW, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 5)
 # A reading has six numbers before these.
-OFFSETS_WH, POWER_BOUNDS_W, CLOCK_STEP_MS = range(FIRST_NUMBER + 6, FIRST_NUMBER + 15, 4)
-COLUMN_COUNT: Final = CLOCK_STEP_MS + 1
+OFFSETS_WH, POWER_BOUNDS_W, COLUMN_COUNT = range(FIRST_NUMBER + 6, FIRST_NUMBER + 15, 4)
 # An entry's KIND is its payload's tag, except that every type of reading is a READING.
 UNKNOWN, BID, READING = 0, 1, 5
 _SAMPLED_READING: Final = 26
@@ -124,7 +123,6 @@ def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> boo
     offset += 1
     for column in range(FIRST_NUMBER + 2, OFFSETS_WH):
         row[column], offset = _read_number(data, offset, end, 60)
-    row[CLOCK_STEP_MS] = UNKNOWN_CLOCK_STEP_MS
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 2 - start, DIGEST_SIZE
     if offset + 2 + DIGEST_SIZE > end or data[offset] != _BIN8 or data[offset + 1] != DIGEST_SIZE:
         return False
@@ -133,7 +131,7 @@ def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> boo
         row[POWER_BOUNDS_W], row[POWER_BOUNDS_W + 1] = NO_POWER_BOUNDS[0], NO_POWER_BOUNDS[1]
         row[POWER_BOUNDS_W + 2], row[POWER_BOUNDS_W + 3] = NO_POWER_BOUNDS[2], NO_POWER_BOUNDS[3]
         return bool(offset == end)
-    for first_column in range(OFFSETS_WH, CLOCK_STEP_MS, 4):
+    for first_column in range(OFFSETS_WH, COLUMN_COUNT, 4):
         if offset >= end or data[offset] != _FIXARRAY + 4:
             return False
         offset += 1

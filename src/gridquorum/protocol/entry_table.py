@@ -18,7 +18,6 @@ from gridquorum.protocol.entries import (
 )
 from gridquorum.protocol.entry_scanner import (
     BID,
-    CLOCK_STEP_MS,
     COLUMN_COUNT,
     FIELD_OFFSET,
     FIELD_SIZE,
@@ -38,7 +37,7 @@ from gridquorum.protocol.entry_scanner import (
 )
 from gridquorum.protocol.keys import Purpose
 from gridquorum.protocol.native_functions import get_sodium_address
-from gridquorum.protocol.payloads import Bid, Reading, get_clock_step_ms, get_offsets_wh, get_power_bounds_w
+from gridquorum.protocol.payloads import Bid, Reading, get_offsets_wh, get_power_bounds_w
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 _DIGEST_TYPE: Final = np.dtype(f"V{DIGEST_SIZE}")
@@ -71,7 +70,6 @@ class ReadingColumns(NamedTuple):
     digests: ByteArray
     offsets_wh: Int64Array
     power_bounds_w: Int64Array
-    clock_steps_ms: Int64Array
 
     def select(self, rows: BoolArray) -> "ReadingColumns":
         columns: list[Any] = [column[rows] for column in self]
@@ -175,8 +173,7 @@ class EntryTable(Sequence[Entry]):
             self._gather_bytes(rows[:, START] + rows[:, FIELD_OFFSET], DIGEST_SIZE),
             np.frombuffer(self.digests, np.uint8).reshape(-1, DIGEST_SIZE)[indexes],
             rows[:, OFFSETS_WH:POWER_BOUNDS_W].copy(),
-            rows[:, POWER_BOUNDS_W:CLOCK_STEP_MS].copy(),
-            rows[:, CLOCK_STEP_MS].copy(),
+            rows[:, POWER_BOUNDS_W:].copy(),
         )
 
     def _gather_bytes(self, starts: Int64Array, size: int) -> ByteArray:
@@ -218,7 +215,7 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
         numbers += (*get_offsets_wh(payload), *get_power_bounds_w(payload))
-        row[KIND], row[CLOCK_STEP_MS] = READING, get_clock_step_ms(payload)
+        row[KIND] = READING
     else:
         return
     row[FIELD_OFFSET : FIRST_NUMBER + len(numbers)] = entry.data.rindex(field), len(field), *numbers

@@ -14,6 +14,7 @@ from gridquorum.protocol.changes import (
     FeederLimits,
     GridReplacement,
     KeyReplacement,
+    MeteredJoin,
     MeterExchange,
     ParameterChange,
     Recovery,
@@ -166,8 +167,9 @@ class Members:
                     # The successor's meter measures the same flow.
                     self.unmetered_intervals[site] = next_interval
                     self.takeover_intervals[len(self.sites)] = next_interval
-                is_join = isinstance(change, SiteJoin)
-                start_ms = applied.time_ms if is_join else next_interval * INTERVAL_MS - 1
+                start_ms = applied.time_ms if isinstance(change, SiteJoin) else next_interval * INTERVAL_MS
+                if isinstance(change, MeteredJoin):
+                    start_ms = min(change.start_ms, start_ms)
                 self.metering_starts_ms[len(self.sites)] = start_ms
                 self.join_heights[len(self.sites)] = applied.height
                 self._add_site(change.card)

@@ -18,7 +18,6 @@ from gridquorum.protocol.votes import Vote
 MAX_CLOCK_SKEW_MS = 10_000
 # The ledger answers a copy of one of a meter's latest readings with the first verdict.
 REMEMBERED_READING_COUNT = 64
-UNKNOWN_CLOCK_STEP_MS = -1
 # In intervals: how many fit one FeederRestriction, and how far ahead it may end.
 MAX_RESTRICTION_LENGTH = 2 * HORIZON
 MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
@@ -85,9 +84,8 @@ class Reading(Record, frozen=True, tag=5):
 
 
 class ReadingAfterGap(Reading, frozen=True, tag=9):
-    """A reading whose signer has measured the time since its previous one on a monotonic clock."""
+    """Gateways of release 0.3.0 signed it, and may have queued it. No rule reads its last field."""
 
-    # The part of the difference between their `time_ms` by which the signer's clock was set forward.
     clock_step_ms: Counter
 
 
@@ -124,10 +122,6 @@ def get_offsets_wh(reading: Reading) -> SignedCounters:
 
 def get_power_bounds_w(reading: Reading) -> SignedCounters:
     return reading.power_bounds_w if isinstance(reading, SampledReading) else NO_POWER_BOUNDS
-
-
-def get_clock_step_ms(reading: Reading) -> int:
-    return reading.clock_step_ms if isinstance(reading, ReadingAfterGap) else UNKNOWN_CLOCK_STEP_MS
 
 
 class Rejoin(Record, frozen=True, tag=6):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Final
 
 from gridquorum.protocol.encoding import Counter
-from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT
+from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT, MINUTE_MS
 
 # Electricity drawn, electricity supplied, heat drawn, heat supplied.
 Registers = tuple[Counter, Counter, Counter, Counter]
@@ -18,12 +18,12 @@ MAX_NARROW_RATING_W: Final = 1 << 32
 MAX_RESOLUTION_WH: Final = 1_000_000
 DEFAULT_SAMPLE_AGE_MS: Final = 1_000
 MAX_SAMPLE_AGE_MS: Final = HOUR_MS
+# A register that is wrong for longer has been rolled back or reset.
+MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # What rounding to whole Wh can add to a step.
 ROUNDING_ALLOWANCE_WH: Final = 2
 # 9 MJ are exactly this.
 _NINE_MEGAJOULES_WH: Final = 2_500
-# Rounded up.
-MEGAJOULE_WH: Final = 278
 _HALF: Final = NARROW_REGISTER_MODULUS // 2
 
 
@@ -76,10 +76,3 @@ def convert_megajoules_wh(count: int) -> int:
 def limit_resolution_wh(resolution_wh: int, rating_w: int) -> int:
     """Return at most the coarsest resolution that is believed: one hour at `rating_w`."""
     return min(resolution_wh, rating_w, MAX_RESOLUTION_WH)
-
-
-def is_unset_base(old_wh: int, new_wh: int, rating_w: int, elapsed_ms: int) -> bool:
-    """Whether `old_wh` is a 0 from before the register's first value, since `new_wh` cannot follow it."""
-    return old_wh == 0 and not is_within_rating(
-        new_wh - limit_resolution_wh(new_wh, rating_w), rating_w, elapsed_ms
-    )

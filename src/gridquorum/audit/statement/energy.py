@@ -135,8 +135,8 @@ class EnergyMeter:
             [(item.time_ms, *item.registers_wh, *get_offsets_wh(item)) for _, item in owners],
             np.int64,
         )
-        opening_wh = installations.opening_registers_wh[indexes]
-        pages = add_readings({}, window.first_interval, indexes, rows.reshape(-1, READING_SIZE), opening_wh)
+        bases_wh = installations.page_bases_wh[indexes]
+        pages = add_readings({}, window.first_interval, indexes, rows.reshape(-1, READING_SIZE), bases_wh)
         priors_wh, prices = np.zeros((2, len(meters), MARKET_COUNT, len(window.indexes)), np.int64)
         intervals = range(window.first_interval, window.first_interval + len(window.indexes))
         for _, summary, bill in self._records.select_intervals(intervals):
@@ -168,7 +168,10 @@ class EnergyMeter:
             for key, height, applied_ms in self._services
         )
         started = [index for index in indexes if meters[index].start_ms < time_ms + is_serviced]
-        return max(started, default=min(indexes, default=None))
+        # A key's first installation takes the reading at its start in any case.
+        return max(
+            started or [index for index in indexes[:1] if meters[index].start_ms <= time_ms], default=None
+        )
 
     def _find_own_values(
         self,

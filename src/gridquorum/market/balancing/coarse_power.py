@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.metering.register_checks import compute_rounding_wh
+from gridquorum.market.metering.meter_table import CARD_RESOLUTIONS_WH, MAX_AGES_MS
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 MIN_COARSE_ROUNDING_WH: Final = 100
@@ -12,7 +12,7 @@ MIN_COARSE_ROUNDING_WH: Final = 100
 
 def compute_coarse_rounding_wh(meter_table: Int64Array) -> Int64Array:
     """Return 0 for a fine meter, whose power is taken as measured."""
-    rounding_wh = compute_rounding_wh(meter_table)
+    rounding_wh: Int64Array = meter_table[:, CARD_RESOLUTIONS_WH:MAX_AGES_MS].reshape(-1, 2, 2).max(2)
     return rounding_wh * (rounding_wh >= MIN_COARSE_ROUNDING_WH)
 
 

@@ -14,7 +14,6 @@ from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.credit.cases import get_flagged_sites
 from gridquorum.market.metering.metering import NEVER_MS
 from gridquorum.market.metering.readings import list_last_spans
-from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
@@ -28,6 +27,7 @@ from gridquorum.market.topology.limit_flows import (
     split_directions,
     sum_by_limit,
 )
+from gridquorum.protocol.registers import ROUNDING_ALLOWANCE_WH
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # A site whose meter has missed two periodic readings has no known power.

@@ -13,6 +13,7 @@ from gridquorum.market.metering.admission import UnknownReading
 from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
+from gridquorum.market.metering.series import Series
 from gridquorum.market.reconciliation.findings import (
     RULE_DISTRICT_GAP,
     RULE_FALSE_METER,
@@ -22,7 +23,6 @@ from gridquorum.market.reconciliation.findings import (
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 RULE_FORGERY: Final = "meter_forgery"
 RULE_SILENT_METER: Final = "meter_silent"
@@ -35,11 +35,11 @@ def record_findings(
     cases: Cases,
     metering: Metering,
     findings: Sequence[Finding],
-    uncovered_ms: Int64Array,
+    energy: Series,
     height: int,
 ) -> Cases:
-    """`uncovered_ms` is by meter: the time of the interval that its readings do not cover."""
-    return record_gaps(_flag_silent_meters(topology, cases, metering, uncovered_ms, height), findings)
+    """`energy` is that of the interval's provisional run."""
+    return record_gaps(_flag_silent_meters(topology, cases, metering, energy, height), findings)
 
 
 def record_gaps(cases: Cases, findings: Sequence[Finding]) -> Cases:
@@ -59,7 +59,7 @@ def flag_forgeries(
 
 
 def _flag_silent_meters(
-    topology: Topology, cases: Cases, metering: Metering, uncovered_ms: Int64Array, height: int
+    topology: Topology, cases: Cases, metering: Metering, energy: Series, height: int
 ) -> Cases:
     counts = metering.usage.silent_counts
     for flag in case_rules.list_flags(cases):
@@ -72,7 +72,7 @@ def _flag_silent_meters(
             cases = case_rules.amend_case(cases, flag.case, flag=marked)
     # If most meters are missing, the ledger or its network failed and not a site.
     # While the ledger catches up, a meter may have reported only later intervals.
-    if 2 * np.count_nonzero((counts > 0) | (uncovered_ms == INTERVAL_MS)) > len(counts):
+    if 2 * np.count_nonzero((counts > 0) | energy.is_unmeasured.all(1)) > len(counts):
         return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():

@@ -1,16 +1,20 @@
 """Where a block's readings enter: each goes to the installed or the retired meter whose key signed it."""
 
-from collections.abc import Collection
 from itertools import repeat
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import split_rows
 from gridquorum.market.core.block import BlockInput
-from gridquorum.market.metering.metering import Metering, apply_backlog, apply_readings, is_backlog_reading
-from gridquorum.market.metering.uninstalled_meters import record_rejections
+from gridquorum.market.metering.metering import (
+    AcceptedReadings,
+    Metering,
+    apply_backlog,
+    apply_readings,
+    is_backlog_reading,
+    record_spans,
+)
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entry_table import ReadingColumns
@@ -31,6 +35,8 @@ class AdmittedReadings(NamedTuple):
     unknown_readings: list[UnknownReading]
     # Of the meters that have been suspended.
     flags: list[Flag]
+    # Of each retired meter, and then of the installed ones.
+    accepted: list[AcceptedReadings]
     # Between the installed meters' readings, with the columns of `usage.py`.
     spans: Int64Array
 
@@ -38,16 +44,14 @@ class AdmittedReadings(NamedTuple):
 def admit_readings(
     topology: Topology,
     metering: Metering,
-    unproven_keys: Collection[PublicKey],
     block: BlockInput,
     readings: ReadingColumns,
 ) -> tuple[Metering, AdmittedReadings]:
     """Apply the block's correctly signed `readings`."""
-    keys, unknown_readings, rejections = split_rows(readings.public_keys), [], []
+    keys, unknown_readings, rejections, accepted = split_rows(readings.public_keys), [], [], []
     meters = np.fromiter(map(metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
     if unknown_rows := np.flatnonzero(meters < 0).tolist():
         backlog_rows: dict[PublicKey, list[int]] = {}
-        rejected: list[tuple[PublicKey, int]] = []
         for row in unknown_rows:
             index, key = int(readings.indexes[row]), keys[row]
             if is_backlog_reading(metering, key, readings.times_ms[row]):
@@ -55,19 +59,21 @@ def admit_readings(
                 continue
             rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
             unknown_readings.append(UnknownReading(index, key, int(readings.times_ms[row])))
-            if key not in topology.members.used_keys or key in unproven_keys:
-                rejected.append((key, int(readings.sequences[row])))
-        uninstalled = record_rejections(metering.uninstalled_meters, rejected, block.time_ms)
-        metering = replace(metering, uninstalled_meters=uninstalled)
         for key, rows in backlog_rows.items():
             backlog = readings.select(np.isin(np.arange(len(keys)), rows))
-            metering, refusals = apply_backlog(topology, metering, key, backlog, block.time_ms, block.height)
+            metering, refusals, saved = apply_backlog(
+                topology, metering, key, backlog, block.time_ms, block.height
+            )
+            accepted.append(saved)
             rejections += refusals
         readings, meters = readings.select(meters >= 0), meters[meters >= 0]
-    metering, refusals, flags, spans = apply_readings(
+    metering, refusals, flags, saved = apply_readings(
         topology, metering, block.entries, readings, meters, block.time_ms, block.height
     )
-    return metering, AdmittedReadings(rejections + refusals, unknown_readings, flags, spans)
+    metering, spans = record_spans(metering, saved)
+    return metering, AdmittedReadings(
+        rejections + refusals, unknown_readings, flags, [*accepted, saved], spans
+    )
 
 
 def find_meter_row(metering: Metering, key: PublicKey, reading_ms: int) -> Int64Array | None:

@@ -26,8 +26,8 @@ def describe_meters(
     is_billed &= np.isin(installations.sites, sites)
     indexes, meters = np.flatnonzero(is_billed), defaultdict[int, list[BilledMeter]](list)
     billed = select_rows(installations, indexes)
-    # Without the sites, the feeders and the keys, the columns are in the order of BilledMeter's fields.
-    rows = zip(*(_convert_lists(column.tolist()) for column in astuple(billed)[2:-1]), strict=True)
+    # Without the first and the last two, the columns are in the order of BilledMeter's fields.
+    rows = zip(*(_convert_lists(column.tolist()) for column in astuple(billed)[2:-2]), strict=True)
     for row, (values, row_anchors) in enumerate(
         zip(rows, list_anchors(select_rows(anchors, indexes)), strict=True)
     ):
@@ -47,7 +47,8 @@ def load_meters(meters: Sequence[BilledMeter]) -> tuple[Installations, Anchors]:
     _, keys, *columns, rows = zip(*map(astuple, meters), strict=True)
     sites = np.zeros(len(meters), np.int64)
     arrays = [np.array(column, np.int64) for column in columns]
-    fields = (sites, sites + NO_INDEX, *arrays, decode_keys(keys))
+    # Its pages are relative to the opening registers.
+    fields = (sites, sites + NO_INDEX, *arrays, decode_keys(keys), arrays[-2])
     cells = zip(*(astuple(anchor) for row in rows for anchor in row), strict=True)
     anchors = (array.reshape(len(meters), MARKET_COUNT, *array.shape[1:]) for array in map(np.array, cells))
     return Installations(*fields), Anchors(*anchors)

@@ -55,6 +55,8 @@ class Installations(Record, frozen=True):
     closing_registers_wh: Int64Array
     # Each in little-endian words.
     keys: Int64Array
+    # What pages subtract from its registers: the opening ones, or else those of its first stored reading.
+    page_bases_wh: Int64Array
 
     def get_key(self, installation: int) -> PublicKey:
         return bytes(self.keys[installation].astype("<i8"))
@@ -113,6 +115,7 @@ def create_installations(meters: Sequence[NewMeter]) -> tuple[Installations, Anc
         stack_values(opening_wh, *_REGISTER_SHAPE),
         unknown_wh,
         decode_keys([item.key for item in meters]),
+        stack_values(opening_wh, *_REGISTER_SHAPE),
     )
     opening = starts_ms[:, None] + zeros, installations.opening_registers_wh, 0 * unknown_wh
     return installations, Anchors(*opening, zeros, zeros, zeros > 0, zeros, zeros)

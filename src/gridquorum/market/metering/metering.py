@@ -1,7 +1,8 @@
 """The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
+from collections.abc import Sequence
 from functools import cached_property
-from typing import Annotated, Final
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec import field
@@ -11,41 +12,39 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_METER, Axis, add_rows
 from gridquorum.market.core.scheduled_interval import ScheduledInterval
 from gridquorum.market.membership.approvals import Approvals
-from gridquorum.market.metering.deliveries import IntervalEnergy, create_usage, settle_usage
-from gridquorum.market.metering.estimates import IS_DRIFT_COUNTED, DistrictMeters, Feeders, find_newest_rows
-from gridquorum.market.metering.held_spans import Holds, expire_holds, pass_advances
 from gridquorum.market.metering.meter_table import (
     BASE,
     CARD_RESOLUTIONS_WH,
     IS_SUSPENDED,
     LAST_TIME_MS,
+    MAX_AGES_MS,
     METERING_START_MS,
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
-    POWER_BOUNDS_W,
-    RATINGS_W,
     REBASE_MS,
     TIME_MS,
     Meter,
     create_rows,
     rebase_meter,
+    set_opening,
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
-from gridquorum.market.metering.spike_transfers import SpikeTransfers, add_transfers, settle_transfers
-from gridquorum.market.metering.uninstalled_meters import UninstalledMeters
-from gridquorum.market.metering.usage import BOUNDARY_TOLERANCE_MS, METER, START_MS, Usage, add_spans
+from gridquorum.market.metering.series import Series
+from gridquorum.market.metering.usage import END_MS, METER, Usage, add_spans, remove_time_before, settle_spans
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.cases import MeterService, get_opening_registers_wh
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # The reported time of a suspended meter, for which no interval waits.
 NEVER_MS: Final = (1 << 63) - 1
+# For this long after its site's last interval, a meter can still deliver its queue.
+DEPARTED_BACKLOG_INTERVAL_COUNT: Final = HORIZON
 _ORDER_COLUMNS: Final = [NEXT_SEQUENCE, LAST_TIME_MS]
 
 
@@ -60,9 +59,6 @@ class Metering(Record, frozen=True, dict=True):
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
     last_interval: tuple[Int64Array, Mask] | None = None
     retired_meters: RetiredMeters = field(default_factory=dict)
-    holds: Holds = field(default_factory=dict)
-    uninstalled_meters: UninstalledMeters = field(default_factory=UninstalledMeters)
-    transfers: SpikeTransfers = field(default_factory=SpikeTransfers)
     # By meter number: the service records that have not taken effect.
     services: dict[int, Approvals] = field(default_factory=dict)
 
@@ -72,13 +68,22 @@ class Metering(Record, frozen=True, dict=True):
         return np.where(self.table[:, IS_SUSPENDED], NEVER_MS, self.table[:, LAST_TIME_MS])
 
 
+class AcceptedReadings(NamedTuple):
+    """Arrays are by reading."""
+
+    meters: Int64Array
+    columns: ReadingColumns
+    # Since the meter's previous reading. The end is 0 if there is none.
+    spans: Int64Array
+
+
 def create_metering(topology: Topology) -> Metering:
-    cards, interval = topology.meter_cards, topology.genesis.first_interval
+    cards = topology.meter_cards
     return Metering(
         meters := tuple(map(Meter, cards)),
         {card.key: index for index, card in enumerate(cards)},
         create_rows(meters),
-        create_usage(len(cards), interval),
+        Usage((), np.zeros(len(cards), np.int64)),
     )
 
 
@@ -90,25 +95,28 @@ def apply_readings(
     meters: Int64Array,
     time_ms: int,
     height: int,
-) -> tuple[Metering, list[Rejection], list[Flag], Int64Array]:
-    """Apply the `readings` among `entries`, which `meters` have signed. The last result has their spans."""
-    table, usage = metering.table.copy(), metering.usage
-    verdicts = judge_readings(table, meters, readings, time_ms, height, topology.genesis.first_interval)
-    reasons, spans, violations = verdicts.reasons, verdicts.spans, verdicts.violations
-    rejections = _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][meters])
-    held_meters = [metering.meter_by_key[key] for key in metering.holds if key in metering.meter_by_key]
-    holds, billed_spans = pass_advances(
-        metering.holds, verdicts.advances, held_meters, lambda meter: metering.meters[meter].card.key
+) -> tuple[Metering, list[Rejection], list[Flag], AcceptedReadings]:
+    """Apply the `readings` among `entries`, which `meters` have signed."""
+    table = metering.table.copy()
+    reasons, spans, violations = judge_readings(
+        table, meters, readings, time_ms, height, topology.genesis.first_interval
     )
-    usage = add_spans(usage, billed_spans)
+    rejections = _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][meters])
     # A meter's first accepted reading gives it a base.
     rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
     installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
-    transfers = add_transfers(metering.transfers, verdicts.advances, topology.site_count)
-    metering = replace(metering, meters=installed, table=table, usage=usage, holds=holds, transfers=transfers)
-    return metering, rejections, flags, spans
+    accepted = _select_accepted(meters, readings, spans, reasons)
+    return replace(metering, meters=installed, table=table), rejections, flags, accepted
+
+
+def record_spans(metering: Metering, accepted: AcceptedReadings) -> tuple[Metering, Int64Array]:
+    """Also return the new spans, in the order of time."""
+    spans = accepted.spans[accepted.spans[:, END_MS] > 0]
+    spans = spans[np.argsort(spans[:, END_MS], kind="stable")]
+    spans = remove_time_before(spans, metering.table[spans[:, METER], METERING_START_MS])
+    return replace(metering, usage=add_spans(metering.usage, spans)), spans
 
 
 def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> bool:
@@ -123,24 +131,19 @@ def apply_backlog(
     readings: ReadingColumns,
     time_ms: int,
     height: int,
-) -> tuple[Metering, list[Rejection]]:
+) -> tuple[Metering, list[Rejection], AcceptedReadings]:
     """Apply `readings` of the retired meter with `key`, for which `is_backlog_reading` holds."""
     retired, rows = metering.retired_meters[key], np.zeros(len(readings.indexes), np.int64)
     table, index = retired.table.copy(), topology.members.get_meter_index(retired.number)
-    # Its queue has caught up once it reaches the service record.
-    time_ms = min(time_ms, retired.end_ms)
-    reasons, advances, _ = judge_readings(
+    reasons, spans, _ = judge_readings(
         table, rows, readings, time_ms, height, topology.genesis.first_interval
     )
-    advances[:, METER] = index
-    holds, spans = pass_advances(metering.holds, advances, [index], lambda _: key)
-    return replace(
-        metering,
-        usage=add_spans(metering.usage, spans),
-        holds=holds,
-        transfers=add_transfers(metering.transfers, advances, topology.site_count),
-        retired_meters={**metering.retired_meters, key: replace(retired, table=table)},
-    ), _list_rejections(topology, readings, rows + index, reasons, table[:, _ORDER_COLUMNS][rows])
+    spans[:, METER] = index
+    return (
+        replace(metering, retired_meters={**metering.retired_meters, key: replace(retired, table=table)}),
+        _list_rejections(topology, readings, rows + index, reasons, table[:, _ORDER_COLUMNS][rows]),
+        _select_accepted(rows + index, readings, spans, reasons),
+    )
 
 
 def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
@@ -155,19 +158,20 @@ def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
 def apply_service(
     metering: Metering, index: int, service: MeterService, time_ms: int, height: int
 ) -> Metering:
-    """Forget the base and the chain, but no verdict. The time between the two bases stays estimated."""
+    """Forget the base and the chain, but no verdict."""
     old, table = metering.meters[index], metering.table.copy()
     meter, row = Meter(service.card, old.service_count + 1, height, old.secret, service.time_ms), table[index]
     (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
+    set_opening(new_row, service.time_ms, height, get_opening_registers_wh(service))
     # The ledger refused a suspended meter's readings, so that time was no silence.
     silent_counts = metering.usage.silent_counts.copy()
     silent_counts[index] *= not row[IS_SUSPENDED]
     if meter.card.key != old.card.key:
         row[:] = new_row
-        row[NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
     else:
-        row[RATINGS_W:IS_SUSPENDED] = new_row[RATINGS_W:IS_SUSPENDED]
-        row[CARD_RESOLUTIONS_WH:POWER_BOUNDS_W] = new_row[CARD_RESOLUTIONS_WH:POWER_BOUNDS_W]
+        if not meter.card.has_register_facts:  # The upgrade from rules 3 has given it resolutions.
+            new_row[CARD_RESOLUTIONS_WH:MAX_AGES_MS] = row[CARD_RESOLUTIONS_WH:MAX_AGES_MS]
+        row[:IS_SUSPENDED] = new_row[:IS_SUSPENDED]
         if row[IS_SUSPENDED] or row[REBASE_MS] or row[LAST_TIME_MS] >= service.time_ms:
             rebase_meter(row, new_row[LAST_TIME_MS])
         else:  # Queued readings from before the record still continue the base.
@@ -190,31 +194,28 @@ def replace_meters(metering: Metering, meters: tuple[Meter, ...]) -> Metering:
 
 
 def insert_meter(
-    topology: Topology, metering: Metering, index: int, start_ms: int, unsettled_interval: int
+    topology: Topology,
+    metering: Metering,
+    index: int,
+    start_ms: int,
+    height: int,
+    opening_registers_wh: Sequence[int] | None,
 ) -> Metering:
     """Check meters follow the sites' meters, so a new site's meter moves theirs."""
     meter, metering = Meter(topology.meter_cards[index]), add_rows(metering, Axis.METER, index)
-    # Both arrays are new.
+    # The table is new.
     metering.table[index] = create_rows((meter,), start_ms)
     metering.table[index, METERING_START_MS] = start_ms
-    metering.table[index, NEXT_SEQUENCE] = metering.uninstalled_meters.get_next_sequence(meter.card.key)
-    metering.usage.covered_until_ms[index] = unsettled_interval * INTERVAL_MS
-    estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))
-    holds = {key: replace(hold, spans=hold.spans.copy()) for key, hold in metering.holds.items()}
-    for rows in (estimates, *batches, *(hold.spans for hold in holds.values())):
-        rows[:, METER] += rows[:, METER] >= index
+    set_opening(metering.table[index], start_ms, height, opening_registers_wh)
+    batches = tuple(spans.copy() for spans in metering.usage.span_batches)
+    for spans in batches:
+        spans[:, METER] += spans[:, METER] >= index
     metering = replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index:]))
-    usage = replace(metering.usage, span_batches=tuple(batches), estimates=estimates)
-    return replace(metering, holds=holds, usage=usage)
+    return replace(metering, usage=replace(metering.usage, span_batches=batches))
 
 
 def has_all_readings(topology: Topology, metering: Metering, interval: int) -> bool:
-    end_ms = (interval + 1) * INTERVAL_MS
-    is_awaited = metering.reported_until_ms < end_ms
-    for key, hold in metering.holds.items():
-        if (meter := metering.meter_by_key.get(key)) is not None and not metering.table[meter, IS_SUSPENDED]:
-            is_awaited[meter] |= hold.spans[0, START_MS] < end_ms
-    awaited = np.flatnonzero(is_awaited)
+    awaited = np.flatnonzero(metering.reported_until_ms < (interval + 1) * INTERVAL_MS)
     departed_sites = topology.get_departed_sites(interval)
     return len(awaited) <= len(departed_sites) and departed_sites.issuperset(awaited.tolist())
 
@@ -227,62 +228,23 @@ def get_metered_rows_w(topology: Topology, position: ScheduledInterval, interval
     return rows_w
 
 
-def measure_interval(
-    topology: Topology, metering: Metering, interval: int, rows_w: Int64Array
-) -> tuple[Metering, IntervalEnergy]:
-    """Take the oldest unsettled interval's energy from the meters. `rows_w` is from `get_metered_rows_w`."""
-    departed_counts, site_count = np.zeros(len(metering.meters), np.int64), topology.site_count
+def close_interval(topology: Topology, metering: Metering, interval: int, energy: Series) -> Metering:
+    """`energy` is that of the provisional run of `interval`. Suspend the meters whose work is over."""
+    table, is_present = metering.table, np.ones(len(metering.meters), np.bool_)
     for site in topology.get_departed_sites(interval):
-        departed_counts[site] = 1 + interval - topology.members.unmetered_intervals[site]
-    site_feeders = topology.meter_feeders[:site_count]
-    district = DistrictMeters(
-        topology.district_meters,
-        topology.grid_sites,
-        topology.connections_w[:, ELECTRICITY].sum(1) // QWH_PER_WH,
-    )
-    feeders = Feeders(
-        np.where(site_feeders < 0, -1, site_count + site_feeders),
-        topology.parameters.feeder_loss_ppm,
-        topology.parameters.meter_tolerance_ppm,
-        district,
-    )
-    holds, spans = expire_holds(metering.holds, interval, {*metering.meter_by_key, *metering.retired_meters})
-    usage, deliveries = settle_usage(
-        add_spans(metering.usage, spans), interval, rows_w, departed_counts, feeders
-    )
-    if departed_counts.any():
-        metering = replace(metering, table=metering.table.copy())
-        metering.table[(departed_counts > 0) & ~deliveries.is_awaited, IS_SUSPENDED] = True
-    metering = replace(
+        end_interval, is_present[site] = topology.members.unmetered_intervals[site], False
+        is_complete = table[site, BASE + TIME_MS] >= end_interval * INTERVAL_MS
+        is_expired = interval >= end_interval + DEPARTED_BACKLOG_INTERVAL_COUNT
+        if (is_complete or is_expired) and not table[site, IS_SUSPENDED]:
+            table = table.copy()
+            table[site, IS_SUSPENDED] = True
+    return replace(
         metering,
-        usage=_mark_counted_estimates(usage, metering.table, interval),
-        holds=holds,
-        last_interval=(deliveries.net_wh, deliveries.is_estimated),
+        table=table,
+        usage=settle_spans(metering.usage, interval, is_present),
+        last_interval=(energy.net_wh, np.asarray((energy.is_unmeasured | energy.is_inexact).any(1))),
         retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
-    return metering, deliveries
-
-
-def apply_transfers(
-    topology: Topology, metering: Metering, deliveries: IntervalEnergy
-) -> tuple[Metering, IntervalEnergy]:
-    """Return the energy to bill. `metering` and `deliveries` are results of `measure_interval`."""
-    site_table, unmetered_intervals = (
-        metering.table[: topology.site_count],
-        topology.members.unmetered_intervals,
-    )
-    transfers, estimates, deliveries = settle_transfers(
-        metering.transfers, metering.usage.estimates, deliveries, site_table, unmetered_intervals
-    )
-    usage = replace(metering.usage, estimates=estimates)
-    return replace(metering, usage=usage, transfers=transfers), deliveries
-
-
-def _mark_counted_estimates(usage: Usage, table: Int64Array, interval: int) -> Usage:
-    rows, end_ms = usage.estimates.copy(), (interval + 1) * INTERVAL_MS
-    is_believed = table[rows[:, METER], BASE + TIME_MS] >= end_ms - BOUNDARY_TOLERANCE_MS
-    rows[find_newest_rows(rows, interval) & is_believed, IS_DRIFT_COUNTED] = 1
-    return replace(usage, estimates=rows)
 
 
 def create_meter_flag(
@@ -291,6 +253,14 @@ def create_meter_flag(
     site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
     heights = (violation.first_height, height)
     return Flag(site, violation.rule, None, feeder, violation.numbers, heights, clearance)
+
+
+def _select_accepted(
+    meters: Int64Array, readings: ReadingColumns, spans: Int64Array, reasons: Int64Array
+) -> AcceptedReadings:
+    if (is_accepted := reasons == ACCEPTED).all():
+        return AcceptedReadings(meters, readings, spans)
+    return AcceptedReadings(meters[is_accepted], readings.select(is_accepted), spans[is_accepted])
 
 
 def _list_rejections(

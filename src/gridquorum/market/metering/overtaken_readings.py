@@ -1,7 +1,8 @@
 """Saves a reading that a later one has overtaken, as a faulty relay can arrange. Kernels call this.
 
-A *run* is a series of readings within one interval, of which only the last believed one matters. A number
-that the run has skipped can be used once, by a reading between its ends. That reading changes no bill.
+A *run* is the readings since the last accepted one before the oldest skipped number. A number that the run
+has skipped can be used once, by a reading between its ends. That reading adds no drift, since a span covers
+its time, but it enters its page like any other.
 """
 
 from typing import Final
@@ -12,45 +13,40 @@ from gridquorum.market.metering.meter_table import (
     LAST_TIME_MS,
     NEXT_SEQUENCE,
     REBASE_MS,
-    REGISTER_COUNT,
-    REGISTERS_WH,
+    RUN_MIN_TIME_MS,
     RUN_START,
     SAMPLE_SIZE,
     SKIPPED_NUMBERS,
     TIME_MS,
     copy_columns,
+    has_sample,
 )
-from gridquorum.market.metering.register_checks import can_follow_base
-from gridquorum.protocol.registers import compute_step_wh
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.market.metering.register_checks import can_follow
+from gridquorum.protocol.units import Int64Array
 
 # The latest numbers of which the ledger knows whether they were skipped. A client's flight has fewer.
 TRACKED_NUMBER_COUNT: Final = 62
-NO_BASE: Final = -1
 
 
-def record_fresh_number(meter: Int64Array, sequence: int, old_base: int, old_time_ms: int) -> None:
-    """Call before NEXT_SEQUENCE moves.
+def prepare_run(meter: Int64Array) -> None:
+    """Call before a fresh reading is judged. Without a skipped number, the run starts at the base."""
+    if not meter[SKIPPED_NUMBERS]:
+        copy_columns(meter[BASE:], meter[RUN_START:], SAMPLE_SIZE)
+        meter[RUN_MIN_TIME_MS] = meter[LAST_TIME_MS]
 
-    `old_base` is the column of the base that the reading was compared with, or NO_BASE, and `old_time_ms` the
-    time of the reading before it.
-    """
-    if old_base == NO_BASE or not _is_in_interval_of(meter, old_base):
-        meter[SKIPPED_NUMBERS] = 0
-        return
-    if not (meter[SKIPPED_NUMBERS] and _is_in_interval_of(meter, RUN_START)):
-        meter[SKIPPED_NUMBERS] = 0
-        copy_columns(meter[old_base:], meter[RUN_START:], SAMPLE_SIZE)
-        # A reading with an earlier time may have been a replay.
-        meter[RUN_START + TIME_MS] = old_time_ms
+
+def record_fresh_number(meter: Int64Array, sequence: int, is_compared: bool) -> None:
+    """Call before NEXT_SEQUENCE moves. The reading `is_compared` if its registers met a base."""
     shift = min(sequence + 1 - meter[NEXT_SEQUENCE], TRACKED_NUMBER_COUNT)
     kept_bits = meter[SKIPPED_NUMBERS] & ((1 << (TRACKED_NUMBER_COUNT - shift)) - 1)
-    meter[SKIPPED_NUMBERS] = (kept_bits << shift) | ((1 << shift) - 2)
+    meter[SKIPPED_NUMBERS] = ((kept_bits << shift) | ((1 << shift) - 2)) * (
+        is_compared and has_sample(meter, RUN_START)
+    )
 
 
 def record_fresh_replay(meter: Int64Array, time_ms: int) -> None:
     """Such a reading leaves its number unused, and must stay a replay once that has been skipped."""
-    if time_ms >= meter[RUN_START + TIME_MS]:
+    if time_ms >= meter[RUN_MIN_TIME_MS]:
         meter[SKIPPED_NUMBERS] = 0
 
 
@@ -62,27 +58,11 @@ def take_skipped_number(meter: Int64Array, sequence: int, time_ms: int) -> bool:
     meter[SKIPPED_NUMBERS] ^= 1 << age
     if meter[IS_SUSPENDED] or meter[REBASE_MS]:
         return False
-    return bool(meter[RUN_START + TIME_MS] <= time_ms <= meter[LAST_TIME_MS])
+    return bool(meter[RUN_MIN_TIME_MS] <= time_ms <= meter[LAST_TIME_MS])
 
 
 def is_within_run(meter: Int64Array, sample: Int64Array) -> bool:
-    """Whether each register is between its values at the run's ends, or can follow the last believed one."""
+    """Whether `sample` can lie between the run's ends, or follow the last accepted reading."""
     if sample[TIME_MS] > meter[BASE + TIME_MS]:
-        return can_follow_base(meter, sample)
-    for column in range(REGISTERS_WH, REGISTERS_WH + REGISTER_COUNT):
-        first_wh, last_wh = meter[RUN_START + column], meter[BASE + column]
-        if first_wh <= last_wh:
-            if not first_wh <= sample[column] <= last_wh:
-                return False
-        elif (
-            not 0
-            <= compute_step_wh(first_wh, sample[column], 0, 0)
-            <= compute_step_wh(first_wh, last_wh, 0, 0)
-        ):
-            return False
-    return True
-
-
-def _is_in_interval_of(meter: Int64Array, sample: int) -> bool:
-    """Whether no interval's boundary is strictly between the latest reading and the sample at that column."""
-    return bool(meter[LAST_TIME_MS] <= (meter[sample + TIME_MS] // INTERVAL_MS + 1) * INTERVAL_MS)
+        return can_follow(meter, meter[BASE:], sample)
+    return can_follow(meter, meter[RUN_START:], sample) and can_follow(meter, sample, meter[BASE:])

@@ -4,7 +4,7 @@ A page has each installation's first reading in its interval. It also has the la
 interval has a reading on its start. Minimum and maximum are commutative and idempotent, so a page and its
 digest depend only on the set of readings, and not on their order, their delay or their repetition.
 
-Registers are stored less the installation's opening ones, so that an idle register takes no bytes.
+Registers are stored less the installation's `page_bases_wh`, so that an idle register takes no bytes.
 """
 
 from collections.abc import Mapping
@@ -14,9 +14,9 @@ import numpy as np
 
 from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows, replace_rows
 from gridquorum.protocol.encoding import Digest, Record, hash_record
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
+from gridquorum.protocol.registers import REGISTER_COUNT
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
-REGISTER_COUNT: Final = 2 * MARKET_COUNT
 # The columns of a reading.
 TIME_MS: Final = 0
 REGISTERS_WH: Final = slice(1, 1 + REGISTER_COUNT)
@@ -45,14 +45,14 @@ def add_readings(
     first_interval: int,
     installations: Int64Array,
     readings: Int64Array,
-    opening_wh: Int64Array,
+    bases_wh: Int64Array,
 ) -> dict[int, ReadingPage]:
     """Add the `readings` of `installations`. Those before `first_interval` share the page before it.
 
-    `opening_wh` is by reading, and has its installation's opening registers.
+    `bases_wh` is by reading, and has its installation's `page_bases_wh`.
     """
     readings = readings.copy()
-    readings[:, REGISTERS_WH] -= opening_wh.reshape(-1, REGISTER_COUNT)
+    readings[:, REGISTERS_WH] -= bases_wh.reshape(-1, REGISTER_COUNT)
     intervals, pages = (readings[:, TIME_MS] // INTERVAL_MS).clip(first_interval - 1), dict(pages)
     order = np.argsort(intervals, kind="stable")
     page_intervals, starts = np.unique(intervals[order], return_index=True)
@@ -62,7 +62,7 @@ def add_readings(
 
 
 def load_readings(
-    pages: ReadingPages, intervals: range, installations: Int64Array, opening_wh: Int64Array
+    pages: ReadingPages, intervals: range, installations: Int64Array, bases_wh: Int64Array
 ) -> Int64Array:
     """Return by installation the first and the last reading of each of `intervals`, in the order of time."""
     readings = np.zeros((2 * len(intervals), len(installations), READING_SIZE), np.int64)
@@ -74,7 +74,7 @@ def load_readings(
     ends_ms = (np.array(intervals).repeat(2)[:, None] + 1) * INTERVAL_MS
     remaining_ms = readings[..., TIME_MS]
     readings[..., TIME_MS] = np.where(remaining_ms, ends_ms - remaining_ms, MISSING_MS)
-    readings[..., REGISTERS_WH] += opening_wh.reshape(-1, REGISTER_COUNT)
+    readings[..., REGISTERS_WH] += bases_wh.reshape(-1, REGISTER_COUNT)
     return readings.transpose(1, 0, 2)
 
 

@@ -1,4 +1,4 @@
-"""Which readings are accepted: by their order and hash chain, `clock_checks.py` and `register_checks.py`.
+"""Which readings are accepted: by their time, their order and hash chain, and `register_checks.py`.
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 
@@ -12,17 +12,16 @@ import numpy as np
 
 from gridquorum.kernels import Indexes, Input, Output, kernel
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.metering.advances import ADVANCE_COLUMN_COUNT, advance_meter, advance_suspended_meter
-from gridquorum.market.metering.clock_checks import detect_slow_clock
 from gridquorum.market.metering.meter_table import (
     BASE,
     COLUMN_COUNT,
     DIGEST,
     DIGEST_WORD_COUNT,
-    HEIGHT,
+    IS_REFUSED,
     IS_SERVICED,
     IS_SUSPENDED,
-    LAST_REFUSED,
+    JUMP_VALUE_WH,
+    LAST_SPAN,
     LAST_TIME_MS,
     LINK_COUNT,
     LINK_HEIGHT,
@@ -30,8 +29,9 @@ from gridquorum.market.metering.meter_table import (
     LINKS,
     METERING_START_MS,
     NEXT_SEQUENCE,
+    ORIGIN_HEIGHT,
+    ORIGIN_WH,
     POWER_BOUNDS_W,
-    PREVIOUS_BASE,
     REBASE_MS,
     RECENT_READING_COUNT,
     REGISTERS_WH,
@@ -41,27 +41,22 @@ from gridquorum.market.metering.meter_table import (
     VERDICT_COUNT,
     VERDICTS,
     copy_columns,
-    has_sample,
+    locate_history,
     rebase_meter,
 )
 from gridquorum.market.metering.overtaken_readings import (
-    NO_BASE,
     is_within_run,
+    prepare_run,
     record_fresh_number,
     record_fresh_replay,
     take_skipped_number,
 )
-from gridquorum.market.metering.register_checks import (
-    BELIEVED,
-    ROLLED_BACK,
-    find_refused_value,
-    write_span,
-)
+from gridquorum.market.metering.register_checks import ROLLED_BACK, VALID, validate_registers
 from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REMEMBERED_READING_COUNT, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, NO_POWER_BOUNDS, REMEMBERED_READING_COUNT, Reading
 from gridquorum.protocol.units import (
     INTERVAL_MS,
     MAX_POWER_W,
@@ -71,14 +66,12 @@ from gridquorum.protocol.units import (
 RULE_ROLLBACK: Final = "meter_rollback"
 RULE_EQUIVOCATION: Final = "meter_equivocation"
 
-# The columns of a reading: a sample, a link, the previous digest, the clock's step and the power bounds.
+# The columns of a reading: a sample, a link, the previous digest and the power bounds.
 _LINK, _PREVIOUS_DIGEST = SAMPLE_SIZE, SAMPLE_SIZE + LINK_SIZE
-_CLOCK_STEP_MS: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
-_POWER_BOUNDS_W: Final = _CLOCK_STEP_MS + 1
-_READING_SIZE: Final = _POWER_BOUNDS_W + 4
-# The columns of a verdict: an advance, the reason, and a violation.
-_HAS_ADVANCE: Final = ADVANCE_COLUMN_COUNT
-_REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(_HAS_ADVANCE + 1, _HAS_ADVANCE + 5)
+_POWER_BOUNDS_W: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
+_READING_SIZE: Final = _POWER_BOUNDS_W + len(NO_POWER_BOUNDS)
+# The columns of a verdict: a span, the reason, and a violation.
+_REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(SPAN_COLUMN_COUNT, SPAN_COLUMN_COUNT + 4)
 _ROLLBACK_NUMBERS: Final = ("register", "base_wh", "refused_wh", "next_wh")
 _VERDICT_SIZE: Final = _NUMBERS + len(_ROLLBACK_NUMBERS)
 ACCEPTED: Final = -1
@@ -96,14 +89,10 @@ class Violation(NamedTuple):
 class Verdicts(NamedTuple):
     # By reading: a Reason, or ACCEPTED.
     reasons: Int64Array
-    # In the order in which the readings were judged. A violation follows its meter.
-    advances: Int64Array
+    # By reading: the span since the previous accepted one. Its end is 0 if there is none.
+    spans: Int64Array
+    # Each follows its meter.
     violations: list[tuple[int, Violation]]
-
-    @property
-    def spans(self) -> Int64Array:
-        """Those between believed readings, including the ones that are not billed yet."""
-        return self.advances[self.advances[:, END_MS] > 0, :SPAN_COLUMN_COUNT]
 
 
 def judge_readings(
@@ -125,10 +114,10 @@ def judge_readings(
             columns.times_ms,
             heights,
             columns.registers_wh,
+            columns.offsets_wh,
             columns.sequences,
             heights,
             *digests,
-            columns.clock_steps_ms,
             columns.power_bounds_w.clip(-MAX_POWER_W, MAX_POWER_W),
         )
     )
@@ -140,9 +129,8 @@ def judge_readings(
     verdicts = np.zeros((len(meters), _VERDICT_SIZE), np.int64)
     founding_ms = first_interval * INTERVAL_MS
     _judge_readings(0, len(starts), *groups, grouped, readings, founding_ms, time_ms, table, verdicts)
-    advances = verdicts[order[verdicts[order, _HAS_ADVANCE] > 0], :ADVANCE_COLUMN_COUNT]
     violations = map(_read_violation, verdicts[order[verdicts[order, _HAS_VIOLATION] > 0]].tolist())
-    return Verdicts(verdicts[:, _REASON], advances, list(violations))
+    return Verdicts(verdicts[:, _REASON], verdicts[:, :SPAN_COLUMN_COUNT], list(violations))
 
 
 def predict_change(meter: Int64Array, entry: Entry) -> bool | None:
@@ -172,9 +160,10 @@ def remember_verdict(meter: Int64Array, link: Int64Array, reason: int) -> None:
 
 
 def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
-    """Return each span between the last two believed readings, or zeros if a refused one has followed."""
-    spans = np.zeros((len(meters), SPAN_COLUMN_COUNT), np.int64)
-    _list_last_spans(0, len(meters), meters, table, spans)
+    """Return each span between the last two accepted readings, or zeros if a refused one has followed."""
+    is_current = ~table[meters, IS_REFUSED].astype(np.bool_) & ~table[meters, IS_SUSPENDED].astype(np.bool_)
+    spans: Int64Array = table[meters, LAST_SPAN : LAST_SPAN + SPAN_COLUMN_COUNT] * is_current[:, None]
+    spans[:, METER] = meters
     return spans
 
 
@@ -207,20 +196,6 @@ def _judge_readings(
             verdict[_REASON] = _judge_reading(table[meters[row]], reading, founding_ms, block_ms, verdict)
 
 
-@kernel
-def _list_last_spans(
-    start: int,
-    stop: int,
-    meters: Annotated[Int64Array, Indexes("row", "meter")],
-    table: Annotated[Int64Array, Input(np.int64, "meter", COLUMN_COUNT)],
-    spans: Annotated[Int64Array, Output(np.int64, "row", SPAN_COLUMN_COUNT)],
-) -> None:
-    for row in range(start, stop):
-        meter, spans[row, METER] = table[meters[row]], meters[row]
-        if has_sample(meter, PREVIOUS_BASE) and not (has_sample(meter, LAST_REFUSED) or meter[IS_SUSPENDED]):
-            write_span(meter, meter[PREVIOUS_BASE:], meter[BASE:], spans[row])
-
-
 def _judge_reading(
     meter: Int64Array,
     reading: Int64Array,
@@ -233,17 +208,15 @@ def _judge_reading(
     if reason != _NO_VERDICT:
         return Reason.DUPLICATE.value if reason == ACCEPTED else reason
     is_overtaken = take_skipped_number(meter, link[SEQUENCE], reading[TIME_MS])
-    is_fresh, old_time_ms = link[SEQUENCE] >= meter[NEXT_SEQUENCE], meter[LAST_TIME_MS]
+    is_fresh = link[SEQUENCE] >= meter[NEXT_SEQUENCE]
     reason = _judge_new_reading(meter, reading, founding_ms, block_ms, verdict)
     if is_overtaken and reason == Reason.REPLAY.value:
         reason = ACCEPTED if is_within_run(meter, reading) else Reason.IMPLAUSIBLE_REGISTER.value
     elif is_fresh and reason == Reason.REPLAY.value:
         record_fresh_replay(meter, reading[TIME_MS])
     elif is_fresh:
-        old_base = BASE if reason == Reason.IMPLAUSIBLE_REGISTER.value else NO_BASE
-        if reason == ACCEPTED and verdict[END_MS] > 0:
-            old_base = PREVIOUS_BASE
-        record_fresh_number(meter, link[SEQUENCE], old_base, old_time_ms)
+        is_compared = reason == Reason.IMPLAUSIBLE_REGISTER.value or verdict[END_MS] > 0
+        record_fresh_number(meter, link[SEQUENCE], is_compared)
     # A service record covers whatever happened before its time.
     verdict[_HAS_VIOLATION] *= meter[REBASE_MS] == 0
     # Anyone can repeat a replay, which must not displace the verdicts. It stays one without a record.
@@ -288,26 +261,28 @@ def _judge_new_reading(
                 verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
                 verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
                 return Reason.EQUIVOCATION.value
-    if is_fresh and detect_slow_clock(meter, time_ms, block_ms, founding_ms):
+    # Before the first reading, LAST_TIME_MS is the time at which the meter has joined, or 0.
+    is_new = not (meter[LINK_COUNT] or meter[IS_SERVICED])
+    if is_fresh and is_new and time_ms < max(founding_ms, meter[LAST_TIME_MS]) - INTERVAL_MS:
         return Reason.STALE_READING.value
     if time_ms < _get_min_time_ms(meter) or not is_fresh:
         return Reason.REPLAY.value
+    prepare_run(meter)
     if link_count == RECENT_READING_COUNT:
         link_count -= 1
         copy_columns(meter[LINKS + LINK_SIZE :], meter[LINKS:], link_count * LINK_SIZE)
     copy_columns(reading[_LINK:], meter[LINKS + max(link_count, 0) * LINK_SIZE :], LINK_SIZE)
     meter[LINK_COUNT], meter[LAST_TIME_MS] = link_count + 1, max(time_ms, meter[LAST_TIME_MS])
     if meter[IS_SUSPENDED]:
-        advance_suspended_meter(meter, time_ms, block_ms, verdict)
-        verdict[_HAS_ADVANCE] = 1
         return Reason.METER_SUSPENDED.value
-    result = advance_meter(meter, reading, reading[_CLOCK_STEP_MS], block_ms, False, verdict)
-    verdict[_HAS_ADVANCE] = result == BELIEVED
-    if result == BELIEVED and verdict[END_MS]:
-        copy_columns(reading[_POWER_BOUNDS_W:], meter[POWER_BOUNDS_W:], 4)
-    if result == ROLLED_BACK:
-        _suspend_meter(meter, reading, verdict)
-    return ACCEPTED if result == BELIEVED else Reason.IMPLAUSIBLE_REGISTER.value
+    result = validate_registers(meter, reading, verdict)
+    if verdict[END_MS]:
+        copy_columns(verdict, meter[LAST_SPAN:], SPAN_COLUMN_COUNT)
+        meter[LAST_SPAN + METER] = 0  # A join changes the indexes.
+        copy_columns(reading[_POWER_BOUNDS_W:], meter[POWER_BOUNDS_W:], _READING_SIZE - _POWER_BOUNDS_W)
+    if result >= ROLLED_BACK:
+        _suspend_meter(meter, reading, result - ROLLED_BACK, verdict)
+    return ACCEPTED if result == VALID else Reason.IMPLAUSIBLE_REGISTER.value
 
 
 def _get_min_time_ms(meter: Int64Array) -> int:
@@ -324,12 +299,11 @@ def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
     return bool(link[SEQUENCE] == reading[_LINK + SEQUENCE])
 
 
-def _suspend_meter(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> None:
-    register, refused_wh = find_refused_value(meter)
-    column = REGISTERS_WH + register
-    meter[IS_SUSPENDED], verdict[_HAS_VIOLATION], verdict[_FIRST_HEIGHT] = 1, 1, meter[BASE + HEIGHT]
-    verdict[_NUMBERS], verdict[_NUMBERS + 1] = register, meter[BASE + column]
-    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = refused_wh, sample[column]
+def _suspend_meter(meter: Int64Array, sample: Int64Array, register: int, verdict: Int64Array) -> None:
+    history = meter[locate_history(register) :]
+    meter[IS_SUSPENDED], verdict[_HAS_VIOLATION], verdict[_FIRST_HEIGHT] = 1, 1, history[ORIGIN_HEIGHT]
+    verdict[_NUMBERS], verdict[_NUMBERS + 1] = register, history[ORIGIN_WH]
+    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = history[JUMP_VALUE_WH], sample[REGISTERS_WH + register]
 
 
 def _are_digests_equal(first: Int64Array, second: Int64Array) -> bool:

@@ -63,7 +63,7 @@ def select_samples(
 
     intervals = range(window.first_interval - 1, window.first_interval + len(window.indexes) + 1)
     # Later readings may still change the last one of the interval after the window.
-    readings = load_readings(pages, intervals, indexes, installations.opening_registers_wh)[:, :-1]
+    readings = load_readings(pages, intervals, indexes, installations.page_bases_wh)[:, :-1]
     times_ms = readings[:, None, :, page_columns.TIME_MS] - window.start_ms
     # The records' registers take precedence over a reading with the same time.
     is_used = ((starts_ms + has_opening)[..., None] <= times_ms) & (
@@ -83,9 +83,11 @@ def select_samples(
     inputs[closing_rows, :OFFSETS_WH] = np.dstack((ends_ms, installations.closing_registers_wh))[has_closing]
 
     cards = installations.ratings_w, installations.max_sample_ages_ms, installations.resolutions_wh
-    channels = np.dstack((ends - counts, ends, has_opening, has_closing, *cards))
+    billed_ms = np.full_like(counts, window.end_ms - window.start_ms)
+    channels = np.dstack((ends - counts, ends, has_opening, has_closing, billed_ms, *cards))
     samples = validate_samples(channels.reshape(counts.size, channels.shape[2]), inputs)
     owners, is_valid = np.arange(counts.size).repeat(counts.ravel()), samples[:, IS_VALID] > 0
+    has_opening[has_opening] = is_valid[opening_rows]
     valid_counts = np.bincount(owners[is_valid], minlength=counts.size).reshape(counts.shape)
     offsets_wh = _spread_offsets(samples, owners, counts.size, window).reshape(
         *counts.shape, len(window.indexes)

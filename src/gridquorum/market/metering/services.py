@@ -5,13 +5,15 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.membership.approvals import add_approval, is_quorum, list_supporters
+from gridquorum.market.metering.meter_table import BASE, TIME_MS
 from gridquorum.market.metering.metering import Metering, apply_service
 from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.cases import MeteredService, MeterService, get_closing_registers_wh
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.identifiers import is_identifier_safe
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.protocol.units import INTERVAL_MS
 
 # Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
 MAX_OWNER_SERVICE_COUNT: Final = 32
@@ -20,14 +22,17 @@ MAX_OWNER_SERVICE_COUNT: Final = 32
 def approve_service(
     topology: Topology,
     metering: Metering,
-    unsettled_interval: int,
+    open_times_ms: range,
     signer: PublicKey,
     service: MeterService,
     time_ms: int,
     height: int,
 ) -> Metering | Reason:
+    """`open_times_ms` are the times of the meter's installation that no final run has used yet."""
     number, index = service.meter, topology.members.get_meter_index(service.meter)
-    if number >= len(metering.meters) or index in topology.get_departed_sites(unsettled_interval):
+    # Only the closing registers of a site that has left can still change a bill.
+    is_over = index in topology.get_departed_sites(time_ms // INTERVAL_MS)
+    if is_over and (get_closing_registers_wh(service) is None or service.card != metering.meters[index].card):
         return Reason.WRONG_KEY
     meter, feeder = metering.meters[index], topology.get_meter_feeder(index)
     # The feeder's owner is the independent party. A site without one needs the validators' owners.
@@ -53,6 +58,9 @@ def approve_service(
         is_larger and signer not in topology.validator_owner_keys
     ) or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
         return Reason.OUT_OF_BOUNDS
+    start_ms = find_start_ms(metering, index, service, open_times_ms)
+    if isinstance(service, MeteredService) and (start_ms != service.time_ms or start_ms not in open_times_ms):
+        return Reason.OUT_OF_BOUNDS
     serial = service.card.serial
     if serial != meter.card.serial:
         serials = (other.card.serial.casefold() for other in metering.meters)
@@ -69,3 +77,14 @@ def approve_service(
         apply_service(metering, index, service, time_ms, height),
         services={other: pending for other, pending in metering.services.items() if other != number},
     )
+
+
+def find_start_ms(metering: Metering, index: int, service: MeterService, open_times_ms: range) -> int:
+    """Return when the next installation can begin. Registers in `service` bind it to the record's time."""
+    if service.card.key == metering.meters[index].card.key:
+        # The accepted readings stay with the old installation, so a new one must begin after them.
+        is_bound = service.time_ms < open_times_ms.stop - 1
+    else:
+        is_bound = not isinstance(service, MeteredService)
+    base_ms = int(metering.table[index, BASE + TIME_MS])
+    return max(service.time_ms, base_ms * is_bound, open_times_ms.start)

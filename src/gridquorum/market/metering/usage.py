@@ -1,20 +1,19 @@
-"""The meters' energy that is not settled yet, as spans between believed readings."""
+"""The meters' recent energy, as spans between accepted readings. Drift and corrections read it."""
 
 from typing import Annotated, Final
 
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.columns import BY_METER
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
-# A span is a row: the meter, the times of two readings, and the steps of the four registers between them.
+# A span is a row: the meter, the times of two readings, and the steps of the registers less their offsets.
 METER, START_MS, END_MS, FIRST_STEP_WH = range(4)
-# Then 1 if it is much longer than its predecessor, so that readings are missing in it.
-IS_OUTAGE: Final = FIRST_STEP_WH + 2 * MARKET_COUNT
-STEPS_WH: Final = slice(FIRST_STEP_WH, IS_OUTAGE)
-SPAN_COLUMN_COUNT: Final = IS_OUTAGE + 1
+SPAN_COLUMN_COUNT: Final = FIRST_STEP_WH + 2 * MARKET_COUNT
+STEPS_WH: Final = slice(FIRST_STEP_WH, SPAN_COLUMN_COUNT)
 NO_SPANS: Final = np.zeros((0, SPAN_COLUMN_COUNT), np.int64)
 MAX_SPAN_BATCH_COUNT: Final = 32
 # A reading this close to a boundary measures it; interpolation then errs by 0.14% of a step at most.
@@ -22,16 +21,10 @@ BOUNDARY_TOLERANCE_MS: Final = 5_000
 
 
 class Usage(Record, frozen=True):
-    """What is known of the meters' energy and not settled yet."""
-
-    # One array per block, until they are merged.
+    # Those that end after the last settled interval, or have arrived since. One array per block, until they
+    # are merged.
     span_batches: tuple[Int64Array, ...]
-    # With the columns of `estimates.py`.
-    estimates: Int64Array
-    # The end of the meter's last span, or of the last settled interval if that is earlier.
-    covered_until_ms: Annotated[Int64Array, BY_METER]
-    # Consecutive settled intervals without a believed reading at their end, and without any.
-    incomplete_counts: Annotated[Int64Array, BY_METER]
+    # The consecutive settled intervals in which the meter had no such span.
     silent_counts: Annotated[Int64Array, BY_METER]
 
 
@@ -42,6 +35,23 @@ def add_spans(usage: Usage, spans: Int64Array) -> Usage:
     if len(batches) > MAX_SPAN_BATCH_COUNT:
         batches = (merge_spans(batches),)
     return replace(usage, span_batches=batches)
+
+
+def settle_spans(usage: Usage, interval: int, is_present: Mask) -> Usage:
+    """Drop the spans up to the end of `interval`. `is_present` is by meter, and false after a departure."""
+    spans = merge_spans(usage.span_batches)
+    is_silent = is_present & ~np.isin(np.arange(len(is_present)), spans[:, METER])
+    is_kept = (spans[:, END_MS] > (interval + 1) * INTERVAL_MS) & is_present[spans[:, METER]]
+    return Usage((spans[is_kept],), (usage.silent_counts + 1) * is_silent)
+
+
+def remove_time_before(spans: Int64Array, start_ms: Int64Array) -> Int64Array:
+    """`start_ms` is by span. Return the spans that end after it, cut to begin no earlier."""
+    if (spans[:, START_MS] >= start_ms).all():
+        return spans
+    cut = np.column_stack((spans[:, :FIRST_STEP_WH], cut_spans(spans, start_ms, spans[:, END_MS])))
+    cut[:, START_MS] = np.maximum(spans[:, START_MS], start_ms)
+    return cut[cut[:, START_MS] < cut[:, END_MS]]
 
 
 def list_spans(usage: Usage, meters: list[int]) -> Int64Array:
@@ -76,7 +86,6 @@ def merge_spans(batches: tuple[Int64Array, ...]) -> Int64Array:
     merged: Int64Array = spans[is_first]
     merged[:, END_MS] = spans[np.roll(is_first, -1), END_MS]
     merged[:, STEPS_WH] = np.add.reduceat(spans[:, STEPS_WH], np.flatnonzero(is_first))
-    merged[:, IS_OUTAGE] = np.maximum.reduceat(spans[:, IS_OUTAGE], np.flatnonzero(is_first))
     return merged
 
 

@@ -1,10 +1,11 @@
 """Selects with hindsight the valid ones of a meter's readings. Each market is validated by itself.
 
 1. An offset that returns within MAX_GLITCH_INTERVAL_COUNT intervals is subtracted from the registers.
-2. A reading *can follow* another if no register has fallen, or has advanced by more than its rating,
+2. First values that stand still, and then jump for good, were *unset*, and are dropped.
+3. A reading *can follow* another if no register has fallen, or has advanced by more than its rating,
    resolution and sample age allow. The valid readings are those that lie on every longest such chain from
    the opening registers to the closing ones. Their signed times stand.
-3. A value that only repeats a register which updates slowly says nothing about its time, and is dropped.
+4. A value that only repeats a register which updates slowly says nothing about its time, and is dropped.
 
 A *channel* is one market of one installation, and a *sample* is its part of a reading.
 """
@@ -14,7 +15,12 @@ from typing import Annotated, Final
 import numpy as np
 
 from gridquorum.kernels import Input, Output, kernel
-from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, compute_step_wh, is_within_rating
+from gridquorum.protocol.registers import (
+    NARROW_REGISTER_MODULUS,
+    ROUNDING_ALLOWANCE_WH,
+    compute_step_wh,
+    is_within_rating,
+)
 from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # Covers 90 minutes that begin at any time.
@@ -23,7 +29,6 @@ MAX_GLITCH_INTERVAL_COUNT: Final = 7
 MATCH_DIVISOR: Final = 4
 # A sample that is this old, or this close to a boundary, errs by under 0.6% of an interval's energy.
 NEGLIGIBLE_MS: Final = 5_000
-_ROUNDING_ALLOWANCE_WH: Final = 2
 # A page has up to two readings of a meter.
 _MAX_GLITCH_SAMPLE_COUNT: Final = 2 * MAX_GLITCH_INTERVAL_COUNT
 # What a returned offset may leave over, as a fraction of the energy around it, if the register kept counting.
@@ -39,7 +44,7 @@ IS_VALID, TOTALS_WH, UNMATCHED_WH = 5, 6, 8
 _FORWARD_LENGTH, _BACKWARD_LENGTH = 9, 10
 SAMPLE_SIZE: Final = 11
 # The columns of a channel. Its samples are consecutive, and sorted by time.
-FIRST_SAMPLE, END_SAMPLE, HAS_OPENING, HAS_CLOSING, RATING_W, MAX_AGE_MS, RESOLUTIONS_WH = range(7)
+FIRST_SAMPLE, END_SAMPLE, HAS_OPENING, HAS_CLOSING, BILLED_MS, RATING_W, MAX_AGE_MS, RESOLUTIONS_WH = range(8)
 CHANNEL_SIZE: Final = RESOLUTIONS_WH + 2
 
 
@@ -71,7 +76,12 @@ def _validate_channels(
         for register in range(2):
             _subtract_matched_offsets(channel, samples, register)
         if not _is_one_chain(channel, samples):
-            _select_chain(channel, samples)
+            samples = samples[_drop_unset_samples(channel, samples) :]
+            _select_chain(
+                channel,
+                samples,
+                channel[HAS_OPENING] * (len(samples) == channel[END_SAMPLE] - channel[FIRST_SAMPLE]),
+            )
         if channel[MAX_AGE_MS] > NEGLIGIBLE_MS:
             _drop_stale_samples(channel, samples)
         _sum_steps(channel, samples)
@@ -125,7 +135,7 @@ def _can_follow(channel: Int64Array, earlier: Int64Array, later: Int64Array, max
     elapsed_ms = later[TIME_MS] - earlier[TIME_MS] + channel[MAX_AGE_MS]
     for register in range(2):
         advance_wh = _compute_advance_wh(channel, earlier, later, register)
-        allowance_wh = channel[RESOLUTIONS_WH + register] + _ROUNDING_ALLOWANCE_WH
+        allowance_wh = channel[RESOLUTIONS_WH + register] + ROUNDING_ALLOWANCE_WH
         # A 0 is far more often a failed read than the exact result of an overflow.
         is_reset = later[REGISTERS_WH + register] == 0 and advance_wh > 0
         if advance_wh < -max_fall_wh or is_reset:
@@ -142,11 +152,38 @@ def _is_one_chain(channel: Int64Array, samples: Int64Array) -> bool:
     return index >= len(samples)
 
 
-def _extend_chains(channel: Int64Array, samples: Int64Array, opening_fall_wh: int) -> int:
+def _drop_unset_samples(channel: Int64Array, samples: Int64Array) -> int:
+    """Return their number. After hours, a chain could bill the jump from them as energy."""
+    first, count = samples[0], 1
+    while count < len(samples) and _has_same_registers(first, samples[count]):
+        count += 1
+    # A later jump could still return, and the next day judges it.
+    if count + 1 >= len(samples) or samples[count, TIME_MS] > channel[BILLED_MS]:
+        return 0
+    jump, end_ms = samples[count], samples[count, TIME_MS] + MAX_GLITCH_INTERVAL_COUNT * INTERVAL_MS
+    is_zero = not (first[REGISTERS_WH] or first[REGISTERS_WH + 1])
+    if not is_zero and (channel[HAS_OPENING] or _can_follow(channel, first, jump, _get_max_fall_wh(channel))):
+        return 0
+    is_lasting = not _can_follow(channel, samples[count - 1], jump, 0)
+    for index in range(count + 1, len(samples)):
+        if samples[index - 1, TIME_MS] < end_ms:
+            is_lasting &= _can_follow(channel, samples[index - 1], samples[index], 0)
+    for index in range(count * is_lasting):
+        samples[index, IS_VALID] = 0
+    return count * is_lasting
+
+
+def _get_max_fall_wh(channel: Int64Array) -> int:
+    """Return the energy of the longest glitch at the rating."""
+    energy_wh: int = channel[RATING_W] // QWH_PER_WH * MAX_GLITCH_INTERVAL_COUNT
+    return energy_wh
+
+
+def _extend_chains(channel: Int64Array, samples: Int64Array, has_opening: int, opening_fall_wh: int) -> int:
     """Write _FORWARD_LENGTH, and return its maximum. A register may be so far below its opening value."""
     best_length = 0
     for later in range(len(samples)):
-        length = samples[later, IS_VALID] * (later == 0 or not channel[HAS_OPENING])
+        length = samples[later, IS_VALID] * (later == 0 or not has_opening)
         for earlier in range(later - 1, -1, -1):
             other_length, max_fall_wh = samples[earlier, _FORWARD_LENGTH], opening_fall_wh * (earlier == 0)
             if other_length >= max(length, 1) and _can_follow(
@@ -157,12 +194,13 @@ def _extend_chains(channel: Int64Array, samples: Int64Array, opening_fall_wh: in
     return best_length
 
 
-def _select_chain(channel: Int64Array, samples: Int64Array) -> None:
+def _select_chain(channel: Int64Array, samples: Int64Array, has_opening: int) -> None:
     # An earlier day may have ended in a glitch. An idle register would never reach that value again.
-    opening_fall_wh = channel[HAS_OPENING] * (channel[RATING_W] // QWH_PER_WH) * MAX_GLITCH_INTERVAL_COUNT
-    gained_count = _extend_chains(channel, samples, opening_fall_wh) - _extend_chains(channel, samples, 0)
+    opening_fall_wh = has_opening * _get_max_fall_wh(channel)
+    gained_count = _extend_chains(channel, samples, has_opening, opening_fall_wh)
+    gained_count -= _extend_chains(channel, samples, has_opening, 0)
     opening_fall_wh *= gained_count > _MAX_GLITCH_SAMPLE_COUNT
-    count, best_length = len(samples), _extend_chains(channel, samples, opening_fall_wh)
+    count, best_length = len(samples), _extend_chains(channel, samples, has_opening, opening_fall_wh)
     # Closing registers that cannot follow the opening ones bind nothing.
     is_closed = channel[HAS_CLOSING] > 0 and samples[count - 1, _FORWARD_LENGTH] > 0
     if is_closed:

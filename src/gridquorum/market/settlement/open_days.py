@@ -130,12 +130,16 @@ def remove_meter(
     )
 
 
-def raise_rating(old: OpenDays, installation: int, rating_w: Sequence[int]) -> OpenDays:
-    """`rating_w` is by market. It applies to all days whose run has not started."""
-    ratings_w = old.installations.ratings_w.copy()
-    ratings_w[installation] = np.maximum(ratings_w[installation], rating_w)
+def record_opening(old: OpenDays, installation: int, registers_wh: Sequence[int]) -> OpenDays:
+    """`installation` starts in an open day, and its record has stated no registers."""
+    anchors = old.history.meters.anchors
+    opening_wh, anchors_wh = old.installations.opening_registers_wh.copy(), anchors.registers_wh.copy()
+    opening_wh[installation].flat = anchors_wh[installation].flat = registers_wh
+    meters = replace(old.history.meters, anchors=replace(anchors, registers_wh=anchors_wh))
     return replace(
-        _record_change(old, installation), installations=replace(old.installations, ratings_w=ratings_w)
+        _record_change(old, installation),
+        installations=replace(old.installations, opening_registers_wh=opening_wh),
+        history=replace(old.history, meters=meters),
     )
 
 
@@ -159,9 +163,16 @@ def add_readings(old: OpenDays, installations: Int64Array, readings: Int64Array)
     """`readings` has the columns of `pages.py`, and ends before `get_end_interval`."""
     reported_until_ms = old.reported_until_ms.copy()
     np.maximum.at(reported_until_ms, installations, readings[:, page_rules.TIME_MS])
-    opening_wh = old.installations.opening_registers_wh[installations]
-    pages = page_rules.add_readings(old.pages, old.first_open_interval, installations, readings, opening_wh)
-    return replace(old, pages=pages, reported_until_ms=reported_until_ms)
+    table = old.installations
+    is_first = (old.reported_until_ms[installations] == 0) & (table.page_bases_wh[installations, 0, 0] < 0)
+    if is_first.any():
+        table = replace(table, page_bases_wh=table.page_bases_wh.copy())
+        new_installations, rows = np.unique(installations[is_first], return_index=True)
+        bases_wh = table.page_bases_wh.reshape(len(reported_until_ms), -1)
+        bases_wh[new_installations] = readings[is_first][rows, page_rules.REGISTERS_WH]
+    bases_wh = table.page_bases_wh[installations]
+    pages = page_rules.add_readings(old.pages, old.first_open_interval, installations, readings, bases_wh)
+    return replace(old, installations=table, pages=pages, reported_until_ms=reported_until_ms)
 
 
 def record_interval(

@@ -80,8 +80,9 @@ class Settlement(Record, frozen=True):
 
 def describe_meter(topology: Topology, meter: int, card: MeterCard, start_ms: int) -> NewMeter:
     site = topology.get_meter_site(meter)
+    feeder = meter - topology.site_count if site is None else None
     return NewMeter(
-        site, meter - topology.site_count if site is None else None, start_ms, card.rating_w, key=card.key
+        site, feeder, start_ms, card.rating_w, card.resolutions_wh, card.max_sample_ages_ms, key=card.key
     )
 
 

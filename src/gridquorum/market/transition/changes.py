@@ -17,7 +17,7 @@ from gridquorum.market.settlement.adjustments import exclude_nonrecurring
 from gridquorum.market.state import State
 from gridquorum.market.transition.grid_replacement import transfer_connection
 from gridquorum.market.transition.growth import add_feeder, add_site
-from gridquorum.market.transition.installations import raise_rating, remove_departing_meter
+from gridquorum.market.transition.installations import remove_departing_meter
 from gridquorum.protocol.changes import (
     Adjustment,
     AppliedChange,
@@ -129,14 +129,14 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
     state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), change, block)
     match change:
         case SiteJoin():
-            state = add_site(state, change.card)
+            state = add_site(state, change, block.height)
         case GridReplacement():
-            state = add_site(state, change.card)
+            state = add_site(state, change, block.height)
             # The successor's agent asks for a solve once it runs.
             for site in previous.topology.grid_sites[-1:]:
                 state = _stop_trading(transfer_connection(state, site, len(previous.sites)), site)
         case FeederAddition():
-            state = add_feeder(state, block.time_ms)
+            state = add_feeder(state, block.time_ms, block.height)
         case FeederLimits():
             state = replace(state, is_solve_requested=True)
         case SiteExit():
@@ -152,7 +152,7 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
             state = replace(state, membership=replace(state.membership, flagged_validators=flagged))
         case ConnectionIncrease() if (index := previous.members.find_site(change.card.site_id)) is not None:
             state = _replace_standing(
-                raise_rating(state, index),
+                state,
                 index,
                 replace(state.membership.declarations[index], bounds=change.card.bounds),
             )

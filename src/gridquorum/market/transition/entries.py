@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from functools import reduce
 from typing import Final
 
-import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import count_spans
@@ -14,12 +13,11 @@ from gridquorum.market.credit.meter_cases import flag_forgeries
 from gridquorum.market.membership.membership import apply_proposal
 from gridquorum.market.metering.admission import UnknownReading, admit_readings, find_meter_row
 from gridquorum.market.metering.metering import is_reading_pending
-from gridquorum.market.metering.services import approve_service
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.settlement import record_tariff
 from gridquorum.market.settlement.utility_invoices import apply_invoice
 from gridquorum.market.state import State
-from gridquorum.market.transition.installations import exchange_meter, record_readings
+from gridquorum.market.transition.installations import apply_service, record_readings
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
@@ -74,15 +72,14 @@ def apply_block_readings(
     """Metering admits the signed `readings`. Credit gets their violations, and balancing their spans."""
     if not len(readings.indexes):
         return state
-    topology, unproven_keys = state.roster.topology, state.membership.unproven_keys
-    metering, admitted = admit_readings(topology, state.metering, unproven_keys, block, readings)
+    topology = state.roster.topology
+    metering, admitted = admit_readings(topology, state.metering, block, readings)
     findings.rejections += admitted.rejections
     cases = flag_forgeries(
         topology, state.credit.cases, admitted.unknown_readings, block.time_ms, block.height
     )
     state = replace(state, metering=metering, credit=replace(state.credit, cases=cases))
-    rejected_indexes = [rejection.entry_index for rejection in admitted.rejections]
-    state = record_readings(state, readings.select(~np.isin(readings.indexes, rejected_indexes)))
+    state = reduce(record_readings, admitted.accepted, state)
     balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.
     cases = reduce(case_rules.add_case, admitted.flags, cases)
@@ -93,7 +90,7 @@ def _apply_entry(state: State, entry: Entry, findings: Findings, time_ms: int, h
     topology, signer = state.roster.topology, entry.public_key
     match payload := entry.payload:
         case MeterService():
-            return _apply_service(state, signer, payload, time_ms, height)
+            return apply_service(state, signer, payload, time_ms, height)
         case Dispute() | Ruling():
             return _apply_case_entry(state, signer, payload, time_ms)
         case Proposal() | ProposalApproval():
@@ -132,19 +129,6 @@ def _apply_invoice(
     days, invoices, records = result
     findings.applied_invoice_records += records
     return replace(state, settlement=replace(old, days=days, invoices=invoices))
-
-
-def _apply_service(
-    state: State, signer: PublicKey, service: MeterService, time_ms: int, height: int
-) -> State | Reason:
-    topology, old, interval = state.roster.topology, state.metering, state.settlement.unsettled_interval
-    metering = approve_service(topology, old, interval, signer, service, time_ms, height)
-    if isinstance(metering, Reason):
-        return metering
-    state = replace(state, metering=metering)
-    if metering.service_count == old.service_count:
-        return state
-    return exchange_meter(state, old, topology.members.get_meter_index(service.meter))
 
 
 def _apply_case_entry(

@@ -8,15 +8,16 @@ from gridquorum.market.metering.metering import insert_meter
 from gridquorum.market.settlement.clearing import post_opening_collateral
 from gridquorum.market.state import State
 from gridquorum.market.transition.installations import install_meter
-from gridquorum.protocol.genesis import SiteCard
+from gridquorum.protocol.changes import GridReplacement, MeteredJoin, SiteJoin
+from gridquorum.protocol.registers import Registers
 
 
-def add_site(state: State, card: SiteCard) -> State:
+def add_site(state: State, change: SiteJoin | GridReplacement, height: int) -> State:
     """`state.roster` has the site already."""
-    site = state.roster.topology.site_count - 1
-    state = _insert_meter(
-        add_rows(state, Axis.SITE, site), site, state.roster.members.metering_starts_ms[site]
-    )
+    site, card = state.roster.topology.site_count - 1, change.card
+    start_ms = state.roster.members.metering_starts_ms[site]
+    opening_wh = change.opening_registers_wh if isinstance(change, MeteredJoin) else None
+    state = _insert_meter(add_rows(state, Axis.SITE, site), site, start_ms, height, opening_wh)
     state = state.replace_clearing(
         post_opening_collateral(state.roster.topology, state.settlement.clearing, site)
     )
@@ -24,14 +25,15 @@ def add_site(state: State, card: SiteCard) -> State:
     return replace(state, membership=replace(state.membership, declarations=declarations))
 
 
-def add_feeder(state: State, metering_start_ms: int) -> State:
+def add_feeder(state: State, metering_start_ms: int, height: int) -> State:
     """`state.roster` has the feeder already."""
-    return _insert_meter(add_rows(state, Axis.FEEDER), len(state.metering.meters), metering_start_ms)
+    return _insert_meter(
+        add_rows(state, Axis.FEEDER), len(state.metering.meters), metering_start_ms, height, None
+    )
 
 
-def _insert_meter(state: State, index: int, start_ms: int) -> State:
-    topology, interval = state.roster.topology, state.settlement.unsettled_interval
-    metering = insert_meter(topology, state.metering, index, start_ms, interval)
-    # A grid connection's successor has the last millisecond before its first interval.
-    is_successor = index in topology.members.takeover_intervals and index < topology.site_count
-    return install_meter(replace(state, metering=metering), index, start_ms + is_successor)
+def _insert_meter(
+    state: State, index: int, start_ms: int, height: int, opening_wh: Registers | None
+) -> State:
+    metering = insert_meter(state.roster.topology, state.metering, index, start_ms, height, opening_wh)
+    return install_meter(replace(state, metering=metering), index, start_ms, opening_wh)

@@ -11,7 +11,7 @@ from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.membership.terms import rewind_parameters
 from gridquorum.market.metering.installations import NEVER_MS
-from gridquorum.market.metering.metering import get_metered_rows_w, has_all_readings, measure_interval
+from gridquorum.market.metering.metering import close_interval, has_all_readings
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation.gap_monitors import check_interval, find_undecided_nodes, list_levels
 from gridquorum.market.settlement.billing import (
@@ -31,6 +31,7 @@ from gridquorum.market.transition.bill_documents import (
     derive_bill_secret,
     publish_interval,
 )
+from gridquorum.market.transition.installations import mark_delivered_queues
 from gridquorum.protocol.units import INTERVAL_MS
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
@@ -83,15 +84,16 @@ def measure_next_interval(state: State, height: int) -> BillingInput:
 
 def _check_interval(state: State, inputs: BillingInput, height: int) -> State:
     topology, interval, network = state.roster.topology, state.settlement.unsettled_interval, inputs.network
-    rows_w = get_metered_rows_w(topology, inputs.position, interval)
-    metering, energy = measure_interval(topology, state.metering, interval, rows_w)
-    balancing = record_interval(state.balancing_input, inputs.position, inputs.run.observation.energy)
+    energy = inputs.run.observation.energy
+    metering = close_interval(topology, state.metering, interval, energy)
+    balancing = record_interval(state.balancing_input, inputs.position, energy)
     monitors, gaps = check_interval(
         network, list_levels(network), state.reconciliation, inputs.run.observation
     )
-    cases = record_findings(topology, state.credit.cases, metering, gaps, energy.uncovered_ms, height)
+    cases = record_findings(topology, state.credit.cases, metering, gaps, energy, height)
     credit = replace(state.credit, cases=cases)
-    return replace(state, metering=metering, reconciliation=monitors, balancing=balancing, credit=credit)
+    state = replace(state, metering=metering, reconciliation=monitors, balancing=balancing, credit=credit)
+    return mark_delivered_queues(state)
 
 
 def _bill_interval(state: State, inputs: BillingInput, block: BlockInput, findings: Findings) -> State:

@@ -13,13 +13,12 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.metering.installations import NEVER_MS
-from gridquorum.market.metering.pages import REGISTER_COUNT
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.tables_3 import EstimateColumns as Estimate
 from gridquorum.market.migration.tables_3 import MeterColumns as Meter
 from gridquorum.market.migration.tables_3 import SpanColumns as Span
 from gridquorum.protocol.members import UNUSABLE_KEY, Members
-from gridquorum.protocol.registers import MAX_RESOLUTION_WH, NARROW_REGISTER_MODULUS
+from gridquorum.protocol.registers import MAX_RESOLUTION_WH, NARROW_REGISTER_MODULUS, REGISTER_COUNT
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # The values of rules 3.

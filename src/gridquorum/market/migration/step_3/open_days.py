@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.cases import has_gap_account
-from gridquorum.market.metering import pages
 from gridquorum.market.metering.installations import NewMeter
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.migration import layout_3
@@ -24,6 +23,7 @@ from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.registers import REGISTER_COUNT
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
 
 
@@ -101,7 +101,7 @@ def _create_days(topology: Topology, accounts: layout_3.Accounts, items: Sequenc
     )
     readings = np.vstack([item.readings for item in items])
     indexes = np.arange(len(items)).repeat([len(item.readings) for item in items])
-    return add_readings(days, indexes, np.pad(readings, ((0, 0), (0, pages.REGISTER_COUNT))))
+    return add_readings(days, indexes, np.pad(readings, ((0, 0), (0, REGISTER_COUNT))))
 
 
 def _list_doubted_nodes(accounts: layout_3.Accounts) -> tuple[int, ...]:
