@@ -12,13 +12,9 @@ from multiprocessing import Pool
 
 import numpy as np
 
-from gridquorum.market.metering.pages import OFFSETS_WH, REGISTERS_WH, TIME_MS
-from gridquorum.meter.offsets import OffsetTracker
-from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
 from tests.final_run.districts import OWN_KINDS
-from tests.final_run.recording import record_districts
 from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
 from tests.market.test_high_readings import add_glitch, run_with_outages
 from tests.market.test_late_readings import CHECK_METER, GRID, ExactDistrict
@@ -59,26 +55,8 @@ DISTRICTS = {
 }
 
 
-def sample_each_second(recording, meter, register, glitch_wh, minutes):
-    """Return the recorded readings with the offsets of a gateway that samples `meter` once a second."""
-    readings = recording.list_readings()
-    rows, start_ms = readings[meter], recording.district.start_ms
-    times_ms = rows[:, TIME_MS] - start_ms
-    values_wh = np.unwrap(rows[:, REGISTERS_WH.start + register], period=1 << 32).astype(np.int64)
-    values_wh -= glitch_wh * np.isin(times_ms // MINUTE_MS, minutes)
-    seconds_ms = 1000 * np.arange(60 * minutes.start - 2, 60 * minutes.stop + 2)
-    samples_wh = np.interp(seconds_ms, times_ms, values_wh).astype(np.int64)
-    samples_wh += glitch_wh * np.isin(seconds_ms // MINUTE_MS, minutes)
-    tracker = OffsetTracker(recording.installations[meter][1].rating_w, [1], [1000])
-    offsets_wh = np.array(list(map(tracker.add_sample, seconds_ms.tolist(), samples_wh[:, None].tolist())))
-    rows[:, OFFSETS_WH.start + register] = offsets_wh[
-        ((times_ms - seconds_ms[0]) // 1000).clip(0, len(seconds_ms) - 1), 0
-    ]
-    return readings
-
-
 def run_trial(name, has_outage, seed):
-    """Return by rule the error, and whether a case was opened."""
+    """Return the error, and whether a case was opened."""
     run_district, meters, grid, _ = DISTRICTS[name]
     generator = np.random.default_rng((seed, 1))
     first_minute, minute_count, first_index, count = generator.integers(
@@ -87,35 +65,24 @@ def run_trial(name, has_outage, seed):
     meter, silent_meter = generator.choice(meters, 2).tolist()
     glitch_wh = int(generator.choice([-1, 1]) * generator.integers(5_000, 60_000))
     glitch = meter, int(meter == grid), glitch_wh, range(first_minute, first_minute + minute_count)
-    with record_districts():
-        clean = run_district(seed, None, [])
-        district = run_district(
-            seed, glitch, [(silent_meter, range(first_index, first_index + count))] * has_outage
-        )
-    sites = range(district.topology.site_count)
-    expected_micros = np.array([clean.sum_lines(site, *OWN_KINDS) for site in sites])
-    online_micros = [district.sum_lines(site, *OWN_KINDS, LineKind.SILENT_PREMIUM) for site in sites]
-    results = {"online repairs": (online_micros, any(flag.rule != "meter_silent" for flag in district.flags))}
-    for rule, readings in (
-        ("final run, offsets from the readings", None),
-        ("final run, a sample each second", sample_each_second(district.recording, *glitch)),
-    ):
-        ledger = district.recording.settle(readings)
-        results[rule] = ledger.sum_lines(*OWN_KINDS), bool(ledger.findings)
-    return {
-        rule: (np.abs(micros - expected_micros).sum() / 1e6, has_case)
-        for rule, (micros, has_case) in results.items()
-    }
+    clean = run_district(seed, None, [])
+    district = run_district(
+        seed, glitch, [(silent_meter, range(first_index, first_index + count))] * has_outage
+    )
+    errors_micros = [
+        district.sum_lines(site, *OWN_KINDS) - clean.sum_lines(site, *OWN_KINDS)
+        for site in range(district.topology.site_count)
+    ]
+    has_case = bool(district.final.findings) or any(flag.rule != "meter_silent" for flag in district.flags)
+    return np.abs(errors_micros).sum() / 1e6, has_case
 
 
 def print_results(title, trials):
-    print(title)
-    for rule in trials[0]:
-        errors, cases = np.array([trial[rule] for trial in trials]).T
-        print(
-            f"  {rule:37} mean {errors.mean():5.2f}, worst {errors.max():5.2f}, "
-            f"over 1.00 in {(errors > 1).sum():3} of {len(errors)}, false cases {cases.sum():.0f}"
-        )
+    errors, cases = np.array(trials).T
+    print(
+        f"{title:27} mean {errors.mean():5.2f}, worst {errors.max():5.2f}, "
+        f"over 1.00 in {(errors > 1).sum():3} of {len(errors)}, false cases {cases.sum():.0f}"
+    )
 
 
 def main():

@@ -15,10 +15,10 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.metering.meter_table import IS_SUSPENDED
-from gridquorum.market.reconciliation import gap_checks
+from gridquorum.market.reconciliation import gap_monitors
 from gridquorum.market.transition import interval_end
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
+from gridquorum.protocol.final_bills import Quality
+from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE
 from tests.market.metered_month import run_metering
@@ -41,61 +41,63 @@ class Lie(NamedTuple):
 
 
 def record_intervals(scenario, day_count):
-    """Return the topology, and each interval's deliveries, scheduled power and meter table."""
-    with patch.object(interval_end, "check_gaps", wraps=gap_checks.check_gaps) as spy:
+    """Return the district's MeterNetwork, and each interval's Observation."""
+    with patch.object(interval_end, "check_interval", wraps=gap_monitors.check_interval) as spy:
         run_metering(scenario, day_count)
-    return spy.call_args.args[0], [call.args[2:5] for call in spy.call_args_list]
+    return spy.call_args.args[0], [call.args[3] for call in spy.call_args_list]
 
 
-def check_interval(topology, checks, deliveries, scheduled_w, table, suspended_site=None):
-    is_suspended = np.arange(len(scheduled_w)) == suspended_site
-    net_wh = np.where(is_suspended[:, None], scheduled_w // QWH_PER_WH, deliveries.net_wh)
-    deliveries = deliveries._replace(
+def suspend_meter(network, observation, site):
+    """Return the observation without the readings of `site`, whose row then stands in."""
+    energy, is_silent = observation.energy, (np.arange(network.meter_count) == site)[:, None]
+    net_wh = np.where(is_silent, observation.scheduled_wh, energy.net_wh)
+    supply_wh, draw_wh = np.moveaxis(network.limits_wh, 2, 0)
+    energy = energy._replace(
         net_wh=net_wh,
-        gross_wh=np.where(is_suspended[:, None], np.abs(net_wh), deliveries.gross_wh),
-        is_estimated=is_suspended,
-        is_awaited=is_suspended,
-        is_measured=~is_suspended,
-        uncertain_ms=INTERVAL_MS * is_suspended,
-        uncertain_wh=net_wh * is_suspended[:, None],
+        gross_wh=np.where(is_silent, np.abs(net_wh), energy.gross_wh),
+        quality=np.where(is_silent, Quality.ESTIMATED, energy.quality),
+        is_open=energy.is_open | is_silent,
+        is_inexact=energy.is_inexact | is_silent,
+        has_reading=energy.has_reading & ~is_silent,
+        is_lost=energy.is_lost | is_silent,
+        slack_above_wh=np.where(is_silent, (draw_wh - net_wh).clip(0), energy.slack_above_wh),
+        slack_below_wh=np.where(is_silent, (supply_wh + net_wh).clip(0), energy.slack_below_wh),
     )
-    table[:, IS_SUSPENDED] = is_suspended
-    return gap_checks.check_gaps(topology, checks, deliveries, scheduled_w, table, 1)[:2]
+    return observation._replace(energy=energy)
 
 
-def replay_honestly(topology, intervals):
-    """Return the checks before each interval, the number of findings, and the highest share of the alarm."""
-    history, finding_count, peak = [gap_checks.create_gap_checks(topology)], 0, 0.0
-    for interval in intervals:
-        checks, findings = check_interval(topology, history[-1], *interval)
-        history.append(checks)
+def replay_honestly(network, intervals):
+    """Return the monitors before each interval, the finding count, and the highest share of the alarm."""
+    history, finding_count, peak = [gap_monitors.GapMonitors()], 0, 0.0
+    levels = gap_monitors.list_levels(network)
+    for observation in intervals:
+        monitors, findings = gap_monitors.check_interval(network, levels, history[-1], observation)
+        history.append(monitors)
         finding_count += len(findings)
-        for monitor in (checks.feeders, checks.district):
+        for monitor in (level.monitor for level in monitors.levels):
             peak = max(peak, (monitor.excess_wh * (monitor.alarm_wh > 0) / monitor.alarm_wh.clip(1)).max())
     return history, finding_count, peak
 
 
-def replay_lie(topology, intervals, history, start, lie, interval_count):
-    """Return the result after `interval_count` intervals, and whether an honest site's money was held.
-
-    Every suspect counts as held, which it is once its deposit less its debts no longer covers the gap.
-    """
-    checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
-    result, has_honest_suspect = "undetected", False
+def replay_lie(network, intervals, history, start, lie, interval_count):
+    """Return the result after `interval_count` intervals, and whether an honest site was a suspect."""
+    monitors = history[0 if lie.is_since_founding else start - lie.suspended_count]
+    result, has_honest_suspect, levels = "undetected", False, gap_monitors.list_levels(network)
     suspects, unmatched_suspects = (), ()
     for index in range(-lie.suspended_count, interval_count):
-        deliveries, scheduled_w, table = intervals[start + index]
-        gains = np.ones((len(scheduled_w), 1))
+        observation, gains = intervals[start + index], np.ones((network.meter_count, 1))
         gains[lie.meter] = 1 if index < 0 else lie.gain ** (1 if index else lie.first_share)
-        net_wh, gross_wh, lowered_w = (
+        energy, scheduled_wh = observation.energy, observation.scheduled_wh
+        net_wh, gross_wh, lowered_wh = (
             np.rint(values * gains).astype(np.int64)
-            for values in (deliveries.net_wh, deliveries.gross_wh, scheduled_w)
+            for values in (energy.net_wh, energy.gross_wh, scheduled_wh)
         )
-        deliveries = deliveries._replace(net_wh=net_wh, gross_wh=gross_wh)
-        scheduled_w = lowered_w if lie.bids_as_metered else scheduled_w
-        checks, findings = check_interval(
-            topology, checks, deliveries, scheduled_w, table, lie.suspended_site
+        observation = observation._replace(
+            energy=energy._replace(net_wh=net_wh, gross_wh=gross_wh),
+            scheduled_wh=lowered_wh if lie.bids_as_metered else scheduled_wh,
         )
+        observation = suspend_meter(network, observation, lie.suspended_site)
+        monitors, findings = gap_monitors.check_interval(network, levels, monitors, observation)
         if findings and index < 0:
             return "false alarm", False
         for finding in findings:
@@ -104,24 +106,24 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
                 return "named" if flag.site == lie.meter else "honest site named", has_honest_suspect
             suspects, unmatched_suspects = finding.update_suspects(suspects, unmatched_suspects)
             result = "gap only"
-        # A check meter that reads low makes a gap in the sites' favour, which holds no money.
-        is_gap_positive = (lie.meter < topology.site_count) == (lie.gain < 1)
+        # A check meter that reads low makes a gap in the sites' favour, which blocks no payout.
+        is_gap_positive = (lie.meter < network.site_count) == (lie.gain < 1)
         has_honest_suspect |= bool(set(suspects) - {lie.meter}) and is_gap_positive
         if lie.meter in suspects:
-            result = "held"
+            result = "suspect"
     return result, has_honest_suspect
 
 
-def draw_trials(topology, window, generator):
+def draw_trials(network, window, generator):
     """Yield a name, a lie and a number of intervals, for one feeder and market."""
-    feeder, market = generator.randrange(len(topology.feeder_sites)), generator.randrange(2)
-    sites = np.array(topology.feeder_sites[feeder])
-    energies_wh = sum(deliveries.gross_wh[sites, market] for deliveries, *_ in window)
+    feeder, market = generator.randrange(network.node_count - 1), generator.randrange(2)
+    sites = np.flatnonzero(network.site_nodes[:, market] == 1 + feeder)
+    energies_wh = sum(observation.energy.gross_wh[sites, market] for observation in window)
     shares, first_share = energies_wh / max(energies_wh.sum(), 1), generator.random()
     for site in generator.sample(sites[(shares >= 0.05) & (shares < LARGE_SHARE)].tolist() or [None], 1):
         if site is not None:
             yield "site with 5-10%", Lie(site, first_share=first_share), TWO_HOURS
-    lie = Lie(topology.site_count + feeder, generator.choice(CHECK_METER_GAINS), first_share)
+    lie = Lie(network.site_count + feeder, generator.choice(CHECK_METER_GAINS), first_share)
     yield "check meter", lie, TWO_HOURS
     if is_long := generator.random() < 0.1:
         yield "check meter, after a day", lie, HORIZON
@@ -137,7 +139,7 @@ def draw_trials(topology, window, generator):
         yield "large site that bids as it meters, after a day", lie._replace(bids_as_metered=True), HORIZON
         yield f"{name}, after a day", Lie(lie.meter, is_since_founding=True), HORIZON
     # The neighbour with the widest range that is under half of the theft.
-    ranges_w = topology.connections_w[sites, market].sum(axis=1)
+    ranges_w = network.connections_w[sites, market].sum(axis=1)
     theft_w = (1 - SITE_GAIN) * energies_wh[index] / 2
     if (is_eligible := (2 * ranges_w < theft_w) & (ranges_w > 0)).any():
         neighbour, count = int(sites[np.argmax(ranges_w * is_eligible)]), generator.choice((0, 1, 4, 16, 48))
@@ -148,20 +150,20 @@ def draw_trials(topology, window, generator):
         )
 
 
-def run_trials(topology, intervals, history, start_count, seed):
+def run_trials(network, intervals, history, start_count, seed):
     generator, results = random.Random(seed), defaultdict(Counter)
     for _ in range(start_count):
         start = generator.randrange(HORIZON // 2, len(intervals) - HORIZON)
-        for name, lie, count in draw_trials(topology, intervals[start : start + TWO_HOURS], generator):
-            result, has_honest_suspect = replay_lie(topology, intervals, history, start, lie, count)
-            results[name].update({"trials": 1, result: 1, "honest site held": has_honest_suspect})
+        for name, lie, count in draw_trials(network, intervals[start : start + TWO_HOURS], generator):
+            result, has_honest_suspect = replay_lie(network, intervals, history, start, lie, count)
+            results[name].update({"trials": 1, result: 1, "honest suspect": has_honest_suspect})
     return results
 
 
-def print_study(topology, intervals, start_count, seed):
-    history, finding_count, peak = replay_honestly(topology, intervals)
+def print_study(network, intervals, start_count, seed):
+    history, finding_count, peak = replay_honestly(network, intervals)
     print(f"honest: {finding_count} findings; the highest excess was {peak:.2f} of the alarm")
-    for name, counts in sorted(run_trials(topology, intervals, history, start_count, seed).items()):
+    for name, counts in sorted(run_trials(network, intervals, history, start_count, seed).items()):
         print(name, dict(sorted(counts.items())))
 
 
