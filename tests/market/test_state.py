@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from gridquorum import market
+from gridquorum.market.metering.pages import add_readings
+from gridquorum.market.state import State, decode_snapshot, list_snapshot_parts
 from gridquorum.protocol.errors import VerificationError
 from tests.market.district import LIMIT_W, District, create_genesis, create_key
+from tests.market.records import replace_nested
 
 
 def test_roster_knows_sites_and_members():
@@ -66,3 +69,13 @@ def test_altered_snapshot_is_refused(district):
             market.restore_state(district.genesis, altered, root)
     with pytest.raises(VerificationError):
         market.restore_state(create_genesis(5), data, root)
+
+
+def test_large_pages_are_parts_of_a_snapshot_without_a_copy(district):
+    registers_wh = np.random.default_rng(0).integers(0, 1 << 32, (30_000, 4))
+    readings = np.column_stack((np.full(len(registers_wh), district.time_ms), registers_wh, 0 * registers_wh))
+    pages = add_readings({}, district.get_interval(), np.arange(len(readings)), readings, 0 * registers_wh)
+    state = replace_nested(district.state, "settlement.days.pages", pages)
+    parts, column = list_snapshot_parts(state), pages[district.get_interval()].first_readings.columns[1]
+    assert any(part is column.data for part in parts)
+    assert decode_snapshot(district.genesis, b"".join(parts), State).settlement.days.pages == pages

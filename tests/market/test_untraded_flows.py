@@ -1,5 +1,6 @@
 """A flow that no row contains, such as a departed site's draw or the losses, is corrected or reported."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
 from tests.known_bugs import mark_known_bug
+from tests.market.final_days import finalize_days
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
 from tests.market.test_corrections import list_corrections, run_until, sum_lines
@@ -210,15 +212,21 @@ def test_departed_site_without_readings_confirms_no_false_flow(kind, is_billed):
     assert run_false_reading(kind, is_billed) < 1
 
 
-@mark_known_bug("the relief for a departed site's brief step is billed to others")
-def test_grid_connection_does_not_pay_for_a_departed_site_s_brief_step():
+@pytest.mark.parametrize("has_departure", [True, False])
+def test_grid_connection_does_not_pay_for_a_site_s_brief_step(has_departure):
     events = [
-        LoadStep(("office",), "electricity", -400, at_minute=15),
-        LoadStep(("office",), "electricity", 900, at_minute=15.5, duration_seconds=12),
+        LoadStep(("office",), "electricity", -400 * has_departure, at_minute=15),
+        LoadStep(("office",), "electricity", 500 + 400 * has_departure, at_minute=15.5, duration_seconds=12),
     ]
-    district = start_district("grid", 200, 1500, has_departure=True, events=events)
+    district = start_district("grid", 200, 1500, has_departure, events=events)
     run_until(run_until(run_until(district, 15, spacing_s=60), 17), 33, spacing_s=60)
-    assert sum_lines(district.bills[1][1][GRID]) < 0
+    final = finalize_days(district.state)
+    energies_wh = np.array(final.list_energies_wh(GRID))
+    assert energies_wh[1] > 0, "the relief has not exceeded the import"
+    # The import price is 200 micros per Wh, and the export price 50.
+    assert final.sum_lines(GRID) == pytest.approx(
+        energies_wh @ np.where(energies_wh < 0, 200, 50), abs=200_000
+    )
 
 
 def test_mixed_reading_of_the_grid_s_meter_returns_no_shift():

@@ -1,6 +1,6 @@
 """The market's state, and its snapshot encoding. No value reachable from a State is ever modified."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from hashlib import sha256
 from typing import Annotated, Any, Final, TypeVar
 
@@ -22,7 +22,6 @@ from gridquorum.market.membership.roster import Roster
 from gridquorum.market.metering.metering import Metering, create_metering
 from gridquorum.market.reconciliation.gap_monitors import GapMonitors
 from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
-from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.settlement import Settlement, create_settlement, update_collateral
 from gridquorum.market.solve.deferred_requests import DeferredRequests
 from gridquorum.market.solve.repeats import Repeat
@@ -191,12 +190,23 @@ def _iterate_parts(value: Any) -> Iterator[bytes | memoryview]:
         yield _encode_header(_ARRAY_TYPES, len(fields := structs.astuple(value)))
         for field in fields:
             yield from _iterate_parts(field)
-    elif isinstance(value, dict) and isinstance(next(iter(value.values()), None), Position):
+    elif isinstance(value, dict) and _has_large_records(list(value.values())):
         yield _encode_header(_MAP_TYPES, len(value))
         for key, item in value.items():
             yield from (encode(key), *_iterate_parts(item))
+    elif isinstance(value, tuple) and _has_large_records(value):
+        yield _encode_header(_ARRAY_TYPES, len(value))
+        for item in value:
+            yield from _iterate_parts(item)
     else:
         yield msgspec.msgpack.encode(value, enc_hook=_encode_custom_value)
+
+
+def _has_large_records(items: Sequence[Any]) -> bool:
+    """Judge by the middle item. Small records, as a small district's pages, are quicker to encode at once."""
+    if not 0 < len(items) < 1 << 16 or not isinstance(item := items[len(items) // 2], Record):
+        return False
+    return len(msgspec.msgpack.encode(item, enc_hook=_encode_custom_value)) >= _MIN_SHARED_SIZE
 
 
 def _encode_header(types: tuple[int, int], length: int) -> bytes:

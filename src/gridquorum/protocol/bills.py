@@ -42,7 +42,7 @@ class LineKind(IntEnum):
     # The undelivered part of a row is settled at the reference price, if that costs the site more.
     MISSED_ROW = 13
     # A feeder's rent was negative, as after its limit fell. The sites that gained by its price cover that.
-    # With a market: a given-up feeder's site pays the grid connection for relief that it left unused.
+    # With a market: a site pays the grid connection for relief that its projected draw left unused.
     FEEDER_SHORTFALL = 14
     # The next meter up showed energy while the site's meter was silent, and its correction paid less for it.
     SILENT_PREMIUM = 15

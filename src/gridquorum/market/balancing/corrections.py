@@ -186,9 +186,9 @@ def plan_correction(
     shares_ppm = (
         _find_confirmed_shares(topology, projection, is_traded, row_w, limits_w) * task.share_ppm // PPM
     )
-    expected_w = row_w + projection.deviations_w * shares_ppm // PPM
+    unclipped_w = row_w + projection.deviations_w * shares_ppm // PPM
     range_w = np.maximum(ranges.held_w, np.minimum(measure_range(row_w[..., None]), bounds_w))
-    expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
+    expected_w = clip_to_range(unclipped_w[..., None], range_w)[..., 0]
     corrected_rows = inputs.balancing.drift.corrected_rows
     power_w = corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
@@ -230,7 +230,9 @@ def plan_correction(
     set_points_w = corrected_rows.get_set_points_w(interval, row_w)
     correction = Correction(start_ms, deadline_ms, expected_w, power_w, set_points_w, task.is_single_interval)
     if is_threatened[GRID_LIMIT, ELECTRICITY]:
-        untraded_w = (projection.deviations_w * ~is_traded)[:, ELECTRICITY].tolist()
+        untraded_w = (projection.deviations_w * ~is_traded + unclipped_w - expected_w)[
+            :, ELECTRICITY
+        ].tolist()
         correction = replace(
             correction, untraded_w={site: item for site, item in enumerate(untraded_w) if item}
         )

@@ -46,7 +46,7 @@ class Correction(Record, frozen=True):
     set_points_w: Annotated[Int64Array, BY_SITE]
     # Whether the plan's other intervals, and its horizon, are those of the plan before it.
     is_single_interval: bool = False
-    # By site of a given-up feeder: its projected deviation, which the grid's margin takes instead of its row.
+    # By site: the projected deviation that the grid's margin takes, as its feeder or its range cannot.
     untraded_w: dict[int, int] = field(default_factory=dict)
 
     @property

@@ -12,9 +12,8 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.credit.ranges import Redispatch
 from gridquorum.market.metering.network import MeterNetwork, add_by_node
-from gridquorum.market.settlement.amounts import compute_values, scale_amounts, split_amount, sum_amounts
+from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
 from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs, create_terms
 from gridquorum.market.settlement.interval_terms import (
     IntervalTerms,
@@ -26,6 +25,7 @@ from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.market.settlement.uncertified_trades import charge_denials
+from gridquorum.market.settlement.unused_relief import charge_unused_relief
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
@@ -101,8 +101,8 @@ def charge_interval(
         deficits_micros, sum_amounts(missed_micros[:, ELECTRICITY]), sum_amounts(deficits_micros)
     )
     postings.append(Posting(LineKind.RENT, ELECTRICITY, rents_micros.clip(0) - refunds_micros))
-    if terms.projected_deviations:
-        postings.append(_charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
+    if terms.projected_deviations or terms.traded_deviations_w.row_count:
+        postings.append(charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
     rent_micros = sum_amounts(rents_micros.clip(0))
     if terms.position.feeders:
         feeders = _settle_feeder_rents(network, terms, site_terms, metered_w, missed_micros)
@@ -147,24 +147,6 @@ def _compute_grid_rents(terms: IntervalTerms, row_w: Int64Array, metered_w: Int6
         )
         rents_micros[site] = rent.amount_micros + metered - scheduled
     return rents_micros
-
-
-def _charge_unused_relief(
-    terms: IntervalTerms, site_terms: Terms, metered_w: Int64Array, deficits_micros: Int64Array
-) -> Posting:
-    """Cover `deficits_micros` with the premiums that unused relief would forfeit as missed rows."""
-    rows_w, deviations = np.zeros_like(metered_w), terms.projected_deviations
-    rows_w[[item.site for item in deviations], ELECTRICITY] = [item.corrected_row_w for item in deviations]
-    redispatch = Redispatch(
-        rows_w, 0 * rows_w, 0 * rows_w, {item.site: item.projected_w for item in deviations}
-    )
-    adder = terms.plan.parameters.deviation_adder_micros_per_kwh
-    premiums = compute_premiums(site_terms.prices[deficits_micros.argmax()], terms.reference_prices, adder)
-    unused_w = redispatch.compute_unused_relief(site_terms.row_w, metered_w)
-    values_micros = compute_values(unused_w, premiums[ELECTRICITY]).clip(0)
-    charges_micros = scale_amounts(values_micros, sum_amounts(deficits_micros), sum_amounts(values_micros))
-    refunds_micros = split_amount(sum_amounts(charges_micros), deficits_micros)
-    return Posting(LineKind.FEEDER_SHORTFALL, ELECTRICITY, charges_micros - refunds_micros)
 
 
 def _settle_feeder_rents(

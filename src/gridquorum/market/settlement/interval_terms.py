@@ -66,6 +66,8 @@ class IntervalTerms(Record, frozen=True):
     gains_micros: PackedTable
     approved_peak_micros_per_kw: int
     projected_deviations: tuple[ProjectedDeviation, ...]
+    # By site: the electricity that corrections have added to its row for its projected draw.
+    traded_deviations_w: PackedTable
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
     claims: tuple[FrozenClaim, ...]
@@ -130,6 +132,7 @@ def freeze_terms(
         if redispatch
         else ()
     )
+    traded_w = position.power_w - (redispatch.row_w + redispatch.change_w if redispatch else position.power_w)
     terms = IntervalTerms(
         PlannedInterval(
             pack_table(position.power_w),
@@ -149,6 +152,7 @@ def freeze_terms(
         pack_table((values_micros - position.traded_micros) * is_assessed),
         approved_peak_micros_per_kw,
         projected_deviations,
+        pack_table(traded_w[:, [ELECTRICITY]].clip(0) * network.is_member[:, None]),
         tuple(denials),
         tuple(rulings),
         tuple(claims),
