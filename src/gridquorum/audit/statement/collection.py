@@ -1,9 +1,11 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
+from itertools import pairwise
 from typing import Final
 
 from gridquorum.audit.heights import find_height, find_time, has_header
+from gridquorum.audit.statement.concurrency import gather_results, split_range
 from gridquorum.audit.statement.flags import FlagReader
 from gridquorum.audit.statement.readings import ReadingScanner, ReadingSpan
 from gridquorum.audit.statement.records import BilledDay, BilledInterval, Records, Trade
@@ -42,7 +44,7 @@ class Collector:
         await self._read_bills(tip, period, records)
         billed = records.select_intervals(period)
         if billed:
-            await self._read_trades(billed[-1].height, billed[0].bill.interval, records)
+            await self._read_all_trades(billed, records)
             await self._read_readings(tip, period, records)
         last_height = await self._find_bills_height(tip, period.stop - 1)
         records.flags, records.unreadable_flag_height = await FlagReader(
@@ -90,38 +92,70 @@ class Collector:
         for day in (item.day.intervals for item in records.days):
             first_interval = min(first_interval, day.start)
             end_interval = max(end_interval, day.start + len(Window(day.start, len(day)).indexes))
-        first_provisional, intervals = max(period.start, records.final_end_interval), records.intervals
-        height, needs_meters = (
-            await self._find_bills_height(tip, end_interval - 1),
-            first_provisional < period.stop,
+        billed_end = min(end_interval, tip.outcome.bills.interval + 1 if tip.outcome.bills else 0)
+        parts = split_range(range(max(period.start, self._members.genesis.first_interval), billed_end))
+        # The first part also has the intervals before the period.
+        first_end = parts[0].stop if parts else end_interval
+        results = await gather_results(
+            [
+                self._read_first_bills(tip, range(first_interval, first_end), period, records),
+                *(self._read_later_bills(tip, part) for part in parts[1:]),
+            ]
         )
-        while height:
-            try:
-                result = await self._reader.read_own_bill(height)
-            except ReadError:
-                if (
-                    not intervals
-                    or intervals[-1].bill.interval > period.start
-                    or await has_header(self._reader, height)
-                ):
-                    raise
-                records.has_moved_readings = True
-                break
-            if result.value is None or (reference := result.proof.header.outcome.bills) is None:
-                break
-            summary, bill = result.value
-            intervals.append(BilledInterval(reference.height, summary, bill))
-            needs_meters &= summary.is_provisional and (
-                bill.meters is None or bill.interval > first_provisional
-            )
-            if bill.interval <= first_interval and not needs_meters:
-                break
-            height = summary.previous_height
-        intervals.reverse()
+        records.intervals = [item for bills in results for item in reversed(bills)]
 
-    async def _read_trades(self, height: int, first_interval: int, records: Records) -> None:
-        trades = records.trades
+    async def _read_first_bills(
+        self, tip: Header, part: range, period: range, records: Records
+    ) -> list[BilledInterval]:
+        """Go back through `part`, and on until a bill has the meters of the first provisional interval."""
+        first_provisional, bills = max(period.start, records.final_end_interval), list[BilledInterval]()
+        needs_meters = first_provisional < min(period.stop, part.stop + HORIZON)
+        try:
+            async for item in self._iterate_bills(tip, part[-1]):
+                bills.append(item)
+                needs_meters &= item.summary.is_provisional
+                needs_meters &= item.bill.meters is None or item.bill.interval > first_provisional
+                if item.bill.interval <= part.start and not needs_meters:
+                    break
+        except ReadError:
+            if (
+                not bills
+                or bills[-1].bill.interval > period.start
+                or await has_header(self._reader, bills[-1].summary.previous_height)
+            ):
+                raise
+            records.has_moved_readings = True
+        return bills
+
+    async def _read_later_bills(self, tip: Header, part: range) -> list[BilledInterval]:
+        bills = []
+        async for item in self._iterate_bills(tip, part[-1]):
+            bills.append(item)
+            if item.bill.interval <= part.start:
+                break
+        return bills
+
+    async def _iterate_bills(self, tip: Header, last_interval: int) -> AsyncIterator[BilledInterval]:
+        height = await self._find_bills_height(tip, last_interval)
         while height:
+            result = await self._reader.read_own_bill(height)
+            if result.value is None or (reference := result.proof.header.outcome.bills) is None:
+                return
+            yield BilledInterval(reference.height, *result.value)
+            height = result.value[0].previous_height
+
+    async def _read_all_trades(self, billed: Sequence[BilledInterval], records: Records) -> None:
+        end_heights = [billed[part[-1]].height for part in split_range(range(len(billed)))]
+        results = await gather_results(
+            self._read_trades(range(low, high), billed[0].bill.interval, records)
+            for low, high in pairwise([0, *end_heights])
+        )
+        records.trades = [trade for trades in results for trade in trades]
+
+    async def _read_trades(self, heights: range, first_interval: int, records: Records) -> list[Trade]:
+        """`heights` lies between two bills, whose blocks publish no schedule."""
+        height, trades = heights.stop, list[Trade]()
+        while height > heights.start:
             try:
                 result = await self._reader.read_own_row(height)
             except ReadError:
@@ -132,6 +166,8 @@ class Collector:
                 records.first_readable_interval = max(records.first_readable_interval, end_interval)
                 break
             if result.value is None or (reference := result.proof.header.outcome.schedule) is None:
+                break
+            if reference.height < heights.start:
                 break
             summary, row = result.value
             # The plan before a correction ends one interval later.
@@ -144,7 +180,7 @@ class Collector:
             if reference.binding_interval is not None:
                 trades.append(Trade(reference.height, reference.binding_interval, summary, row))
             height = reference.height - 1
-        trades.reverse()
+        return trades[::-1]
 
     async def _has_schedule(self, height: int) -> bool:
         """Whether a validator still serves the block that published the schedule in force at `height`."""

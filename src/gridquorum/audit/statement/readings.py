@@ -3,6 +3,7 @@
 from collections.abc import Callable, Container, Iterable, Sequence
 from typing import NamedTuple
 
+from gridquorum.audit.statement.concurrency import gather_results, split_range
 from gridquorum.audit.statement.records import AcceptedReading, BilledInterval
 from gridquorum.client import VerifyingReader
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
@@ -35,27 +36,22 @@ class ReadingScanner:
         service_intervals: Container[int],
         on_progress: Callable[[float], None],
     ) -> int:
-        """Read from `height` until the last of `intervals` is billed, and return the next height to read.
+        """Read from `height` until the last of `intervals` is billed, and return the next height to read."""
+        done_count = 0
 
-        A page with a reading on both of its boundaries keeps no other, so it skips the blocks between them.
-        That does not hold in `service_intervals`, in which a meter is installed or removed.
-        """
-        for index, interval in enumerate(intervals):
-            start_ms = interval.bill.interval * INTERVAL_MS
-            end_ms, end_height = start_ms + INTERVAL_MS, max(interval.height + 1, height)
-            is_skippable = start_ms in self._times_ms and interval.bill.interval not in service_intervals
-            if is_skippable and end_ms not in self._times_ms:
-                first_height = await self._skip_blocks(height, interval.height, end_ms - MAX_CLOCK_SKEW_MS)
-                for next_height in range(first_height, end_height):
-                    await self.read_heights([next_height])
-                    if end_ms in self._times_ms:
-                        height = next_height + 1
-                        break
-            if not (is_skippable and end_ms in self._times_ms):
-                await self.read_heights(range(height, end_height))
-                height = end_height
-            on_progress((index + 1) / len(intervals))
-        return height
+        async def read_part(indexes: range) -> int:
+            nonlocal done_count
+            next_height = max(height, intervals[indexes.start - 1].height + 1) if indexes.start else height
+            for index in indexes:
+                is_serviced = intervals[index].bill.interval in service_intervals
+                next_height = await self._read_interval(next_height, intervals[index], is_serviced)
+                done_count += 1
+                on_progress(done_count / len(intervals))
+            if indexes.stop < len(intervals):
+                await self.read_heights(range(next_height, intervals[indexes[-1]].height + 1))
+            return next_height
+
+        return max(await gather_results(map(read_part, split_range(range(len(intervals))))), default=height)
 
     async def read_backlog(self, heights: range, end_ms: int) -> None:
         """Read `heights` until the meter has reported up to `end_ms`."""
@@ -81,6 +77,25 @@ class ReadingScanner:
             self._latest_ms = max([self._latest_ms, *(item.reading.time_ms for item in readings)])
             if is_cross_checked:
                 self._cross_checked_heights.add(height)
+
+    async def _read_interval(self, height: int, interval: BilledInterval, is_serviced: bool) -> int:
+        """Read from `height` on, at most up to the bill, and return the next height.
+
+        A page with a reading on both of its boundaries keeps no other, unless a meter was installed or
+        removed in it. The blocks between those two are then skipped.
+        """
+        start_ms = interval.bill.interval * INTERVAL_MS
+        end_ms, end_height = start_ms + INTERVAL_MS, max(interval.height + 1, height)
+        if start_ms in self._times_ms and not is_serviced:
+            if end_ms in self._times_ms:
+                return height
+            first_height = await self._skip_blocks(height, interval.height, end_ms - MAX_CLOCK_SKEW_MS)
+            for next_height in range(first_height, end_height):
+                await self.read_heights([next_height])
+                if end_ms in self._times_ms:
+                    return next_height + 1
+        await self.read_heights(range(height, end_height))
+        return end_height
 
     async def _skip_blocks(self, first_height: int, last_height: int, time_ms: int) -> int:
         """Return a height from `first_height` on that skips only blocks before `time_ms`."""
