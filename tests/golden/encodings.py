@@ -11,6 +11,7 @@ from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
 from gridquorum.protocol.encoding import Counter, encode
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.final_bills import FinalBill, FinalDay
 from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.merkle import Document
@@ -25,7 +26,7 @@ from gridquorum.validator.messages import PeerMessage
 ROOT_TYPES = (
     *(Payload, PeerMessage, ClientMessage, ServerMessage, Genesis, Outcome, FinalizedBlock),
     *(Request, ScheduleSummary, ScheduleRow, BillsSummary, Bill, BlockRecord, CommitRecord, Manifest),
-    AppliedChange,
+    *(AppliedChange, FinalBill, FinalDay),
 )
 MAX_HEX_SIZE = 48
 

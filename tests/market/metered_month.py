@@ -67,3 +67,4 @@ def run_metering(scenario, day_count):
     for _ in range(day_count):
         run_day(district, planners, generator, change_event)
     print(f"{len(district.summaries)} honest intervals, {len(events)} events, flags: {district.flags}")
+    return district
