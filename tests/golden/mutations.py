@@ -55,7 +55,7 @@ def copy_package(directory):
 def parse_modules():
     """No scenario migrates a state, so that package is left out."""
     for path in sorted(PACKAGE.glob("market/**/*.py")):
-        if "migration" not in path.parts:
+        if "migration" not in path.relative_to(PACKAGE).parts:
             yield path.relative_to(PACKAGE), ast.parse(path.read_text())
 
 
