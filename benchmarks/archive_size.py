@@ -60,7 +60,7 @@ def select_kind(segment, kind):
         entries = [
             entry.data
             for entry in block.entries
-            if (Reading if type(entry.payload) is Reading else Bid) is kind
+            if (Reading if isinstance(entry.payload, Reading) else Bid) is kind
         ]
         # The order in which entries arrive is random.
         entries.sort(key=lambda data: data[32 : 32 + SIGNATURE_SIZE])
