@@ -135,4 +135,3 @@ Otherwise one dead meter would let a ledger catch up only 9 days in 7 after a lo
 - A register that is renewed at no boundary is billed with a lag of up to one interval.
 - Without opening registers, four random registers take 16 bytes, and 40,000 sites then need a delay of one day.
 - Without an invoice, the members pay a peak charge only up to the approved rate. Today rent covers the rest.
-- The upgrade from today's state is not written.

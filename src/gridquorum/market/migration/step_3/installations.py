@@ -114,7 +114,7 @@ def _anchor_chain(
     meter: int, chain: _Chain, estimates: Int64Array, start_ms: int, covered_ms: int, open_ms: int
 ) -> Installation:
     """`chain` counts from `start_ms` on. Readings have skipped any estimate before `covered_ms`."""
-    readings = chain.readings[start_ms <= chain.readings[:, 0]]
+    readings = _cut_readings(chain.readings[start_ms <= chain.readings[:, 0]], chain.end_ms)
     readings[:, 1:] += NARROW_REGISTER_MODULUS * (readings[:, 1:] < 0)
     has_opening = len(readings) > 0 and readings[0, 0] <= max(start_ms, open_ms)
     anchor_ms = min(int(readings[0, 0]) if has_opening else max(start_ms, covered_ms), chain.end_ms)
@@ -128,6 +128,16 @@ def _anchor_chain(
         readings[0, 1:].tolist() if has_opening else None,
         _sum_estimates(estimates, anchor_ms, min(chain.end_ms, open_ms)),
     )
+
+
+def _cut_readings(readings: Int64Array, end_ms: int) -> Int64Array:
+    """A span across a departure counts in proportion to its time before `end_ms`."""
+    count = int(np.searchsorted(readings[:, 0], end_ms, "right"))
+    if count in (0, len(readings)):
+        return readings[:count]
+    earlier, later = readings[count - 1 : count + 1].astype(object)
+    last = earlier + (later - earlier) * (end_ms - earlier[0]) // (later[0] - earlier[0])
+    return np.vstack((readings[:count], last.astype(np.int64)))
 
 
 def infer_resolutions_wh(row: Int64Array) -> list[int]:
