@@ -116,11 +116,13 @@ def run_scale(options):
         fill_open_days(district)
         measure_checkpoint(district.state, "before the run")
         district.time_ms, largest = get_final_step_due_ms(district.state), (0, None)
+        district.times_ms["provisional run"] = district.times_ms.pop("settling")
         while district.state.settlement.final_bills.reference is None:
             district.commit([], "final step")
             if district.height % 16 == 0:
                 size = sum(map(len, list_snapshot_parts(district.state)))
                 largest = max(largest, (size, district.state), key=lambda item: item[0])
+    district.times_ms["final step with bills"] = district.times_ms.pop("settling")
     measure_checkpoint(largest[1], "largest during the run")
     print(f"{'blocks':28}count  median CPU ms  longest")
     for kind, times_ms in sorted(district.times_ms.items()):
