@@ -21,6 +21,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.execute_block import TimedDistrict, create_entry
+from gridquorum.common.runtime import tune_runtime
 from gridquorum.kernels import load_kernels
 from gridquorum.market.state import compute_checkpoint_root, list_snapshot_parts
 from gridquorum.market.transition import pipeline
@@ -108,6 +109,7 @@ def run_scale(options):
     tune_allocator(site_count)
     load_kernels()
     district = TimedDistrict(site_count, None, checkpoint_block_count=1 << 20)
+    tune_runtime()
     district.declare_fallbacks()
     district.run_solve()
     district.commit([])
