@@ -131,7 +131,7 @@ def test_held_supplier_that_deviates_at_an_uncertified_price_gets_the_last_certi
     record_intervals(ledger, district, 41, denials=denials)
     record_intervals(ledger, district)
     ledger.finish_runs()
-    assert ledger.sum_lines(LineKind.DEVIATION, LineKind.PENALTY).tolist()[:6] == [0, 0, 0, 0, -2_000_000, 0]
+    assert ledger.sum_lines(LineKind.DEVIATION, LineKind.DENIAL).tolist()[:6] == [0, 0, 0, 0, -2_000_000, 0]
     assert (
         ledger.summaries[0].balancing_pool.amount_micros
         == expected.summaries[0].balancing_pool.amount_micros - 7_000_000
@@ -180,5 +180,5 @@ def test_negative_rent_of_the_grid_is_refunded_only_from_missed_rows_and_unused_
     assert lines[LineKind.MISSED_ROW, 0] == [7_000_000, 0, 0, 0, 0]
     assert (lines[LineKind.RENT, 0], rent_micros) == (pytest.approx([0, 0, 0, 0, -7_000_000], abs=1), 0)
     # A correction has bought relief for 5 kWh more of site 1, which it has not drawn.
-    lines, _ = charge_lines(position, net_wh, Redispatch(position.power_w, zeros_w, zeros_w, {1: 20_000}))
+    lines, _ = charge_lines(position, net_wh, Redispatch(position.power_w, zeros_w, {1: 20_000}))
     assert lines[LineKind.FEEDER_SHORTFALL, 0] == [0, 3_500_000, 0, 0, -3_500_000]

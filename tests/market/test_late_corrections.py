@@ -1,16 +1,12 @@
 """A standby plant that follows a delayed correction sells no supply for the past, and pays no penalty."""
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from gridquorum.market.transition.trades import trade_confirmed_plan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation.events import DeviceOutage, LoadStep
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_containment import record_idle_day
 
@@ -51,7 +47,7 @@ def run_delayed_correction(delay_s, second_step_s, is_confirmation_delayed=False
     for time_s in range(STEP_S - 1, 30 * 60):
         district.run_until(time_s / 60)
     district.run_until(34)
-    return district, list(plans.values())
+    return district, [plan for plan in plans.values() if plan.first_interval == district.bills[1][0].interval]
 
 
 @pytest.mark.parametrize("delay_s", [0, 9, 14, 20])
@@ -82,29 +78,34 @@ def test_delay_does_not_excuse_a_later_withdrawal(delay_s):
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 1500
 
 
-def test_late_supply_excuses_only_one_withdrawal_by_bid():
-    """Two corrections raise a scarce price. Each withdraws the late supply, and trades no deviation."""
-    states = []
-    run_delayed_correction(20, 49, on_block=lambda _, transition: states.append(transition.state))
-    state = next(
-        item for item in states if any(old.late_w.any() for old in item.credit.ranges.redispatches.values())
+@pytest.mark.parametrize("is_confirmation_delayed", [False, True])
+@pytest.mark.parametrize("delay_s", [9, 20])
+def test_delayed_correction_bills_only_deliverable_supply(delay_s, is_confirmation_delayed):
+    """The plant follows every set-point, so it pays nothing for what it sold for the delay."""
+    district, plans = run_delayed_correction(delay_s, 60, is_confirmation_delayed)
+    bills, price = district.bills[1][1], plans[0].prices[ELECTRICITY, 0] / PRICE_SCALE
+    metered_w = 4 * bills[STANDBY].metered_wh[ELECTRICITY]
+    assert plans[0].power_w[STANDBY, ELECTRICITY, 0] < metered_w - 5000 < -20_000
+    assert bills[STANDBY].scheduled_w[ELECTRICITY] == pytest.approx(metered_w, abs=1000)
+    assert sum(bill.scheduled_w[ELECTRICITY] for bill in bills) == pytest.approx(
+        plans[-1].power_w[:, ELECTRICITY, 0].sum(), abs=len(bills)
     )
-    plan = state.schedule.plan
-    interval, withdrawal_counts = plan.first_interval, []
-    late_w = state.credit.ranges.redispatches[interval].late_w[STANDBY, ELECTRICITY]
-    for price in (2, 3):
-        old_position = state.settlement.positions[interval]
-        power_w, prices = plan.power_w.copy(), np.full_like(plan.prices, price * PRICE_SCALE)
-        power_w[STANDBY, ELECTRICITY, 0] += late_w
-        correction = replace(plan.correction, expected_w=old_position.power_w.astype(np.int64))
-        plan = replace(plan, power_w=power_w, prices=prices, premiums=(), correction=correction)
-        state = trade_confirmed_plan(state, plan, interval, state.time_ms)
-        withdrawal_counts.append(len(state.settlement.positions[interval].withdrawals))
-    assert withdrawal_counts == [0, 1]
+    assert sum(line.amount_micros for line in bills[STANDBY].lines) == pytest.approx(
+        metered_w * price * 250, rel=0.01
+    )
 
 
-@mark_known_bug("a correction's rows assume new set-points 3 s after its solve has opened")
-def test_delayed_correction_sells_only_deliverable_supply():
-    district, plans = run_delayed_correction(20, 49)
-    metered_w = 4 * district.bills[1][1][STANDBY].metered_wh[ELECTRICITY]
-    assert plans[0].power_w[STANDBY, ELECTRICITY, 0] >= metered_w - 5000
+def test_later_correction_does_not_buy_back_what_was_sold_for_a_delay():
+    """The second correction's price is scarce, and the plant is at its maximum in both."""
+    district, (first, second, *_) = run_delayed_correction(20, 28)
+    first_price, second_price = (plan.prices[ELECTRICITY, 0] / PRICE_SCALE for plan in (first, second))
+    assert second_price > 10 * first_price
+    bill = district.bills[1][1][STANDBY]
+    assert (
+        -sum(line.amount_micros for line in bill.lines) >= -bill.metered_wh[ELECTRICITY] * first_price * 990
+    )
+
+
+def test_correction_in_time_cancels_nothing():
+    district, plans = run_delayed_correction(0, 8)
+    assert [list(bill.scheduled_w) for bill in district.bills[1][1]] == plans[-1].power_w[..., 0].tolist()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Correction, Plan
 from gridquorum.market.settlement.settlement import book_plan
+from gridquorum.market.settlement.uncertified_trades import charge_denials, list_last_denials
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
@@ -37,8 +38,8 @@ def get_cost(state, offset, site=BUYER):
     return state.settlement.positions[FIRST_INTERVAL + offset].traded_micros[site, 0] / MICROS_PER_CURRENCY
 
 
-def draw_plan(state, random, is_certified, offset):
-    prices = random.choice([-2, 0.125, 0.25, 0.5, 3, 100], HORIZON)
+def draw_plan(state, random, is_certified, offset, max_price=100):
+    prices = random.choice([-2, 0.125, 0.25, 0.5, 3, 100], HORIZON).clip(-max_price, max_price)
     return create_plan(state, random.integers(-500_000, 500_000, HORIZON), prices, is_certified, offset)
 
 
@@ -107,3 +108,38 @@ def test_provisional_trade_survives_a_snapshot_and_a_new_site():
     site_count = state.roster.topology.site_count
     position = add_rows(restored.settlement, Axis.SITE, site_count).positions[FIRST_INTERVAL]
     assert len(position.final.power_w) == len(position.power_w) == site_count + 1
+
+
+def sum_costs(state, site):
+    costs_micros = sum(item.traded_micros[site].sum() for item in state.settlement.positions.values())
+    return (costs_micros + state.settlement.penalties.surcharges_micros.get(site, 0)) / MICROS_PER_CURRENCY
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_denier_pays_at_least_as_much_as_with_the_certificates_and_as_without_the_plans(seed):
+    random, state = np.random.default_rng(seed), District().state
+    marks = [True, *(random.random(seed % 4) < 0.3).tolist(), False, True]
+    plans = [draw_plan(state, random, is_certified, 0, max_price=1) for is_certified in marks]
+    denied = book_plans(state, *(replace(plan, deniers=(BUYER,) * (not plan.is_certified)) for plan in plans))
+    certified = book_plans(state, *(replace(plan, is_certified=True) for plan in plans))
+    skipped = book_plans(state, *(plan for plan in plans if plan.is_certified))
+    worse_cost = max(sum_costs(certified, BUYER), sum_costs(skipped, BUYER))
+    assert sum_costs(denied, BUYER) >= worse_cost - 0.01
+    assert marks.count(False) > 1 or sum_costs(denied, BUYER) <= worse_cost + 0.01
+    assert sum_costs(denied, SELLER) == sum_costs(skipped, SELLER)
+
+
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_denier_gets_the_last_certified_price_in_an_interval_that_begins(is_corrected):
+    state = District().state
+    first, provisional = create_plan(state, 400_000, 0.25), create_plan(state, 500_000, 1, False, deniers=(SELLER,))
+    start_ms, row_w = FIRST_INTERVAL * INTERVAL_MS + 60_000, provisional.power_w[..., 0]
+    last = create_plan(state, 500_000, 1, offset=not is_corrected)
+    if is_corrected:
+        last = replace(last, correction=Correction(start_ms, start_ms + 60_000, row_w, row_w, row_w))
+    state = book_plans(state, first, provisional, last)
+    position, tree = state.settlement.positions[FIRST_INTERVAL], state.roster.topology.tree
+    postings = charge_denials(list_last_denials(tree, position), row_w, position.spread_prices(tree)[0])
+    surcharge_micros = sum(item.amounts_micros[SELLER] for item in postings)
+    surcharge_micros += state.settlement.penalties.surcharges_micros.get(SELLER, 0)
+    assert get_cost(state, 0, SELLER) + surcharge_micros / MICROS_PER_CURRENCY == -125 * 0.25

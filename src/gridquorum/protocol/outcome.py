@@ -406,6 +406,8 @@ class RestPower(Record, frozen=True):
     # By market: the draw of the set-points from `start_ms` on. It is the row before the interval's first
     # correction plus each correction's change, without the deviations that the row's mean includes.
     power_w: tuple[int, int]
+    # By market: the row if no set-point changed. The part of a late result's trade is cancelled towards it.
+    uncorrected_w: tuple[int, int]
 
 
 class ScheduleRow(Record, frozen=True):

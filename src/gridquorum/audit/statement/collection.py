@@ -178,7 +178,10 @@ class Collector:
                 break
             # Without a binding interval, the plan has not been traded yet.
             if reference.binding_interval is not None:
-                trades.append(Trade(reference.height, reference.binding_interval, summary, row))
+                result_ms = None
+                if row.rest is not None and reference.height + 2 <= records.height:
+                    result_ms = (await self._reader.read_header(reference.height + 2)).value.context.time_ms
+                trades.append(Trade(reference.height, reference.binding_interval, summary, row, result_ms))
             height = reference.height - 1
         return trades[::-1]
 

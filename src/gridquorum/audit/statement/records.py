@@ -37,6 +37,8 @@ class Trade(NamedTuple):
     binding_interval: int
     summary: ScheduleSummary
     row: ScheduleRow
+    # For a correction: the time of the block after the one that has booked it, once that exists.
+    result_ms: int | None = None
 
 
 @dataclass

@@ -8,6 +8,7 @@ from msgspec import structs
 from gridquorum.audit.statement.records import BilledInterval, Trade
 from gridquorum.market.core.arithmetic import ZERO_PAIR
 from gridquorum.market.core.schedule import Plan
+from gridquorum.market.settlement.late_corrections import cancel_late_trade, record_delay
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
 from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_trades
@@ -63,7 +64,12 @@ def _replay_trade(
     is_begun = rest is not None and rest.start_ms // INTERVAL_MS == binding_interval
     reverted = revert_trades(positions, intervals[is_begun:])
     traded = trade_plan(isolated, reverted, plan, binding_interval, caps, {})
-    return mark_trades(plan, positions, reverted, reverted | {key: traded[key] for key in intervals})
+    positions = mark_trades(plan, positions, reverted, reverted | {key: traded[key] for key in intervals})
+    if rest is not None and is_begun and trade.result_ms is not None:
+        terms = np.array([rest.uncorrected_w], np.int64), rest.start_ms, trade.result_ms
+        position = record_delay(positions[binding_interval], *terms)
+        positions[binding_interval] = cancel_late_trade(isolated.tree, position)
+    return positions
 
 
 def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:

@@ -113,6 +113,10 @@ export const LINE_KINDS = {
     name: "Utility's invoice",
     text: "What the utility's invoice differs by from the grid connection's peak charges and declared tariff.",
   },
+  denial: {
+    name: "Late bids",
+    text: "The site's late or missing bids left a plan provisional, so its changes trade at the worse of two prices.",
+  },
   adjustment: {
     name: "Adjustment",
     text: "A transfer between sites that the validators' owners have approved, to amend earlier bills.",

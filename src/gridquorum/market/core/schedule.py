@@ -18,7 +18,7 @@ from gridquorum.protocol.outcome import (
     ScheduleReference,
     ScheduleTotals,
 )
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int64Array
 
 # The vectors of this many sites fit a core's own cache.
 CHUNK_SITE_COUNT: Final = 400
@@ -52,6 +52,12 @@ class Correction(Record, frozen=True):
     @property
     def interval(self) -> int:
         return self.start_ms // INTERVAL_MS
+
+    def compute_uncorrected_w(self, row_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array:
+        """Return the rows if no set-point changes. The grid connection then supplies what the others lack."""
+        uncorrected_w = self.expected_w.astype(np.int64)
+        uncorrected_w[list(grid_sites[-1:]), ELECTRICITY] += (row_w - self.expected_w)[:, ELECTRICITY].sum()
+        return uncorrected_w
 
     def compute_changes_w(self, row_w: Int64Array) -> Int64Array:
         """Return the changes of power from `start_ms` on that give the interval the means `row_w`."""
@@ -99,6 +105,12 @@ class Schedule(Record, frozen=True):
     @property
     def is_confirmed(self) -> bool:
         return self.reference.binding_interval is not None
+
+    @property
+    def binding_correction(self) -> Correction | None:
+        """The plan's correction, if that was confirmed in time to change its own interval."""
+        correction = self.plan.correction
+        return correction if correction and correction.interval == self.reference.binding_interval else None
 
 
 def compute_draw_w(power_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array:

@@ -45,8 +45,6 @@ class Redispatch(Record, frozen=True):
     row_w: Annotated[Int64Array, BY_SITE]
     # What the corrections have changed, without the deviations that they have traded.
     change_w: Annotated[Int64Array, BY_SITE]
-    # The part of that which they have sold for the time before their results; see `late_supply.py`.
-    late_w: Annotated[Int64Array, BY_SITE]
     # By site with a `Correction.untraded_w`: the largest deviation from the sum of both that was projected.
     projected_w: dict[int, int] = field(default_factory=dict)
 
@@ -175,12 +173,11 @@ def record_redispatch(
     credit: Credit, interval: int, row_w: Int64Array, change_w: Int64Array, untraded_w: dict[int, int]
 ) -> Credit:
     """Add a correction that replaces `row_w` by the expected means plus `change_w`."""
-    zeros_w = np.zeros_like(change_w)
-    last = credit.redispatches.get(interval) or Redispatch(row_w, zeros_w, zeros_w)
+    last = credit.redispatches.get(interval) or Redispatch(row_w, np.zeros_like(change_w))
     traded_w, projected_w = (row_w - last.row_w - last.change_w)[:, ELECTRICITY], dict(last.projected_w)
     for site, power_w in untraded_w.items():
         projected_w[site] = max(projected_w.get(site, 0), int(traded_w[site]) + power_w, key=abs)
-    redispatch = Redispatch(last.row_w, last.change_w + change_w, last.late_w, projected_w)
+    redispatch = Redispatch(last.row_w, last.change_w + change_w, projected_w)
     return replace(credit, redispatches=credit.redispatches | {interval: redispatch})
 
 

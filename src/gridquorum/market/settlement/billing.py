@@ -22,15 +22,17 @@ from gridquorum.market.settlement.interval_terms import (
     freeze_terms,
     list_gap_rulings,
 )
+from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import record_interval
 from gridquorum.market.settlement.payout_blocks import block_payouts, find_released_sites
 from gridquorum.market.settlement.peak_charges import record_peaks
-from gridquorum.market.settlement.penalties import post_penalties
+from gridquorum.market.settlement.penalties import post_penalties, post_surcharges
 from gridquorum.market.settlement.pools import merge_postings, sum_by_site
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
 from gridquorum.market.settlement.settlement import Settlement, update_collateral
+from gridquorum.market.settlement.uncertified_trades import list_last_denials
 from gridquorum.market.settlement.utility_invoices import post_invoices
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.topology import Topology
@@ -51,7 +53,9 @@ class BillingInput(NamedTuple):
 def get_position(topology: Topology, settlement: Settlement) -> Position:
     """Return the position of the oldest unsettled interval; an empty one if no plan has covered it."""
     interval = settlement.unsettled_interval
-    return settlement.positions.get(interval) or create_empty_position(
+    if interval in settlement.positions:
+        return cancel_late_trade(topology.tree, settlement.positions[interval])
+    return create_empty_position(
         topology.site_count, get_usual_prices(topology.members.parameters, settlement.price_history, interval)
     )
 
@@ -82,6 +86,7 @@ def freeze_interval(
         parameters.billing.peak_charge_micros_per_kw,
         height,
         redispatch,
+        denials=list_last_denials(topology.tree, position),
         rulings=list_gap_rulings(credit.cases.resolutions),
         claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],
     )
@@ -112,6 +117,7 @@ def bill_interval(
     fixed_postings = [
         *(Posting(LineKind.TRADE, *item) for item in enumerate(position.traded_micros.T)),
         post_penalties(topology, old.penalties, cases.resolutions),
+        post_surcharges(topology, old.penalties),
         post_adjustments(topology.members, interval),
         post_invoices(topology, old.invoices),
     ]
@@ -154,7 +160,7 @@ def bill_interval(
         days=days,
         clearing=clearing,
         positions={key: item for key, item in old.positions.items() if key != interval},
-        penalties=replace(old.penalties, due_micros={}),
+        penalties=replace(old.penalties, due_micros={}, surcharges_micros={}),
         invoices=replace(old.invoices, due_micros=None),
         price_history=price_history,
         peaks=record_peaks(old.peaks, interval, position, metered_w),

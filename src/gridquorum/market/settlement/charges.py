@@ -30,9 +30,9 @@ from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
-# Beside the trades. A PENALTY among an interval's charges is a denier's surcharge.
+# Beside the trades.
 OWN_KINDS: Final = frozenset(
-    (LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW, LineKind.PENALTY)
+    (LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW, LineKind.DENIAL)
 )
 
 

@@ -55,6 +55,7 @@ MAX_ARREARS_MICROS: Final = 1 << 61
 NONRECURRING_KINDS: Final = (
     LineKind.HELD,
     LineKind.PENALTY,
+    LineKind.DENIAL,
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,
     LineKind.WITHDRAWN_SUPPLY,

@@ -147,6 +147,7 @@ def freeze_terms(
             packed_traded_micros=b"",
             rents={site: replace(rent, trades=()) for site, rent in position.rents.items()},
             tariffless_trades=(),
+            provisional=None,
         ),
         tuple(reference_prices),
         pack_table((values_micros - position.traded_micros) * is_assessed),

@@ -39,6 +39,8 @@ class Penalties(Record, frozen=True):
     clean_prices: Int64Array | None = None
     # Likewise for the feeders that were congested in it.
     clean_feeder_prices: dict[int, Int64Array] = field(default_factory=dict)
+    # By denier: the surcharges that the next bills charge; see `uncertified_trades.py`.
+    surcharges_micros: dict[int, int] = field(default_factory=dict)
 
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
@@ -56,6 +58,18 @@ def post_penalties(topology: Topology, penalties: Penalties, resolutions: Sequen
             least_micros = limit_micros // MIN_PENALTIES_PER_DEPOSIT
             amounts_micros[site] += min(max(ruling.penalty_micros, least_micros), limit_micros)
     return Posting(LineKind.PENALTY, None, amounts_micros)
+
+
+def add_surcharges(penalties: Penalties, amounts_micros: Mapping[int, int]) -> Penalties:
+    return replace(
+        penalties, surcharges_micros=dict(Counter(penalties.surcharges_micros) + Counter(amounts_micros))
+    )
+
+
+def post_surcharges(topology: Topology, penalties: Penalties) -> Posting:
+    amounts_micros = np.zeros(topology.site_count, np.int64)
+    amounts_micros[list(penalties.surcharges_micros)] = list(penalties.surcharges_micros.values())
+    return Posting(LineKind.DENIAL, None, amounts_micros)
 
 
 def charge_violations(topology: Topology, penalties: Penalties, flags: Sequence[Flag]) -> Penalties:
@@ -99,4 +113,4 @@ def charge_plan(
         discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[nodes], markets]
         due_micros[site] += max(sum_amounts(compute_values(site_change_w, discounts)), 0)
         due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
-    return Penalties(dict(due_micros), (), clean_prices, clean_feeder_prices)
+    return Penalties(dict(due_micros), (), clean_prices, clean_feeder_prices, penalties.surcharges_micros)

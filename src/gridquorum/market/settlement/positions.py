@@ -94,6 +94,8 @@ class Position(Record, frozen=True):
     # In the last plan. The price alone does not show this, since it includes the rescheduling cost.
     is_grid_at_limit: bool = False
     provisional: ProvisionalTrade | None = None
+    # What the last correction's delay will add to the rows; see `late_corrections.py`.
+    packed_late_w: PackedBySite | None = None
 
     @property
     def final(self) -> "Position | None":

@@ -25,9 +25,10 @@ from gridquorum.market.settlement.clearing import (
     get_base_collateral,
 )
 from gridquorum.market.settlement.final_bills_log import FinalBillsLog
+from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import OpenDays, create_open_days
 from gridquorum.market.settlement.peak_charges import MonthPeak
-from gridquorum.market.settlement.penalties import Penalties, charge_plan
+from gridquorum.market.settlement.penalties import Penalties, add_surcharges, charge_plan
 from gridquorum.market.settlement.positions import (
     Position,
     compute_billed_prices,
@@ -40,7 +41,12 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import apply_tariff
-from gridquorum.market.settlement.uncertified_trades import mark_trades, release_caps, revert_trades
+from gridquorum.market.settlement.uncertified_trades import (
+    compute_surcharges,
+    mark_trades,
+    release_caps,
+    revert_trades,
+)
 from gridquorum.market.settlement.utility_invoices import UtilityInvoices
 from gridquorum.market.settlement.withdrawn_supply import record_baselines
 from gridquorum.market.topology.topology import Topology
@@ -104,6 +110,8 @@ def book_plan(
     is_traded = np.isin(np.arange(HORIZON) + plan.first_interval, intervals)
     is_begun = plan.correction is not None and binding_interval == plan.correction.interval
     old_positions = revert_trades(settlement.positions, intervals[is_begun:])
+    if is_begun:
+        old_positions[binding_interval] = cancel_late_trade(topology.tree, old_positions[binding_interval])
     price_history, caps = choose_caps(
         topology.members.parameters.billing,
         release_caps(settlement.price_history, settlement.positions, old_positions),
@@ -116,7 +124,7 @@ def book_plan(
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
     corrected_w = {}
     if (interval := plan.amended_interval) is not None:
-        changes_w = positions[interval].power_w - old_positions[interval].power_w
+        changes_w = positions[interval].power_w - settlement.positions[interval].power_w
         corrected_w = add_changes(credit.corrected_w, changes_w)
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
@@ -137,6 +145,10 @@ def book_plan(
     penalties = charge_plan(
         topology, settlement.penalties, quarantined_sites, old_positions, plan, prices, is_traded
     )
+    surcharges_micros = compute_surcharges(
+        topology.tree, settlement.positions, positions, intervals, is_begun
+    )
+    penalties = add_surcharges(penalties, surcharges_micros)
     return replace(
         settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
     ), update_collateral(replace(credit, corrected_w=corrected_w), clearing, resale_micros)

@@ -13,6 +13,7 @@ the last certified one, or the next. A denier therefore trades at the worse of t
 to the balancing pool.
 """
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -20,21 +21,21 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Plan
-from gridquorum.market.settlement.amounts import compute_values
+from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.positions import Position, ProvisionalTrade
 from gridquorum.market.settlement.prices import PriceHistory, ScarceIntervals
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 
 class Denial(Record, frozen=True):
-    """One denier in one interval. Tuples are by market."""
+    """One denier in an interval that has begun under its provisional plan. Tuples are by market."""
 
     site: int
     certified_row_w: tuple[int, ...]
-    # Its billed prices in the plan that does not set the interval's: the provisional plan if a certified one
-    # has followed it, and otherwise the last certified plan.
+    # Its billed prices in the last final trade.
     other_prices: tuple[int, ...]
 
 
@@ -100,6 +101,44 @@ def mark_trades(
     return marked
 
 
+def compute_surcharges(
+    tree: FeederTree,
+    old: Mapping[int, Position],
+    new: Mapping[int, Position],
+    intervals: range,
+    is_begun: bool,
+) -> dict[int, int]:
+    """Return by denier of the provisional trades in `old` what it owes, once a plan has traded `intervals`.
+
+    A denial affects all intervals at once, so their gains and losses offset each other. If the first of
+    `intervals` `is_begun`, its provisional trade stands. An interval's first trade has no other price.
+    """
+    gains_micros = Counter[int]()
+    for interval in intervals:
+        trade = (position := old.get(interval)) and position.provisional
+        if position is None or not trade or trade.final is None or not trade.deniers:
+            continue
+        sites = list(trade.deniers)
+        other, billed = (
+            (trade.final, position) if is_begun and interval == intervals[0] else (position, new[interval])
+        )
+        discounts = _get_prices(tree, other, sites) - _get_prices(tree, billed, sites)
+        values_micros = compute_values(position.power_w[sites] - trade.final.power_w[sites], discounts)
+        gains_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
+    return {site: amount for site, amount in gains_micros.items() if amount > 0}
+
+
+def list_last_denials(tree: FeederTree, position: Position) -> list[Denial]:
+    """Return those of an interval that is billed with `position`."""
+    if (trade := position.provisional) is None or trade.final is None:
+        return []
+    return list_denials(trade.deniers, trade.final.power_w, trade.final.spread_prices(tree)[0])
+
+
+def _get_prices(tree: FeederTree, position: Position, sites: list[int]) -> Int64Array:
+    return np.asarray(position.get_node_prices(tree)[0][tree.site_nodes[sites], np.arange(MARKET_COUNT)])
+
+
 def list_denials(
     sites: Sequence[int], certified_rows_w: Int64Array, other_prices: Int64Array
 ) -> list[Denial]:
@@ -113,8 +152,7 @@ def list_denials(
 def charge_denials(denials: Sequence[Denial], power_w: Int64Array, prices: Int64Array) -> list[Posting]:
     """Return the surcharges on the change to `power_w`, which is billed at `prices`. Both are by site.
 
-    `power_w` is the provisional plan's row if a certified plan has followed. Otherwise it is the metered
-    power, so that a denier cannot deviate at a price which it has kept from converging.
+    `power_w` is the metered power, so that a denier cannot deviate at a price that it has kept unproved.
     """
     amounts_micros = np.zeros_like(power_w)
     for denial in denials:
@@ -123,4 +161,4 @@ def charge_denials(denials: Sequence[Denial], power_w: Int64Array, prices: Int64
             denial.other_prices - prices[denial.site],
         )
         amounts_micros[denial.site] += compute_values(change_w, differences).clip(0)
-    return [Posting(LineKind.PENALTY, market, amounts_micros[:, market]) for market in range(MARKET_COUNT)]
+    return [Posting(LineKind.DENIAL, market, amounts_micros[:, market]) for market in range(MARKET_COUNT)]

@@ -53,7 +53,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         PowerVectors(plan.power_w),
         _encode_site_premiums(topology.tree, plan),
         Encoded.from_values(((), *cells)).select(cut_indexes),
-        _encode_rest_powers(plan),
+        _encode_rest_powers(plan, topology.grid_sites),
     )
     document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
     corrected_interval = None if plan.correction is None else plan.correction.interval
@@ -63,12 +63,13 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
     return Schedule(plan, reference), document
 
 
-def _encode_rest_powers(plan: Plan) -> Encoded:
+def _encode_rest_powers(plan: Plan, grid_sites: Sequence[int]) -> Encoded:
     if (correction := plan.correction) is None:
         return Encoded.from_values([None]).select(np.zeros(len(plan.rounds), np.int64))
     row_w = plan.power_w[:, :, correction.interval - plan.first_interval].astype(np.int64)
     power_w = correction.set_points_w + correction.compute_changes_w(row_w)
-    return Encoded.from_values(RestPower(correction.start_ms, item) for item in power_w.tolist())
+    pairs = zip(power_w.tolist(), correction.compute_uncorrected_w(row_w, grid_sites).tolist(), strict=True)
+    return Encoded.from_values(RestPower(correction.start_ms, *pair) for pair in pairs)
 
 
 def _encode_site_premiums(tree: FeederTree, plan: Plan) -> Encoded:

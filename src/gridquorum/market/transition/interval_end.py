@@ -86,7 +86,9 @@ def _check_interval(state: State, inputs: BillingInput, height: int) -> State:
     topology, interval, network = state.roster.topology, state.settlement.unsettled_interval, inputs.network
     energy = inputs.run.observation.energy
     metering = close_interval(topology, state.metering, interval, energy)
-    balancing = record_interval(state.balancing_input, inputs.position, energy)
+    # Drift counts against the published rows, even if a late correction's are billed in part.
+    position = state.settlement.positions.get(interval, inputs.position)
+    balancing = record_interval(state.balancing_input, position, energy)
     monitors, gaps = check_interval(
         network, list_levels(network), state.reconciliation, inputs.run.observation
     )

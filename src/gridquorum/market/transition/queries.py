@@ -58,6 +58,9 @@ def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
         return state.time_ms
+    # The next block's time counts as that of a correction's result.
+    if state.schedule and state.schedule.binding_correction and state.time_ms == state.confirmation_ms:
+        return state.time_ms
     return min(
         get_next_solve(state, state.time_ms)[0],
         get_settlement_due_ms(state),

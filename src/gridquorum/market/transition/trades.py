@@ -9,16 +9,16 @@ from gridquorum.market.balancing.balancing import record_correction
 from gridquorum.market.balancing.drift import record_shifts
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.schedule import Plan, confirm_schedule
-from gridquorum.market.credit.late_supply import record_late_supply
 from gridquorum.market.credit.ranges import record_redispatch
 from gridquorum.market.settlement.capped_prices import list_capped_prices
+from gridquorum.market.settlement.late_corrections import record_delay
 from gridquorum.market.settlement.settlement import book_plan
 from gridquorum.market.settlement.unseen_rows import waive_unseen_rows
 from gridquorum.market.state import State
 
 
 def trade_schedule(state: State, block: BlockInput, findings: Findings) -> State:
-    state = _record_late_supply(state, block)
+    state = _record_correction_delay(state, block)
     settlement = waive_unseen_rows(state.settlement, state.confirmation_ms, state.time_ms, block.time_ms)
     state = replace(state, settlement=settlement)
     if state.schedule is not None and not state.schedule.is_confirmed:
@@ -48,13 +48,15 @@ def trade_confirmed_plan(state: State, plan: Plan, binding_interval: int, time_m
     return replace(state, credit=replace(credit, ranges=ranges), balancing=balancing)
 
 
-def _record_late_supply(state: State, block: BlockInput) -> State:
-    """Apply only to the block after the one that has confirmed a correction."""
+def _record_correction_delay(state: State, block: BlockInput) -> State:
+    """A halt may delay the finality of a correction's confirmation, which only the next block shows."""
     if (schedule := state.schedule) is None or block.height != schedule.reference.height + 2:
         return state
-    correction = schedule.plan.correction
-    if correction is None or schedule.reference.binding_interval != correction.interval:
+    if (correction := schedule.binding_correction) is None:
         return state
-    row_w = schedule.plan.power_w[..., correction.interval - schedule.plan.first_interval]
-    ranges = record_late_supply(state.credit.ranges, correction, row_w, block.time_ms)
-    return replace(state, credit=replace(state.credit, ranges=ranges))
+    position = (positions := state.settlement.positions)[correction.interval]
+    uncorrected_w = correction.compute_uncorrected_w(position.power_w, state.roster.topology.grid_sites)
+    position = record_delay(position, uncorrected_w, correction.start_ms, block.time_ms)
+    return replace(
+        state, settlement=replace(state.settlement, positions=positions | {correction.interval: position})
+    )

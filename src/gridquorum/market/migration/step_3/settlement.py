@@ -9,6 +9,7 @@ from gridquorum.market.migration.step_3.open_days import migrate_open_days
 from gridquorum.market.settlement.calls import Calls
 from gridquorum.market.settlement.clearing import Clearing, create_clearing
 from gridquorum.market.settlement.final_bills_log import FinalBillsLog
+from gridquorum.market.settlement.penalties import Penalties
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.settlement.utility_invoices import UtilityInvoices
@@ -35,7 +36,7 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         accounts,
         Settlement,
         positions={
-            interval: copy_record(item, Position, baselines=None, provisional=None)
+            interval: copy_record(item, Position, baselines=None, provisional=None, packed_late_w=None)
             for interval, item in accounts.positions.items()
         },
         tariffs={
@@ -43,6 +44,7 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
             for site, item in accounts.tariffs.items()
         },
         days=days,
+        penalties=copy_record(accounts.penalties, Penalties, surcharges_micros={}),
         invoices=UtilityInvoices(),
         final_bills=FinalBillsLog(),
         clearing=clearing,
