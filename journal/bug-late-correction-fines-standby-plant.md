@@ -21,9 +21,15 @@ cap, after a pause of 20 s. The projection knows only an interval's last four co
 
 **Test:** `tests/market/test_late_corrections.py`.
 
-**Still open:** A slow correction still sells that energy, since the bids are signed before the solve's duration is
+**What remained:** A slow correction still sold that energy, since the bids are signed before the solve's duration is
 known. With solves of 200 rounds on saturated cores, a plant sold 39 kW and supplied 30 kW. Estimating the duration from
-earlier solves was not tried, and would not cover a pause. In the test, the pause begins after the publishing block, so
-the rows are the same with and without it, and no rule for the solve can prevent the sale. Only a bill could undo it, by
-buying that energy back at its first price. That was not built. `test_delayed_correction_sells_only_deliverable_supply` is
-expected to fail.
+earlier solves was not tried, and would not cover a pause.
+
+**Closed** by `settlement/late_corrections.py`, which trades the part before the result back at the correction's own
+prices, and replaces `late_supply.py`. After a pause of 20 s the plant's billed row is within 1 kW of its meter.
+
+- The result's time is that of the block after the confirmation. On an idle ledger that block came with the next
+  reading, which was harmless for an excuse but would have cancelled delivered energy. It is now due at once.
+- The former 4 s for the response are not added. They would have changed the bills of every correction in time.
+- Changing the row at once would have counted the missing energy twice in the projection, whose offsets assume the
+  published row. So the cancellation waits for the interval's next trade or bill.

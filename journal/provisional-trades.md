@@ -37,6 +37,22 @@ The retry for a lost supplier also dropped its last bid. Without it, a dead site
 a search, which its equipment never learns. So a bid that denies the certificate is discarded within the solve, if
 there is time.
 
+### Deniers
+A denier's change trades at the worse of two prices; `final-run.md` has the options. The tests compare it with the same
+plans as if certified. A plant with a 40 s outage that delays its bids escapes a buy-back of 18,046, and pays that as
+its surcharge.
+
+- The surcharge is summed over a plan's intervals before it is limited to 0, since a denial cannot choose among them.
+  By interval, an honest store would pay for the noise in each price.
+- An interval's first trade has none. Otherwise a slow site in a district's first solve would pay on its whole day.
+- The surcharge first went to the balancing pool, which returned 31% of it to that plant. The other members now get it.
+- Failing the certificate's tests does not make a denier. When slow rounds end a search, that is the grid connection,
+  whatever it does.
+
+Two cases have no surcharge that matters. A site that is silent, or whose stale bid is discarded, has no change. And a
+site that answers just within each round's window looks punctual. Either can postpone its own trade, but it can do that
+with a certificate too, by bidding its last row.
+
 ## What was deleted
 The wait for an absent supplier within a solve, the retry of a balanced solve and its test for changed prices, the
 repeat's delay of 20 s, and the module that decided when a grid connection's offer may replace its bid.

@@ -31,6 +31,7 @@ from tests.attacks.payments import compute_payments
 from tests.attacks.provoked_corrections import ASKED_PRICE, ATTACKS, Attack, run_attack
 from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, SCARCITY_CAP, TARIFF, run_district, sum_lines
+from tests.market.final_days import finalize_days
 from tests.market.metered_district import START, START_INTERVAL
 
 HOSPITAL, STORE, OFFICE, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
@@ -86,13 +87,10 @@ def commit_entries(district, *entries):
 
 
 def check_zero_sum(district):
-    for summary, bills in district.bills:
-        accounts = (
-            *summary.feeder_payments_micros,
-            summary.escrow_payment_micros,
-            summary.balancing_payment_micros,
-        )
-        assert sum(bill.total_micros for bill in bills) + sum(accounts) == 0
+    (day,) = finalize_days(district.state).summaries
+    accounts_micros = day.balancing_payment_micros + sum(item for _, item in day.suspense_payments_micros)
+    total = sum(sum_lines(district, site) for site in range(len(district.agents)))
+    assert round(1e6 * total) + accounts_micros == 0
 
 
 def test_feeder_pays_its_own_price_and_its_rent_returns_to_all_members():
@@ -100,11 +98,12 @@ def test_feeder_pays_its_own_price_and_its_rent_returns_to_all_members():
     district = run_district(create_scenario(600), 4, step)
     traded = [sum_lines(district, site, LineKind.TRADE) for site in range(3)]
     assert traded == pytest.approx([400 * 0.5, 200 * 0.5, 1000 * TARIFF], rel=0.02)
-    summary, bills = district.bills[1]
+    _, bills = district.bills[1]
     assert bills[HOSPITAL].feeder_prices.prices_micros_per_kwh[0] == pytest.approx(500_000, rel=0.02)
     assert bills[OFFICE].feeder_prices is None
     assert sum_lines(district, HOSPITAL, LineKind.DEVIATION) == pytest.approx(-1 * 0.5, rel=0.05)
-    assert summary.feeder_rent_micros / 1e6 == pytest.approx(596 / 4 * (0.5 - TARIFF), rel=0.03)
+    (day,) = finalize_days(district.state).summaries
+    assert day.rent_pool.amount_micros / 1e6 == pytest.approx(-599 * (0.5 - TARIFF), rel=0.03)
     assert sum_lines(district, OFFICE, LineKind.RENT) < 0
     check_zero_sum(district)
 
@@ -171,7 +170,9 @@ def test_restriction_opens_a_solve_and_its_buyback_costs_other_feeders_nothing()
             50 * (1 - TARIFF), rel=0.06
         )
     assert sum_lines(district, OFFICE) == pytest.approx(1000 * TARIFF, rel=0.005)
-    assert district.state.settlement.funds.balancing_micros == pytest.approx(0, abs=1e6)
+    assert finalize_days(district.state).summaries[0].balancing_pool.amount_micros == pytest.approx(
+        0, abs=1e6
+    )
 
 
 def test_only_the_owner_restricts_a_feeder_and_only_within_the_approved_limits():

@@ -26,6 +26,7 @@ from gridquorum.site.tariff import create_tariff
 from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.payments import compute_payments
 from tests.attacks.shells import add_shells
+from tests.market.final_days import finalize_days
 from tests.market.metered_district import START, START_INTERVAL
 
 HOSPITAL, STORE, PLANT, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
@@ -64,8 +65,14 @@ def run_district(scenario, interval_count, *events, end_minute=1):
     return district
 
 
-def sum_lines(district, site, *kinds, bills=slice(None)):
-    lines = (line for _, items in district.bills[bills] for line in items[site].lines)
+def sum_lines(district, site, *kinds, bills=None):
+    """Sum the final bills of all settled intervals, or else the slice `bills` of the provisional ones."""
+    if bills is None:
+        items = [bill for bill in district.final_bills if bill.site == site]
+        items += finalize_days(district.state).list_bills(site)
+    else:
+        items = [item[site] for _, item in district.bills[bills]]
+    lines = (line for bill in items for line in bill.lines)
     return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / 1e6
 
 
@@ -219,8 +226,7 @@ def test_congestion_rent_goes_to_the_members():
     assert sum_lines(district, GRID, LineKind.RENT) == pytest.approx(rent, rel=0.01)
     refunds = [-sum_lines(district, site, LineKind.RENT) for site in (HOSPITAL, STORE, PLANT)]
     assert refunds[HOSPITAL] == pytest.approx(10 * refunds[STORE], rel=0.01)
-    assert sum(refunds) > 0
-    assert sum(refunds) + district.state.settlement.funds.rent_micros / 1e6 == pytest.approx(rent, rel=0.01)
+    assert sum(refunds) == pytest.approx(rent, rel=0.01)
 
 
 def test_uncongested_grid_connection_pays_no_rent():

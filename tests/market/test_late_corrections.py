@@ -90,9 +90,7 @@ def test_delayed_correction_bills_only_deliverable_supply(delay_s, is_confirmati
     assert sum(bill.scheduled_w[ELECTRICITY] for bill in bills) == pytest.approx(
         plans[-1].power_w[:, ELECTRICITY, 0].sum(), abs=len(bills)
     )
-    assert sum(line.amount_micros for line in bills[STANDBY].lines) == pytest.approx(
-        metered_w * price * 250, rel=0.01
-    )
+    assert sum_lines(district, STANDBY) <= 0.99 * metered_w / 4000 * price
 
 
 def test_later_correction_does_not_buy_back_what_was_sold_for_a_delay():

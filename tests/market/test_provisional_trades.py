@@ -132,7 +132,10 @@ def test_denier_pays_at_least_as_much_as_with_the_certificates_and_as_without_th
 @pytest.mark.parametrize("is_corrected", [False, True])
 def test_denier_gets_the_last_certified_price_in_an_interval_that_begins(is_corrected):
     state = District().state
-    first, provisional = create_plan(state, 400_000, 0.25), create_plan(state, 500_000, 1, False, deniers=(SELLER,))
+    first, provisional = (
+        create_plan(state, 400_000, 0.25),
+        create_plan(state, 500_000, 1, False, deniers=(SELLER,)),
+    )
     start_ms, row_w = FIRST_INTERVAL * INTERVAL_MS + 60_000, provisional.power_w[..., 0]
     last = create_plan(state, 500_000, 1, offset=not is_corrected)
     if is_corrected:

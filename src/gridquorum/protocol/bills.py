@@ -52,10 +52,11 @@ class LineKind(IntEnum):
     PEAK_CHARGE = 17
     # A transfer between sites that a quorum has approved.
     ADJUSTMENT = 18
-    # A site that kept a plan from being certified pays the worse of that plan's prices and the next or last.
-    DENIAL = 19
     # The utility's invoice replaces the peak charge's advances, and returns the gain of a false tariff.
     UTILITY_INVOICE = 19
+    # A site that kept a plan from being certified pays the worse of that plan's prices and the next or last.
+    # Without a market, the other members receive that.
+    DENIAL = 20
 
 
 class Line(Record, frozen=True):

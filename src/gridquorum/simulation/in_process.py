@@ -16,6 +16,7 @@ from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.final_bills import FinalBill
 from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, ScheduleRow, SolveEnd
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
@@ -52,6 +53,7 @@ class InProcessDistrict:
         self.solve_ends: list[SolveEnd] = []
         self.flags: list[Flag] = []
         self.rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
+        self.final_bills: list[FinalBill] = []
         self.bills: list[tuple[BillsSummary, list[Bill]]] = []
         self._scenario, self._reading_period_ms, self._on_block = scenario, reading_period_ms, on_block
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
@@ -140,6 +142,8 @@ class InProcessDistrict:
             summary, *leaves = document.leaves
             if kind == DocumentKind.SCHEDULE:
                 self._rows = [decode(leaf, ScheduleRow) for leaf in leaves]
+            elif kind == DocumentKind.FINAL_BILLS:
+                self.final_bills += [decode(leaf, FinalBill) for leaf in document.leaves]
             elif kind == DocumentKind.BILLS:
                 self.bills.append((decode(summary, BillsSummary), [decode(leaf, Bill) for leaf in leaves]))
         self._events.observe_outcome(outcome, self.time_ms)

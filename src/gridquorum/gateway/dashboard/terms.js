@@ -115,7 +115,7 @@ export const LINE_KINDS = {
   },
   denial: {
     name: "Late bids",
-    text: "The site's late or missing bids left a plan provisional, so its changes trade at the worse of two prices.",
+    text: "A site whose late or missing bids left a plan provisional trades at the worse of two prices. The other members share the difference.",
   },
   adjustment: {
     name: "Adjustment",

@@ -117,7 +117,7 @@ def bill_interval(
     fixed_postings = [
         *(Posting(LineKind.TRADE, *item) for item in enumerate(position.traded_micros.T)),
         post_penalties(topology, old.penalties, cases.resolutions),
-        post_surcharges(topology, old.penalties),
+        post_surcharges(topology, old.penalties, position),
         post_adjustments(topology.members, interval),
         post_invoices(topology, old.invoices),
     ]

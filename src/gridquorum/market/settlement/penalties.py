@@ -16,7 +16,7 @@ from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.credit.cases import Resolution
 from gridquorum.market.credit.credit import list_violators
-from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.amounts import compute_values, share_amount, sum_amounts
 from gridquorum.market.settlement.positions import Position, find_price_zones
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
@@ -66,9 +66,14 @@ def add_surcharges(penalties: Penalties, amounts_micros: Mapping[int, int]) -> P
     )
 
 
-def post_surcharges(topology: Topology, penalties: Penalties) -> Posting:
-    amounts_micros = np.zeros(topology.site_count, np.int64)
-    amounts_micros[list(penalties.surcharges_micros)] = list(penalties.surcharges_micros.values())
+def post_surcharges(topology: Topology, penalties: Penalties, position: Position) -> Posting:
+    """The other members share them by their rows. A pool would return much of a large denier's to it."""
+    amounts_micros, weights_w = np.zeros((2, topology.site_count), np.int64)
+    if surcharges_micros := penalties.surcharges_micros:
+        weights_w[topology.member_sites] = np.abs(position.power_w[topology.member_sites]).sum(1)
+        weights_w[list(surcharges_micros)] = 0
+        amounts_micros[list(surcharges_micros)] = list(surcharges_micros.values())
+        amounts_micros -= share_amount(sum_amounts(amounts_micros), weights_w)
     return Posting(LineKind.DENIAL, None, amounts_micros)
 
 

@@ -9,8 +9,8 @@ of the whole day.
 A *denier* is a site whose bids have kept the plan from being certified, or that was late or silent. The other
 sites' rows are their best answers to the provisional prices. So a denier could have had the same plan and
 prices with a certificate, by bidding its row as a fixed one. Denial only adds an option on a second price:
-the last certified one, or the next. A denier therefore trades at the worse of the two, and the surcharge goes
-to the balancing pool.
+the last certified one, or the next. A denier therefore trades at the worse of the two, and the other members
+get the surcharge.
 """
 
 from collections import Counter

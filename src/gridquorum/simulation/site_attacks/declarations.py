@@ -41,7 +41,8 @@ class FlipBounds(SiteAdversary):
 
 
 class RequestFlood(SiteAdversary):
-    """Asks for another solve in every solve."""
+    """Asks for another solve with every bid, since an open solve takes in only the first requests."""
 
-    def begin_solve(self, current: Round) -> list[Outgoing]:
-        return [Outgoing(self.core.sign_payload(SolveRequest(self.core.site, self.core.take_sequence())))]
+    def replace_bid(self, current: Round) -> list[Outgoing]:
+        request = self.core.sign_payload(SolveRequest(self.core.site, self.core.take_sequence()))
+        return [Outgoing(current.honest_entry), Outgoing(request)]
