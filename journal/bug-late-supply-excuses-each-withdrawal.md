@@ -11,3 +11,5 @@
 **Cost:** None.
 
 **Test:** `tests/market/test_late_corrections.py`, `test_late_supply_excuses_only_one_withdrawal_by_bid`.
+
+The excuse is gone now that [the late part is cancelled](bug-late-correction-fines-standby-plant.md). `test_delay_is_cancelled_only_once` replaces that test.

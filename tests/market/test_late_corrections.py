@@ -1,7 +1,11 @@
 """A standby plant that follows a delayed correction sells no supply for the past, and pays no penalty."""
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.settlement.late_corrections import cancel_late_trade
+from gridquorum.market.transition.trades import trade_confirmed_plan
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
 from gridquorum.simulation.events import DeviceOutage, LoadStep
@@ -102,6 +106,25 @@ def test_later_correction_does_not_buy_back_what_was_sold_for_a_delay():
     assert (
         -sum(line.amount_micros for line in bill.lines) >= -bill.metered_wh[ELECTRICITY] * first_price * 990
     )
+
+
+def test_delay_is_cancelled_only_once():
+    """Two further corrections keep the row that the cancellation leaves, each at a higher price."""
+    states = []
+    run_delayed_correction(20, 49, on_block=lambda _, transition: states.append(transition.state))
+    state = next(
+        item for item in states if any(old.packed_late_w for old in item.settlement.positions.values())
+    )
+    plan, tree = state.schedule.plan, state.roster.topology.tree
+    expected = cancel_late_trade(tree, state.settlement.positions[plan.first_interval])
+    power_w = plan.power_w.copy()
+    power_w[..., 0] = expected.power_w
+    for price in (2, 3):
+        plan = replace(plan, power_w=power_w, prices=np.full_like(plan.prices, price * PRICE_SCALE))
+        state = trade_confirmed_plan(state, plan, plan.first_interval, state.time_ms)
+    position = cancel_late_trade(tree, state.settlement.positions[plan.first_interval])
+    assert (position.power_w == expected.power_w).all()
+    assert (position.traded_micros == expected.traded_micros).all()
 
 
 def test_correction_in_time_cancels_nothing():

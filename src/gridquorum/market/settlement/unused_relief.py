@@ -24,9 +24,7 @@ def charge_unused_relief(
     """`deficits_micros` is by site: a grid connection's negative rent that missed rows do not cover."""
     rows_w, deviations = np.zeros_like(metered_w), terms.projected_deviations
     rows_w[[item.site for item in deviations], ELECTRICITY] = [item.corrected_row_w for item in deviations]
-    redispatch = Redispatch(
-        rows_w, 0 * rows_w, 0 * rows_w, {item.site: item.projected_w for item in deviations}
-    )
+    redispatch = Redispatch(rows_w, 0 * rows_w, {item.site: item.projected_w for item in deviations})
     untraded_w = redispatch.compute_unused_relief(site_terms.row_w, metered_w)
     # Relief that its site has not bought forfeits the premium that it would as a missed row.
     adder = terms.plan.parameters.deviation_adder_micros_per_kwh
