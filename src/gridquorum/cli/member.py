@@ -14,6 +14,7 @@ from gridquorum.cli.district import (
     load_members,
     read_members,
 )
+from gridquorum.cli.registers import ClosingRegisters, OpeningRegisters, check_registers
 from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 from gridquorum.protocol.errors import InputError
@@ -31,9 +32,15 @@ _APPROVAL_CAUSES: Final = {
     ),
 }
 _SERVICE_CAUSES: Final = {
-    "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
+    "WRONG_KEY": (
+        "--key is not an owner's of the meter or of a validator, or the card's key was used before; "
+        "a site that has left can only record --closing-wh"
+    ),
     "REPLAY": "this record has already taken effect, or another for this meter just has",
-    "OUT_OF_BOUNDS": "only a quorum can exceed the approved rating, or --time is in the future",
+    "OUT_OF_BOUNDS": (
+        "only a quorum can exceed the approved rating, or --time is in the future; a record with registers "
+        "also needs a time in a day that is not final, and with the same key, after the last saved reading"
+    ),
     "INVALID_CHANGE": "another meter has the card's serial, so only the validators' owners can install it",
 }
 
@@ -103,23 +110,31 @@ def run_approve(
 def run_exchange_meter(
     district_path: DistrictPath,
     serial: Annotated[str, typer.Option(help="Of the installed meter, as `member list` prints it.")],
-    card_path: Annotated[Path, typer.Option("--meter-card", help="The new meter's; its own to rebase it.")],
     timestamp: Annotated[str, typer.Option("--time", help="Of the exchange: ISO 8601 with an offset.")],
     key_path: Annotated[Path, typer.Option("--key", help="A site's, feeder's or validator's owner key.")],
+    card_path: Annotated[
+        Path | None, typer.Option("--meter-card", help="The new meter's; by default the installed one's.")
+    ] = None,
+    closing_wh: ClosingRegisters = None,
+    opening_wh: OpeningRegisters = None,
     holder: Annotated[
         str | None, typer.Option(help="The meter's site or feeder, if several meters have the serial.")
     ] = None,
     fingerprint: Fingerprint = None,
 ) -> None:
-    """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
+    """Sign a meter's exchange or rebase. The site's and the feeder's owner, or a quorum, sign equal ones."""
     from gridquorum.config.cards import read_meter_card
-    from gridquorum.protocol.cases import MeterService
+    from gridquorum.protocol.cases import MeteredService, MeterService
     from gridquorum.protocol.changes import TimedMeterExchange
 
-    card, time_ms = read_meter_card(card_path), parse_past_time_ms(timestamp)
+    check_registers("--closing-wh", closing_wh)
+    check_registers("--opening-wh", opening_wh)
+    card, time_ms = card_path and read_meter_card(card_path), parse_past_time_ms(timestamp)
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
     number = _find_meter_number(members, serial, holder)
+    card = card or members.list_meters()[members.get_meter_index(number)]
+    _check_metered_time(members, number, time_ms)
     exchanges = (item.change for item in members.changes if isinstance(item.change, TimedMeterExchange))
     if any((item.meter, item.card, item.time_ms) == (number, card, time_ms) for item in exchanges):
         typer.echo("The record has already taken effect")
@@ -127,8 +142,21 @@ def run_exchange_meter(
     service_count = members.service_counts.get(number, 0)
     # The clock orders one owner's records, so that the latest counts.
     service = MeterService(get_time_ms(), number, service_count, card, time_ms)
+    if closing_wh or opening_wh:
+        service = MeteredService(
+            service.sequence, number, service_count, card, time_ms, closing_wh, opening_wh
+        )
     header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES).header
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
+
+
+def _check_metered_time(members: "Members", number: int, time_ms: int) -> None:
+    from gridquorum.config.times import format_time
+    from gridquorum.protocol.units import INTERVAL_MS
+
+    end_interval = members.unmetered_intervals.get(members.get_meter_index(number))
+    if end_interval is not None and time_ms > (end_ms := end_interval * INTERVAL_MS):
+        raise InputError(f"the site has left, so --time must be {format_time(end_ms)} or earlier")
 
 
 def _find_meter_number(members: "Members", serial: str, holder: str | None) -> int:

@@ -12,6 +12,7 @@ from gridquorum.protocol.changes import (
     FeederLimits,
     GridReplacement,
     KeyReplacement,
+    MeteredJoin,
     MeterExchange,
     ParameterChange,
     Proposal,
@@ -24,6 +25,7 @@ from gridquorum.protocol.changes import (
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Bounds, Card, FeederCard, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.registers import REGISTER_NAMES
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
 
@@ -74,7 +76,11 @@ def describe_change(members: Members, change: Change) -> str:
     match change:
         case SiteJoin(card=card) | GridReplacement(card=card):
             verb = "join" if isinstance(change, SiteJoin) else "replace the grid connection's site by"
-            return f"{verb} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}"
+            text = f"{verb} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}"
+            if isinstance(change, MeteredJoin):
+                registers = ", ".join(map("{} = {}".format, REGISTER_NAMES, change.opening_registers_wh))
+                text += f"; billed from {format_time(change.start_ms)}, with {registers}"
+            return text
         case SeatReplacement():
             # An applied change has no outgoing validator left to name.
             names = "".join(

@@ -75,7 +75,7 @@ def run_sign(
     from gridquorum.meter.offsets import OffsetTracker
     from gridquorum.protocol.entries import Entry
     from gridquorum.protocol.payloads import Reading
-    from gridquorum.protocol.registers import REGISTER_MODULUS
+    from gridquorum.protocol.registers import REGISTER_MODULUS, REGISTER_NAMES
 
     config = read_toml(config_path, MeterConfig)
     credentials = config.load_credentials(config_path, KeyRole.METER)
@@ -86,8 +86,16 @@ def run_sign(
     card = config.load_card(config_path, credentials)
     with open_chain(credentials, base_path) as chain:
         chain.check_order(time_ms)
-        offsets_wh = OffsetTracker.from_card(card, chain.get_last_sample()).add_sample(time_ms, registers_wh)
+        last_sample = chain.get_last_sample()
+        offsets_wh = OffsetTracker.from_card(card, last_sample).add_sample(time_ms, registers_wh)
         entry = chain.sign_reading(time_ms, registers_wh, offsets_wh)
+    for register, name in enumerate(REGISTER_NAMES):
+        if last_sample and offsets_wh[register] != last_sample[2][register]:
+            typer.echo(
+                f"warning: `{name}` went from {last_sample[1][register]:,} to {registers_wh[register]:,}, "
+                "which no load can cause; the reading marks that step as a glitch",
+                err=True,
+            )
     typer.echo(format_reading(entry))
 
     def renumber_entry(next_sequence: int) -> Entry | None:

@@ -15,7 +15,8 @@ from gridquorum.cli.district import (
     load_members,
     read_members,
 )
-from gridquorum.cli.times import get_time_ms, parse_time_ms
+from gridquorum.cli.registers import OpeningRegisters, check_registers
+from gridquorum.cli.times import get_time_ms, parse_past_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import MAX_POWER_W
 
@@ -42,16 +43,25 @@ def run_join(
     district_path: DistrictPath,
     card_path: Annotated[Path, typer.Option("--card", help="From `gridquorum card site`.")],
     output_path: OutputPath,
+    timestamp: Annotated[
+        str | None, typer.Option("--time", help="From when its energy is billed: ISO 8601 with an offset.")
+    ] = None,
+    opening_wh: OpeningRegisters = None,
     key_path: KeyPath = None,
     fingerprint: Fingerprint = None,
 ) -> None:
-    """Propose that a site joins."""
+    """Propose that a site joins. Without --time and --opening-wh, it is billed from the approval on."""
     from gridquorum.config.cards import read_card_of_type
-    from gridquorum.protocol.changes import SiteJoin
+    from gridquorum.protocol.changes import MeteredJoin, SiteJoin
     from gridquorum.protocol.genesis import SiteCard
 
-    card = read_card_of_type(card_path, SiteCard)
-    _write_proposal(load_members(district_path, fingerprint, key_path), SiteJoin(card), output_path)
+    check_registers("--opening-wh", opening_wh)
+    change = SiteJoin(read_card_of_type(card_path, SiteCard))
+    if timestamp is not None and opening_wh is not None:
+        change = MeteredJoin(change.card, parse_past_time_ms(timestamp), opening_wh)
+    elif timestamp is not None or opening_wh is not None:
+        raise InputError("--time and --opening-wh need each other")
+    _write_proposal(load_members(district_path, fingerprint, key_path), change, output_path)
 
 
 @app.command("leave")

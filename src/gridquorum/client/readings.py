@@ -9,7 +9,10 @@ from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.payloads import Reading
 
 CAUSE_BY_REASON: Final = {
-    "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
+    "IMPLAUSIBLE_REGISTER": (
+        "a register has no value, fell, or rose faster than the meter's card allows; pass cumulative Wh, and "
+        "check the card's rating, resolutions and update times"
+    ),
     "METER_SUSPENDED": (
         "the meter is suspended; rebase it with `gridquorum member exchange-meter`, "
         "or stop it if its site has left and has had its final bill"

@@ -26,6 +26,7 @@ class ProblemCode(StrEnum):
     # Of a meter, or of an agent that forwards its readings.
     READINGS_UNSAVED = "readings_unsaved"
     NO_READINGS = "no_readings"
+    REGISTER_FALL = "register_fall"
     # Of one site.
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"

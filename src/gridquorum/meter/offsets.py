@@ -36,8 +36,8 @@ class OffsetTracker:
         self._offsets_wh, self._powers_w = [0] * len(resolutions_wh), [0] * len(resolutions_wh)
         # By register: the time of its latest change.
         self._change_times_ms = [_NEVER_MS] * len(resolutions_wh)
-        # By register: the negative change of its offset that nothing has undone, and the time of that.
-        self._falls = [(0, 0)] * len(resolutions_wh)
+        # By register: the latest change of its offset unless that has undone another, and its time.
+        self._jumps = [(0, 0)] * len(resolutions_wh)
         self._last_ms = 0
         self._last_wh: Sequence[int] = ()
 
@@ -59,6 +59,15 @@ class OffsetTracker:
         self._last_ms, self._last_wh = time_ms, tuple(registers_wh)
         return tuple(self._offsets_wh)
 
+    def find_open_falls(self) -> dict[int, int]:
+        """Return by register the size of a recent fall that has not been undone."""
+        return {
+            register: -jump_wh
+            for register, (jump_wh, jump_ms) in enumerate(self._jumps)
+            if -jump_wh > self._resolutions_wh[register] + ROUNDING_ALLOWANCE_WH
+            and self._last_ms - jump_ms <= MAX_GLITCH_MS
+        }
+
     def _add_step(self, register: int, old_wh: int, new_wh: int, time_ms: int) -> None:
         elapsed_ms, unchanged_ms = max(time_ms - self._last_ms, 0), time_ms - self._change_times_ms[register]
         # A register that has paused and catches up shows real energy, whatever its card says.
@@ -67,16 +76,17 @@ class OffsetTracker:
         step_wh = compute_step_wh(old_wh, new_wh, rating_w, span_ms)
         allowance_wh = self._resolutions_wh[register] + ROUNDING_ALLOWANCE_WH
         excess_wh = step_wh - self._powers_w[register] * elapsed_ms // HOUR_MS
-        fall_wh, fall_ms = self._falls[register]
-        # The end of a small dip is within the rating, and only its size identifies it.
-        is_return = (
-            time_ms - fall_ms <= MAX_GLITCH_MS and _MATCH_DIVISOR * abs(excess_wh + fall_wh) < -fall_wh
+        jump_wh, jump_ms = self._jumps[register]
+        is_return = time_ms - jump_ms <= MAX_GLITCH_MS and _MATCH_DIVISOR * abs(excess_wh + jump_wh) < abs(
+            jump_wh
         )
-        if step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms) and not is_return:
+        is_possible = step_wh >= 0 and is_within_rating(step_wh - allowance_wh, rating_w, span_ms)
+        # The end of a small dip is within the rating, and only its size identifies it.
+        if is_possible and not (is_return and jump_wh < 0):
             self._powers_w[register] = min(step_wh * HOUR_MS // max(counted_ms, 1), rating_w)
         else:
             offset_wh = self._offsets_wh[register] + excess_wh
             self._offsets_wh[register] = max(min(offset_wh, MAX_COUNTER), -MAX_COUNTER)
-            self._falls[register] = min(excess_wh, 0), time_ms
+            self._jumps[register] = 0 if is_return else excess_wh, time_ms
         # After a fall, the return to the true value is no catching up.
         self._change_times_ms[register] = time_ms if step_wh > 0 else _NEVER_MS

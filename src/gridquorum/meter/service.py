@@ -1,6 +1,7 @@
 """Signs the samples that the policy selects, queues them durably and submits them to the validators."""
 
 import logging
+import math
 from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
@@ -23,10 +24,13 @@ from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
-from gridquorum.protocol.registers import REGISTER_MODULUS
+from gridquorum.protocol.registers import REGISTER_MODULUS, REGISTER_NAMES
+from gridquorum.protocol.units import INTERVAL_MS
 
 # With samples further apart, a step can take over 60 s to reach a schedule.
 MAX_SAMPLE_SPACING_MS: Final = 20_000
+# Older samples are a backlog, or have their times from a clock that is behind.
+MAX_SAMPLE_DELAY_MS: Final = INTERVAL_MS
 MAX_READING_SPACING_MS: Final = 3 * READING_PERIOD_MS
 
 _logger: Final = logging.getLogger(__name__)
@@ -60,8 +64,10 @@ class MeterService:
             self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
         self._policy = self._create_policy()
         self._offsets = OffsetTracker.from_card(card, self._chain.get_last_sample())
-        # The monotonic time of the latest reading, or of the start.
+        # The monotonic time of the latest timely reading, or of the start.
         self._signed_ms = clock.get_monotonic_ms()
+        # That of the latest sample.
+        self._received_ms = -math.inf
         self._client: Client | None = None
         self._last_sample_ms: int | None = None
         self._has_reported_spacing = False
@@ -76,12 +82,14 @@ class MeterService:
             )
         self._chain.check_order(time_ms)
         self._queue.check_capacity("the sample", 1)
+        self._received_ms = self._clock.get_monotonic_ms()
         if not self._record_sample_time(time_ms, now_ms):
             return
         values_wh = tuple([value % REGISTER_MODULUS for value in registers_wh])
         sample = Sample(time_ms, values_wh, self._offsets.add_sample(time_ms, values_wh))
         for selected in self._policy.add_sample(sample):
-            self._signed_ms = self._clock.get_monotonic_ms()
+            if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:
+                self._signed_ms = self._clock.get_monotonic_ms()
             entry = self._chain.sign_reading(*selected[:2])
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
@@ -107,9 +115,18 @@ class MeterService:
     def list_problems(self) -> list[Problem]:
         problems = self._queue.list_problems()
         if (age_ms := self._clock.get_monotonic_ms() - self._signed_ms) > MAX_READING_SPACING_MS:
-            problems.append(
-                Problem(ProblemCode.NO_READINGS, f"no reading was signed for {format_duration(age_ms)}")
+            cause = f"no reading was signed for {format_duration(age_ms)}"
+            if self._clock.get_monotonic_ms() - self._received_ms <= MAX_READING_SPACING_MS:
+                cause = "the samples' `time` is old or does not advance; check the meter's clock"
+            problems.append(Problem(ProblemCode.NO_READINGS, cause))
+        if falls_wh := self._offsets.find_open_falls():
+            falls = " and ".join(
+                f"`{REGISTER_NAMES[index]}` fell by {wh:,}" for index, wh in falls_wh.items()
             )
+            cause = (
+                f"{falls}; unless that is undone, record the reset with `gridquorum member exchange-meter`"
+            )
+            problems.append(Problem(ProblemCode.REGISTER_FALL, cause))
         return problems
 
     def _renumber_readings(self, next_sequence: int) -> None:

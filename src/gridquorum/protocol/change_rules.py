@@ -11,6 +11,7 @@ from gridquorum.protocol.changes import (
     FeederLimits,
     GridReplacement,
     KeyReplacement,
+    MeteredJoin,
     ParameterChange,
     ProposedChange,
     SeatReplacement,
@@ -28,6 +29,7 @@ from gridquorum.protocol.members import Members, list_new_keys
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 from gridquorum.protocol.stored_parameters import DEFAULT_VALUES, replace_parameters
+from gridquorum.protocol.units import INTERVAL_MS
 
 # Founders and sites that have left count too, since every index has a row in the state.
 MAX_SITE_COUNT: Final = 100_000
@@ -62,6 +64,8 @@ def find_change_error(
 
 def _find_subject_error(members: Members, change: ProposedChange) -> str | None:
     match change:
+        case MeteredJoin() if change.start_ms < members.genesis.first_interval * INTERVAL_MS:
+            return "the site cannot be billed from before the district's first interval"
         case SiteJoin() | GridReplacement():
             return _find_join_error(members, change.card, isinstance(change, GridReplacement))
         case SiteExit():

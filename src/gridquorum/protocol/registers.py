@@ -4,12 +4,13 @@ from collections.abc import Sequence
 from typing import Final
 
 from gridquorum.protocol.encoding import Counter
-from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT, MINUTE_MS
+from gridquorum.protocol.units import HOUR_MS, MARKET_COUNT, MARKETS, MINUTE_MS
 
 # Electricity drawn, electricity supplied, heat drawn, heat supplied.
 Registers = tuple[Counter, Counter, Counter, Counter]
 
 REGISTER_COUNT: Final = 2 * MARKET_COUNT
+REGISTER_NAMES: Final = tuple(f"{market}_{flow}_wh" for market in MARKETS for flow in ("drawn", "supplied"))
 REGISTER_MODULUS: Final = 1 << 60
 # A 20 GW connection would pass this in 13 minutes, so its meter needs wider registers.
 NARROW_REGISTER_MODULUS: Final = 1 << 32

@@ -161,7 +161,11 @@ class EnergyMeter:
         """A reading at a rebase's time belongs to the new installation only if it follows that record."""
         time_ms, indexes = (
             item.reading.time_ms,
-            [index for index, meter in enumerate(meters) if meter.key == item.key],
+            [
+                index
+                for index, meter in enumerate(meters)
+                if meter.key == item.key and item.reading.time_ms <= meter.end_ms
+            ],
         )
         is_serviced = any(
             key == item.key and height <= item.height and time_ms <= applied_ms

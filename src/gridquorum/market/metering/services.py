@@ -32,7 +32,9 @@ def approve_service(
     number, index = service.meter, topology.members.get_meter_index(service.meter)
     # Only the closing registers of a site that has left can still change a bill.
     is_over = index in topology.get_departed_sites(time_ms // INTERVAL_MS)
-    if is_over and (get_closing_registers_wh(service) is None or service.card != metering.meters[index].card):
+    if is_over and (
+        get_closing_registers_wh(service) is None or service.card.key != metering.meters[index].card.key
+    ):
         return Reason.WRONG_KEY
     meter, feeder = metering.meters[index], topology.get_meter_feeder(index)
     # The feeder's owner is the independent party. A site without one needs the validators' owners.

@@ -81,10 +81,11 @@ def record_readings(state: State, accepted: AcceptedReadings) -> State:
     installations, columns = _find_installations(state, accepted), accepted.columns
     days = _interpolate_ends(state, accepted, installations)
     rows = np.column_stack((columns.times_ms, columns.registers_wh, columns.offsets_wh))
-    # A reading from before the start could displace the first one that counts.
+    # A reading outside its installation could displace one that counts.
     is_counted = (installations != NO_INDEX) & (
-        columns.times_ms >= days.installations.starts_ms[installations]
+        days.installations.starts_ms[installations] <= columns.times_ms
     )
+    is_counted &= columns.times_ms <= days.installations.ends_ms[installations]
     if is_counted.any():
         days = open_days.add_readings(days, installations[is_counted], rows[is_counted])
     return _replace_days(state, days)
