@@ -108,6 +108,10 @@ _DESCRIPTIONS: Final = {
         "the meter signs no readings",
         "check that register values arrive, and that their `time` advances",
     ),
+    ProblemCode.REGISTER_FALL: (
+        "a register has fallen",
+        "check what reads the meter; after a real reset, its owners must sign a service record",
+    ),
     ProblemCode.NO_FORECAST: (
         "the forecast lacks a column that a device uses",
         "send a forecast with every column, by a gateway that the config has: [files], [http] or [mqtt]",

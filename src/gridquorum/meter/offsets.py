@@ -13,6 +13,7 @@ from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.registers import (
     MAX_GLITCH_MS,
     MAX_SAMPLE_AGE_MS,
+    NOT_AVAILABLE_WH,
     ROUNDING_ALLOWANCE_WH,
     compute_step_wh,
     is_within_rating,
@@ -51,12 +52,13 @@ class OffsetTracker:
 
     def add_sample(self, time_ms: int, registers_wh: Sequence[int]) -> tuple[int, ...]:
         """Return the offsets. The last possible power stands in for a step that is impossible."""
+        values_wh = list(registers_wh)
         for register, old_wh in enumerate(self._last_wh):
-            if registers_wh[register] != old_wh:
-                self._add_step(register, old_wh, registers_wh[register], time_ms)
-            else:
-                self._powers_w[register] = 0
-        self._last_ms, self._last_wh = time_ms, tuple(registers_wh)
+            if values_wh[register] in (old_wh, NOT_AVAILABLE_WH):
+                values_wh[register], self._powers_w[register] = old_wh, 0
+            elif old_wh != NOT_AVAILABLE_WH:
+                self._add_step(register, old_wh, values_wh[register], time_ms)
+        self._last_ms, self._last_wh = time_ms, values_wh
         return tuple(self._offsets_wh)
 
     def find_open_falls(self) -> dict[int, int]:

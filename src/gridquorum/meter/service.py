@@ -90,7 +90,7 @@ class MeterService:
         for selected in self._policy.add_sample(sample):
             if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:
                 self._signed_ms = self._clock.get_monotonic_ms()
-            entry = self._chain.sign_reading(*selected[:2])
+            entry = self._chain.sign_reading(*selected)
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
 
@@ -123,10 +123,7 @@ class MeterService:
             falls = " and ".join(
                 f"`{REGISTER_NAMES[index]}` fell by {wh:,}" for index, wh in falls_wh.items()
             )
-            cause = (
-                f"{falls}; unless that is undone, record the reset with `gridquorum member exchange-meter`"
-            )
-            problems.append(Problem(ProblemCode.REGISTER_FALL, cause))
+            problems.append(Problem(ProblemCode.REGISTER_FALL, falls))
         return problems
 
     def _renumber_readings(self, next_sequence: int) -> None:

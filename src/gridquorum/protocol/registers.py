@@ -14,6 +14,8 @@ REGISTER_NAMES: Final = tuple(f"{market}_{flow}_wh" for market in MARKETS for fl
 REGISTER_MODULUS: Final = 1 << 60
 # A 20 GW connection would pass this in 13 minutes, so its meter needs wider registers.
 NARROW_REGISTER_MODULUS: Final = 1 << 32
+# Modbus devices send it while they have no value.
+NOT_AVAILABLE_WH: Final = NARROW_REGISTER_MODULUS - 1
 # Above any connection of release 0.1.0, whose gateways signed every register modulo 2^32.
 MAX_NARROW_RATING_W: Final = 1 << 32
 MAX_RESOLUTION_WH: Final = 1_000_000

@@ -48,7 +48,7 @@ from gridquorum.market.metering.register_steps import (
     measure_raw_step_wh,
     measure_step_wh,
 )
-from gridquorum.protocol.registers import MAX_GLITCH_MS, NARROW_REGISTER_MODULUS, REGISTER_COUNT
+from gridquorum.protocol.registers import MAX_GLITCH_MS, NOT_AVAILABLE_WH, REGISTER_COUNT
 from gridquorum.protocol.units import HOUR_MS, Int64Array
 
 # A sum of three phases can fall twice before it reads 0.
@@ -59,8 +59,6 @@ MAX_CLOCK_SETBACK_MS: Final = 14 * HOUR_MS
 RISE_TOLERANCE_DIVISOR: Final = 4
 # A step of the load passes for the end of a low value only if their sizes agree to this fraction.
 LOAD_STEP_TOLERANCE_DIVISOR: Final = 8
-# Modbus devices send it while they have no value.
-NOT_AVAILABLE_WH: Final = NARROW_REGISTER_MODULUS - 1
 _RISE_PERIOD_MS: Final = MAX_GLITCH_MS // (RISE_SLOT_COUNT - 1)
 
 

@@ -1,0 +1,122 @@
+"""A record's registers make a total exact, although no reading covers the time around it."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.cases import MeteredService
+from gridquorum.protocol.changes import MeteredJoin, SiteExit
+from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from tests.audit.statements import check_statement, open_reader, shorten_days, skip_intervals
+from tests.market.final_days import finalize_days
+from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
+from tests.membership.test_terms import apply_change
+
+SITE = 1
+
+
+def submit_service(district, name, time_ms, closing_wh=None, opening_wh=None):
+    registers_wh = (None if value is None else (value, 0, 0, 0) for value in (closing_wh, opening_wh))
+    service = MeteredService(district.height, SITE, 0, create_meter_card(name), time_ms, *registers_wh)
+    return district.list_reasons(
+        [district.sign_with(service, "owner", SITE), district.sign_with(service, "feeder", 0)]
+    )
+
+
+def start_unconfirmed_district():
+    """The check meter and the grid's fall silent, so that no balance can stand in for a record."""
+    district = start_district()
+    del district.meters[0], district.meters["check"]
+    return district
+
+
+def sum_final_wh(district, site):
+    return finalize_days(district.state).sum_energy_wh(site)
+
+
+@pytest.mark.parametrize("name", [SITE, "new"], ids=["rebase", "exchange"])
+def test_exchange_bills_both_meters_between_their_records(name, tmp_path):
+    district = start_unconfirmed_district()
+    earlier_wh, (last_wh, _) = sum_final_wh(district, SITE), district.meters.pop(SITE)
+    skip_intervals(district, 3)
+    assert submit_service(district, name, district.time_ms - 20 * MINUTE_MS, last_wh + 7_777, 500) == []
+    district.meters[name] = (5_500, ZERO_DIGEST)
+    skip_intervals(district, 2)
+    assert sum_final_wh(district, SITE) - earlier_wh == 7_777 + 5_000 + 2 * DRAWN_WH
+    check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
+
+
+def test_first_reading_must_follow_the_opening_registers():
+    district = start_district()
+    assert submit_service(district, "new", district.time_ms, opening_wh=50_000_000) == []
+    district.meters = {"new": (0, ZERO_DIGEST)}
+    end_ms = (district.get_interval() + 1) * INTERVAL_MS
+    outcome = district.commit(district._sign_readings(end_ms), elapsed_ms=INTERVAL_MS)
+    assert [rejection.reason for rejection in outcome.rejections] == [Reason.IMPLAUSIBLE_REGISTER]
+
+
+def test_registers_need_a_time_that_can_still_be_billed(monkeypatch):
+    shorten_days(monkeypatch, 3)
+    district = start_district()
+    skip_intervals(district, 12)
+    open_ms = district.state.settlement.days.first_open_interval * INTERVAL_MS
+    assert open_ms > district.genesis.first_interval * INTERVAL_MS
+    # The same key has readings after the second time.
+    for name, time_ms in (("new", open_ms - 1), (SITE, open_ms)):
+        assert submit_service(district, name, time_ms, opening_wh=1) == [Reason.OUT_OF_BOUNDS] * 2
+    assert submit_service(district, "new", open_ms, opening_wh=1) == []
+
+
+def test_repeated_join_bills_the_site_from_its_original_time(tmp_path):
+    """The site draws from its first join on, which was among the blocks of an accepted loss."""
+    district = start_district()
+    start_ms, district.step_by_meter = (
+        district.get_interval() * INTERVAL_MS,
+        dict.fromkeys((0, "check"), 3 * DRAWN_WH),
+    )
+    district.step_by_meter |= {1: DRAWN_WH, 2: DRAWN_WH}
+    skip_intervals(district, 3)
+    apply_change(district, MeteredJoin(create_site_card(3), start_ms, (40_000, 0, 0, 0)))
+    district.sites.append(3)
+    district.meters[3] = (40_000 + 3 * DRAWN_WH, ZERO_DIGEST)
+    skip_intervals(district, 2)
+    final = finalize_days(district.state)
+    assert final.sum_energy_wh(3) == 5 * DRAWN_WH
+    assert final.findings == [] and not final.history.suspense.balances_micros.any()
+    check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), 3), 3)
+
+
+def test_join_cannot_precede_the_district():
+    district = start_district()
+    join = MeteredJoin(create_site_card(3), district.genesis.first_interval * INTERVAL_MS, (0, 0, 0, 0))
+    assert set(district.list_reasons(district.sign_approvals(replace(join, start_ms=join.start_ms - 1)))) == {
+        Reason.INVALID_CHANGE
+    }
+    assert district.list_reasons(district.sign_approvals(join)) == []
+
+
+def test_departed_site_with_a_dead_meter_is_billed_up_to_its_closing_registers():
+    district = start_unconfirmed_district()
+    earlier_wh, (last_wh, _) = sum_final_wh(district, SITE), district.meters.pop(SITE)
+    apply_change(district, SiteExit(SITE))
+    district.sites.remove(SITE)
+    end_interval = district.members.unmetered_intervals[SITE]
+    skip_intervals(district, end_interval + 2 - district.get_interval())
+    end_ms, closing_wh = end_interval * INTERVAL_MS, last_wh + 123_456
+    assert submit_service(district, "new", end_ms, closing_wh) == [Reason.WRONG_KEY] * 2
+    assert submit_service(district, SITE, end_ms + 1, closing_wh) == [Reason.OUT_OF_BOUNDS] * 2
+    assert submit_service(district, SITE, end_ms, closing_wh) == []
+    assert sum_final_wh(district, SITE) - earlier_wh == 123_456
+
+
+@pytest.mark.parametrize("name", [SITE, "new"], ids=["rebase", "exchange"])
+def test_day_does_not_wait_for_a_meter_that_can_deliver_nothing_more(name, monkeypatch):
+    shorten_days(monkeypatch, 24)
+    monkeypatch.setattr("gridquorum.market.metering.retired_meters.RETIRED_BACKLOG_INTERVAL_COUNT", 4)
+    district = start_district()
+    district.meters[name] = district.meters.pop(SITE)
+    district.commit(elapsed_ms=MINUTE_MS)
+    assert submit_service(district, name, district.time_ms) == []
+    skip_intervals(district, 30)
+    assert district.state.settlement.days.first_open_interval > district.genesis.first_interval
