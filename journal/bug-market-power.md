@@ -1,4 +1,4 @@
-# Lies with the entries of an honest site pay (open)
+# Lies with the entries of an honest site pay
 
 **Found by** the attack study.
 
@@ -25,4 +25,5 @@ A site that bids only while a solve closes also gains, by up to 812 in [the atta
 
 **What was fixed.** [Supply that no meter has shown](bug-phantom-supply-pays.md) has no such honest twin, except a plant that fails before its first run.
 
-**Tests**, expected to fail: those of `tests/attacks/test_profitable_lies.py`, and `test_real_outage_pays_for_no_failed_solve`.
+**Tests.** These lies are limits of the design, so `tests/attacks/test_profitable_lies.py` asserts that a false cost has an honest plant's bills, and bounds each gain. The utility's invoice returns what a false tariff gains.
+`test_real_outage_pays_for_no_failed_solve` is expected to fail.

@@ -24,9 +24,12 @@ in proportion, since any of them may be its partner.
 
 **What remains.** A buyer can understate its own need instead, which is [market power](bug-market-power.md). So can a shell keep its offer in another interval that stays scarce.
 
-**Still open.** The credit tester, a model, had the partner report a brief outage, during which the shell withdrew. The price was then at its cap already, so nothing was charged, and the pair
+**A second case.** The credit tester, a model, had the partner report a brief outage, during which the shell withdrew. The price was then at its cap already, so nothing was charged, and the pair
 gained 9,266. Charging every withdrawal at a scarce price would make an honest standby plant pay for another's outage. Comparing each plan with the interval's last one that was not scarce would
-charge the shell. It was not built, since an honest standby plant that fails during another's outage has the same bids and readings, and any rule would charge it too.
-The same holds for a shell whose partner [provokes a cut](bug-false-surplus-cuts-standby-plant.md). `test_phantom_supply_that_is_withdrawn_during_a_brief_outage_is_charged` is expected to fail.
+charge the shell. It was not built at first, since an honest standby plant that fails during another's outage has the same bids and readings, and any rule would charge it too.
+The same holds for a shell whose partner [provokes a cut](bug-false-surplus-cuts-standby-plant.md).
+
+**Closed** by that comparison. The final run judges each interval once, against its last plan that was not scarce. The honest plant is no obstacle after all: it already paid this charge if it failed before its first run, and a metered test run exempts it.
+The tests are `test_phantom_supply_that_is_withdrawn_during_a_brief_outage_is_charged` and `test_phantom_supply_that_a_provoked_cut_removes_is_charged`.
 
 **Test.** `test_phantom_supply_gains_the_shell_and_its_partner_nothing` and `test_outage_of_metered_supply_pays_only_for_its_own_energy`.

@@ -15,7 +15,7 @@ from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind, Trigger
-from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.events import LoadStep, SiteSlow
 from tests.audit.ledgers import GRID, OFFICE, PLANT, alter, change_value, get_ledger, seal_run, write_copy
 from tests.market.limited_district import start_district
 
@@ -184,11 +184,23 @@ def test_formula_stays_text(text):
     assert (escape_cell(text), escape_cell("a-" + text)) == ("'" + text, "a-" + text)
 
 
-def test_correction_is_recomputed(tmp_path):
-    inputs = []
+@pytest.mark.parametrize("delay_ms", [0, 4000], ids=["punctual", "late and provisional"])
+def test_correction_is_recomputed(tmp_path, delay_ms):
+    inputs, positions = [], []
+
+    def record_block(block, transition):
+        inputs.append(block)
+        positions.extend(transition.state.settlement.positions.values())
+
     step = LoadStep(sites=("plant",), market="electricity", delta_kw=300, at_minute=20, duration_minutes=10)
-    run = start_district("feeder", events=(step,), on_block=lambda block, _: inputs.append(block))
+    delays = [
+        SiteSlow(sites=(site,), delay_ms=item, at_minute=10, duration_minutes=25)
+        for site, item in (("flexible", delay_ms // 3), ("grid", delay_ms))
+    ]
+    run = start_district("feeder", events=(step, *delays), on_block=record_block)
     run.run_until(47)
+    assert any(item.packed_late_w for item in positions) == bool(delay_ms)
+    assert any(item.provisional for item in positions) == bool(delay_ms)
     assert any(end.trigger == Trigger.CORRECTION and not end.failure for end in run.solve_ends)
     write_copy(tmp_path, seal_run(run, inputs))
     members = Members(run.district.genesis)
