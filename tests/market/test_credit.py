@@ -27,7 +27,9 @@ def give_history(district, deposit_micros=DEPOSIT_MICROS):
     clearing, power_w = district.state.settlement.clearing, np.full((len(district.sites), 2), METERED_W)
     credit, is_measured = district.state.credit.ranges, np.arange(len(district.sites)) == SITE
     for _ in range(HORIZON):
-        credit = record_deliveries(district.state.roster.topology, credit, power_w, power_w, is_measured)
+        credit = record_deliveries(
+            district.state.roster.topology, credit, power_w, power_w, is_measured[:, None]
+        )
     deposits_micros = np.where(is_measured, deposit_micros, clearing.deposits_micros)
     clearing = replace(clearing, deposits_micros=deposits_micros)
     district.state = replace_nested(district.state, "credit.ranges", credit).replace_clearing(clearing)
@@ -80,7 +82,7 @@ def test_losses_limit_the_supply_only_of_a_site_without_equipment(
     topology, credit = state.roster.topology, state.credit.ranges
     power_w, ones = np.full((topology.site_count, 2), draw_w), np.ones(topology.site_count, np.int64)
     for _ in range(HORIZON):
-        credit = record_deliveries(topology, credit, power_w, power_w, ones > 0)
+        credit = record_deliveries(topology, credit, power_w, power_w, ones[:, None] > 0)
     credit = replace(credit, collateral_micros=collateral_micros * ones, available_micros=-ones)
     planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
     ranges = compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
@@ -95,7 +97,7 @@ def test_losses_do_not_keep_a_site_from_replacing_the_supply_that_its_meter_has_
     topology, credit = state.roster.topology, state.credit.ranges
     ones = np.ones((topology.site_count, 2), np.int64)
     for power_w in [400_000, -shown_supply_w] * HORIZON:
-        credit = record_deliveries(topology, credit, power_w * ones, power_w * ones, ones[:, 0] > 0)
+        credit = record_deliveries(topology, credit, power_w * ones, power_w * ones, ones > 0)
     credit = replace(credit, available_micros=-ones[:, 0])
     planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
     ranges = compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
@@ -170,7 +172,7 @@ def compute_ranges(deliveries_w):
     """Every site has supplied 400 kW for a day, and then delivers `deliveries_w` of that row."""
     state = District().state
     topology, credit = state.roster.topology, state.credit.ranges
-    is_measured, ones = np.ones(topology.site_count, bool), np.ones((topology.site_count, 2), np.int64)
+    is_measured, ones = np.ones((topology.site_count, 2), bool), np.ones((topology.site_count, 2), np.int64)
     for delivered_w in [400_000] * HORIZON + deliveries_w:
         credit = record_deliveries(topology, credit, -400_000 * ones, -delivered_w * ones, is_measured)
     planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)

@@ -12,10 +12,11 @@ from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, Payment, PaymentBatch, Tariff
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, HOUR_MS, INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ReversedMeter, ScaledMeter
+from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
 
 
@@ -109,6 +110,38 @@ def test_credit_has_the_envelope_and_the_misses_of_measured_intervals():
     credit = district.state.credit.ranges
     assert credit.envelope_w[0, 0].tolist() == credit.delivered_w[0, 0].tolist() == [80_000, 0]
     assert (credit.measured_counts[0], credit.miss_scores[0, 0].tolist()) == (9, [9 * 8 - 1, 0])
+
+
+def test_register_that_updates_slowly_gets_its_metered_range_from_the_final_run():
+    """Site 0 draws 400 kW. Its row has all of that energy in every fourth interval, which proves nothing."""
+    district = MeteredDistrict(create_scenario([400, 100], limit_kw=2000))
+    declare_registers(district, 0, max_age_ms=HOUR_MS)
+    meter, registers = district.physics.meters[0], {}
+    sign_reading = meter.sign_reading
+
+    def sign_stale_reading(time_ms, registers_wh, *_):
+        return sign_reading(time_ms, registers.setdefault(time_ms // INTERVAL_MS // 4, registers_wh))
+
+    meter.sign_reading, power_w = sign_stale_reading, create_power_w(0, 100)
+    power_w[0, 0, ::4] = 1_600_000
+    for interval_count in (HORIZON // 2 - 1, HORIZON // 2 + 9):
+        district.publish(power_w)
+        district.run(interval_count)
+    provisional_wh = sum(bills[0].metered_wh[0] for bills in district.bills[:HORIZON])
+    assert provisional_wh == district.published_days.sum_energy_wh(0) == 24 * 400_000
+    credit = district.state.credit.ranges
+    assert credit.envelope_w[0, 0].tolist() == pytest.approx([0, 400_000], abs=100)
+    assert credit.measured_counts[0] == HORIZON - 8, "the hours at both ends may reach beyond the day"
+
+
+def test_market_without_a_connection_makes_no_bill_an_estimate():
+    """An idle register that may update hourly shows nothing about the last hour."""
+    district = MeteredDistrict(create_scenario([400, 100]))
+    declare_registers(district, 0, max_age_ms=(0, 0, HOUR_MS, HOUR_MS))
+    district.publish()
+    district.run(4)
+    assert not any(bills[0].is_estimated for bills in district.bills)
+    assert district.state.credit.ranges.measured_counts[0] == 4
 
 
 def test_site_proves_its_own_bill():

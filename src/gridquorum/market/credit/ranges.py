@@ -190,13 +190,13 @@ def record_deliveries(
     has_failed_solve: bool = False,
     interval: int | None = None,
 ) -> Credit:
-    """Add a settled interval. The powers are by site and market.
+    """Add a settled interval. The arrays are by site and market.
 
     If the interval's last solves were infeasible, no site could sell its row back, so none has missed it.
     A correction trades a row down to its meter, so the row before the corrections of `interval` counts too.
     It also trades a brief step as a lasting one, which the site has never promised.
     """
-    delivered_w, is_known = measure_range(metered_w[..., None]), is_measured[:, None, None]
+    delivered_w, is_known = measure_range(metered_w[..., None]), is_measured[..., None]
     is_missed, redispatches = _find_missed_rows(topology, scheduled_w, delivered_w), dict(credit.redispatches)
     if interval is not None and (redispatch := redispatches.pop(interval, None)):
         is_missed &= _find_missed_rows(topology, redispatch.row_w + redispatch.change_w, delivered_w)
@@ -209,11 +209,20 @@ def record_deliveries(
     return replace(
         credit,
         envelope_w=np.maximum(credit.envelope_w, delivered_w * is_known),
-        measured_counts=credit.measured_counts + is_measured,
+        measured_counts=credit.measured_counts + is_measured.all(1),
         delivered_w=np.where(is_known, delivered_w, credit.delivered_w),
         miss_scores=miss_scores,
         redispatches=redispatches,
     )
+
+
+def record_final_ranges(credit: Credit, sites: range, ranges_w: Int64Array, counts: Int64Array) -> Credit:
+    """Add what a final day has proved of `sites` in `counts` intervals."""
+    envelope_w, measured_counts = credit.envelope_w.copy(), credit.measured_counts.copy()
+    envelope_w[sites] = np.maximum(envelope_w[sites], ranges_w)
+    # They are known to be new only if the provisional runs have measured fewer than that in all.
+    measured_counts[sites] += counts * (measured_counts[sites] <= counts)
+    return replace(credit, envelope_w=envelope_w, measured_counts=measured_counts)
 
 
 def _find_missed_rows(topology: Topology, row_w: Int64Array, delivered_w: Int64Array) -> Mask:

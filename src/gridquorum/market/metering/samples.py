@@ -70,6 +70,10 @@ def select_samples(
         times_ms <= (ends_ms - has_closing)[..., None]
     )
     is_used &= readings[:, None, :, page_columns.TIME_MS] != MISSING_MS
+    is_slow = ~has_opening & (installations.max_sample_ages_ms > INTERVAL_MS)
+    if not window.lookahead_count and is_slow.any():
+        # In a provisional run, such a first value may be older than the window, and so may its advance.
+        is_used &= ~(is_slow[..., None] & _find_first_values(readings, is_used))
 
     counts = is_used.sum(2) + has_opening + has_closing
     ends = counts.cumsum().reshape(counts.shape)
@@ -93,6 +97,13 @@ def select_samples(
         *counts.shape, len(window.indexes)
     )
     return ValidSamples(samples[is_valid], valid_counts, has_opening, starts_ms, ends_ms, offsets_wh)
+
+
+def _find_first_values(readings: Int64Array, is_used: Mask) -> Mask:
+    """Return by channel and reading whether it has the registers of the channel's first one in `is_used`."""
+    registers_wh = readings[..., page_columns.REGISTERS_WH].reshape(*readings.shape[:2], -1, 2).swapaxes(1, 2)
+    first_wh = np.take_along_axis(registers_wh, is_used.argmax(2)[..., None, None], 2)
+    return np.asarray((registers_wh == first_wh).all(3))
 
 
 def _split_readings(readings: Int64Array, is_used: Mask, window: Window) -> Int64Array:

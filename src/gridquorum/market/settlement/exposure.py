@@ -35,7 +35,7 @@ EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
 
 
 class MeteredTrades(NamedTuple):
-    """One interval's provisional run. The arrays are by site."""
+    """One interval's provisional run. The arrays are by site, and some then by market."""
 
     position: Position
     # A result of `Position.spread_prices`.
@@ -55,20 +55,20 @@ class MeteredTrades(NamedTuple):
 def find_unverified_sites(
     network: MeterNetwork, is_estimated: Mask, gaps: GapValues, is_in_doubt: Mask
 ) -> Mask:
-    """Return the members whose energy is estimated, or that may have invented some at a scarce price.
+    """Return by member and market whether its energy is estimated, or may be invented at a scarce price.
 
-    `is_estimated` is by site, and `is_in_doubt` by node. An estimate explains its own node's gap.
+    `is_in_doubt` is by node. An estimate explains its own node's gap.
     """
-    is_estimated = is_estimated & network.is_member
+    is_estimated = is_estimated & network.is_member[:, None]
     is_suspect = is_in_doubt & gaps.premiums_micros.any(1)
     is_suspect[network.site_nodes[is_estimated]] = False
     is_suspect[ROOT] = is_in_doubt[ROOT]
-    return np.asarray(is_estimated | is_suspect[network.site_nodes].any(1) & network.is_member)
+    return np.asarray(is_estimated | is_suspect[network.site_nodes] & network.is_member[:, None])
 
 
 def record_trades(topology: Topology, clearing: Clearing, interval: int, trades: MeteredTrades) -> Clearing:
     """Move the interval's losses from the open positions to its day."""
-    position, metered_w, is_unverified = trades.position, trades.metered_w, trades.is_unverified[:, None]
+    position, metered_w, is_unverified = trades.position, trades.metered_w, trades.is_unverified
     prices, district_prices = trades.prices[0], np.array(position.prices_micros_per_kwh)
     delivered_w, withdrawal_micros = metered_w * ~is_unverified, trades.withdrawals_micros
     periods = clearing.open_period, *clearing.provisional_days

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.credit.ranges import SUPPLY
 from gridquorum.market.metering.billed_meters import describe_meters
 from gridquorum.market.metering.installations import Anchors
 from gridquorum.market.metering.network import MeterNetwork
@@ -30,6 +31,7 @@ from gridquorum.market.settlement.charges import charge_interval, sum_residuals,
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
+from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
 from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_rulings, settle_gaps
 from gridquorum.market.settlement.utility_accounts import (
     EnergySpan,
@@ -55,7 +57,7 @@ class History(Record, frozen=True):
     utility: UtilityAccounts = field(default_factory=UtilityAccounts)
     suspense: SuspenseAccounts = field(default_factory=SuspenseAccounts)
     balancing_micros: int = 0
-    # By site and market: the highest mean supply of a measured interval. Later sites have no row yet.
+    # By site and market: the highest mean supply that readings have proved. Later sites have no row yet.
     max_supply_w: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
     # As in `failed_solves.py`.
     charged_solves: tuple[int, ...] = ()
@@ -92,6 +94,7 @@ class FinalOutput(NamedTuple):
     sites: range = range(0)
     first_interval: int = 0
     bills: Sequence[FinalBill] = ()
+    shown: ShownRanges | None = None
     # With the last bills: the day's summary, all its lines, and by site its weight in the pools.
     summary: DaySummary | None = None
     postings: Sequence[Posting] = ()
@@ -131,8 +134,15 @@ def advance_run(
         return *_share_pools(run, history), FinalOutput()
     site_count = run.validation.network.site_count
     sites = range(run.billed_count, min(run.billed_count + meter_count, site_count))
-    bills = _write_bills(run, run.loss_weights_wh, np.array(sites))
-    output = FinalOutput((), sites, run.validation.window.first_interval, bills)
+    series = gather_series(run.validation.chunks, np.array(sites), range(run.validation.window.billed_count))
+    bills, shown = (
+        _write_bills(run, run.loss_weights_wh, np.array(sites), series),
+        measure_shown_ranges(series),
+    )
+    output = FinalOutput((), sites, run.validation.window.first_interval, bills, shown)
+    max_supply_w = history.max_supply_w.copy()
+    max_supply_w[sites] = np.maximum(max_supply_w[sites], shown.ranges_w[..., SUPPLY])
+    history = replace(history, max_supply_w=max_supply_w)
     run = replace(run, billed_count=run.billed_count + len(sites))
     if run.billed_count == site_count:
         weights_qwh = QWH_PER_WH * run.weights_wh.sum(1)
@@ -232,10 +242,12 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
     ), replace(history, utility=utility, suspense=run.suspense, balancing_micros=shares.remainder_micros)
 
 
-def _write_bills(run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array) -> list[FinalBill]:
+def _write_bills(
+    run: FinalRun, loss_weights_wh: Int64Array, sites: Int64Array, series: Series
+) -> list[FinalBill]:
     """A site that had no meter in the day gets a bill only if that has a line."""
     day, first_interval = run.validation, run.validation.window.first_interval
-    series, bills = gather_series(day.chunks, sites, range(day.window.billed_count)), []
+    bills = []
     metered_wh, qualities = series.net_wh.tolist(), series.quality.astype(np.uint8)
     meters = describe_meters(day.installations, run.opening_anchors, day.window.start_ms, sites)
     for row, site in enumerate(sites.tolist()):

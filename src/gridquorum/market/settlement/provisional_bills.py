@@ -72,7 +72,7 @@ def write_bills(
         map(tuple, position.power_w.tolist()),
         map(tuple, run.observation.energy.net_wh[:site_count].tolist()),
         repeat((0,) * MARKET_COUNT),
-        run.is_estimated.tolist(),
+        np.asarray(run.is_estimated.any(1)).tolist(),
         _list_lines(postings, site_count),
         repeat(0),
         clearing.deposits_micros.tolist(),

@@ -29,9 +29,11 @@ class ProvisionalRun(NamedTuple):
     # For `check_interval`. Its energy is the interval's.
     observation: Observation
     charges: IntervalCharges
-    # By site: whether it has a blackout or missing readings, and its draw plus supply if it shares the pools.
+    # By site.
     is_blackout: Mask
+    # By site and market: whether it has a connection, and readings are missing.
     is_estimated: Mask
+    # By site: its draw plus supply if it shares the pools.
     weights_qwh: Int64Array
 
     @property
@@ -79,7 +81,7 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
         observation,
         charge_interval(network, terms, sites.net_wh, is_blackout),
         is_blackout[network.site_nodes[:, ELECTRICITY]],
-        np.asarray(sites.is_unmeasured.any(1)),
+        sites.is_unmeasured & network.connections_w.any(2),
         np.maximum(QWH_PER_WH * sites.gross_wh.sum(1), 1) * is_sharing,
     )
 

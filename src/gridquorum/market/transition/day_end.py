@@ -1,6 +1,7 @@
 """Advances the oldest day's final run by one step in a block that has no other work.
 
-The run's findings open cases, and its last step replaces the day's provisional amounts in clearing.
+The run's findings open cases, its energies widen the metered ranges, and its last step
+replaces the day's provisional amounts in clearing.
 """
 
 from collections.abc import Sequence
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.credit.meter_cases import record_gaps
+from gridquorum.market.credit.ranges import record_final_ranges
 from gridquorum.market.metering.network import create_network
 from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.clearing import book_final_day
@@ -43,7 +45,10 @@ def advance_final_run(state: State, block: BlockInput, findings: Findings) -> St
     )
     state = replace(state, settlement=replace(state.settlement, days=days, final_bills=log))
     cases = record_gaps(state.credit.cases, _select_unjudged(state, output.findings))
-    state = replace(state, credit=replace(state.credit, cases=cases))
+    ranges = state.credit.ranges
+    if output.shown is not None:
+        ranges = record_final_ranges(ranges, output.sites, *output.shown)
+    state = replace(state, credit=replace(state.credit, cases=cases, ranges=ranges))
     if output.summary is None:
         return state
     return state.replace_clearing(
