@@ -1,8 +1,8 @@
 """Counts the flags and limits that honest sites get in long runs across both clock changes.
 
 Run it from the repository's root: python -m benchmarks.honest_runs [--sites 100] [--days 30] [--seeds 1 2]
-It also prints each innocent condition as the run showed it. It exits with 1 on a flag, held money, a limit
-within a site's metered range, a site that a retry holds, or a condition that no run showed.
+It also prints each innocent condition as the run showed it. It exits with 1 on a flag, a payout block, a
+limit within a site's metered range, a site that a retry holds, or a condition that no run showed.
 """
 
 import argparse
@@ -31,8 +31,8 @@ from tests.site.builders import list_set_points
 CLOCK_CHANGE_DAY_BY_SEASON = {"winter": 75, "autumn": 19}
 SHUTDOWN_INTERVAL_COUNT = HORIZON + 36
 MIN_RUNNING_KW = 1
-# Bill lines, and solves of a site, that an honest district must not have.
-FAULT_COUNTS = ("penalty", "held", "default", "limited_within_metered_range", "held_in_retry")
+# Bill lines, accounts and solves of a site, that an honest district must not have.
+FAULT_COUNTS = ("penalty", "blocked_payout", "default", "limited_within_metered_range", "held_in_retry")
 
 
 class HonestRun:
@@ -59,6 +59,7 @@ class HonestRun:
                 metered_wh = np.array([bill.metered_wh[ELECTRICITY] for bill in bills])
                 self._meter_errors.append(np.where(true_wh > 5000, metered_wh / (true_wh + 1e-9) - 1, np.nan))
                 self.counts.update(line.kind.name.lower() for bill in bills for line in bill.lines)
+                self.counts["blocked_payout"] += sum(bill.account.blocked_micros > 0 for bill in bills)
             district.bills.clear()
 
     def describe_conditions(self):
@@ -139,7 +140,6 @@ def run_district(site_count, day_count, events_per_day, season, seed):
                 *FAULT_COUNTS,
                 "failed_solve",
                 "missed_row",
-                "silent_premium",
                 "withdrawn_supply",
                 "narrowed_retries",
             )
