@@ -95,6 +95,12 @@ A solve that opens after a step waits for at most that step. This was not measur
 gap tests and the charges need all meters of an interval, so their steps take as many intervals as hold the cells
 of 512 meters' days, which is one at 40,000 sites.
 
+**In the ledger** (`benchmarks/final_runs.py`; the figures are in `docs/performance.md`). The open days add 237 MB at
+40,000 sites. A provisional run takes 607 ms there, where release 0.3.0 settled an interval in 798 ms. The design had
+a checkpoint write only the changed pages. That was not built: it needs files that snapshots share, and so a new
+format with its own pruning, repair and transfer. At 40,000 sites a snapshot is up to 3.3 times as large
+instead, and its root takes 1.7 times the CPU time.
+
 ## Prices of a provisional plan
 The next certified plan trades a provisional plan's changes. The question was the price of an interval that begins
 before then.
