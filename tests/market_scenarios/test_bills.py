@@ -81,6 +81,19 @@ def test_intervals_of_a_halt_are_billed_afterwards(start_district):
     assert district.sum_lines("works") == approx(IMPORT_PRICE * 600 * 5 / 4, abs=0.2)
 
 
+def test_nobody_pays_a_deviation_fee_for_a_blackout(start_district):
+    """The loads and the ledger are down for an hour."""
+    district = start_metered_district(start_district)
+    for site_id, load_kw in (("works", 600), ("office", 200), ("depot", 400)):
+        district.start_event(LoadStep, site_id, market="electricity", delta_kw=-load_kw, duration_minutes=60)
+    district.halt_ledger(60)
+    district.run_until(95)
+    district.finish_day()
+    for site_id in district.site_ids:
+        assert district.sum_final_lines(site_id, LineKind.DEVIATION_ADDER) == approx(0, abs=0.01)
+    assert district.sum_final_lines("works", LineKind.DEVIATION) < -0.8 * IMPORT_PRICE * 600
+
+
 def test_price_is_capped_in_a_shortage(start_district):
     district = start_district(create_grid(500), create_site("works", create_flexible_load(600, 10)))
     district.run_until(20)
