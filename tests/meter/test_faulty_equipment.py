@@ -11,7 +11,7 @@ from gridquorum.config.client_config import Credentials
 from gridquorum.meter.service import MeterService
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import HOUR_MS, MINUTE_MS
+from gridquorum.protocol.units import HORIZON, HOUR_MS, MINUTE_MS
 from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
@@ -24,7 +24,9 @@ class Site(MeteredDistrict):
 
     def __init__(self, directory, heat_age_ms=0):
         super().__init__(create_scenario([200]))
-        self.publish()
+        power_w = np.zeros((2, 2, HORIZON))
+        power_w[0] = [[200_000], [HEAT_W * (heat_age_ms > 0)]]
+        self.publish(power_w)
         self.card = declare_registers(
             self, 0, max_age_ms=(0, 0, heat_age_ms, heat_age_ms), rating_w=(800_000, 400_000)
         )
@@ -122,7 +124,17 @@ def test_slow_heat_register_leaves_electricity_exact(period_ms, tmp_path):
     site = Site(tmp_path, HOUR_MS)
     assert (site.finish(heat_period_ms=period_ms), site.reasons) == ([], [])
     assert [bills[0].metered_wh[0] for bills in site.bills] == [LOAD_W // 4] * INTERVAL_COUNT
-    assert site.final.sum_energy_wh(0, 1) == pytest.approx(300_000, abs=HEAT_W * period_ms // HOUR_MS)
+    # The site follows its row of heat, so neither bill may show a deviation.
+    expected_wh = pytest.approx([HEAT_W // 4] * INTERVAL_COUNT, abs=2)
+    assert [bills[0].metered_wh[1] for bills in site.bills] == expected_wh
+    assert site.final.list_energies_wh(0, 1) == expected_wh
+
+
+def test_idle_slow_register_marks_no_bill_as_estimated(tmp_path):
+    site = Site(tmp_path, HOUR_MS)
+    site.publish()
+    site.finish(distort=replace_register(2, 7_000))
+    assert not any(bills[0].is_estimated for bills in site.bills)
 
 
 @pytest.mark.parametrize("rollback_wh", [8_192, 5_000_000])

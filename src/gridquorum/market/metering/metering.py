@@ -242,7 +242,10 @@ def close_interval(topology: Topology, metering: Metering, interval: int, energy
         metering,
         table=table,
         usage=settle_spans(metering.usage, interval, is_present),
-        last_interval=(energy.net_wh, np.asarray((energy.is_unmeasured | energy.is_inexact).any(1))),
+        last_interval=(
+            energy.net_wh,
+            energy.lacks_readings | (energy.is_inexact & (energy.net_wh != 0)).any(1),
+        ),
         retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
 

@@ -46,6 +46,11 @@ class Series(NamedTuple):
     def is_unmeasured(self) -> Mask:
         return np.asarray((self.quality == Quality.INTERPOLATED) | (self.quality == Quality.ESTIMATED))
 
+    @property
+    def lacks_readings(self) -> Mask:
+        """By meter, for one interval. An idle slow register with no energy expected lacks none."""
+        return np.asarray(self.is_unmeasured.all(1) | (self.is_unmeasured & (self.net_wh != 0)).any(1))
+
     def get_interval(self, index: int) -> "Series":
         """Return arrays by meter and market."""
         return Series._make(item[..., index] for item in self)

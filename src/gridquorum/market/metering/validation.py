@@ -242,6 +242,9 @@ def _drop_stale_samples(channel: Int64Array, samples: Int64Array) -> None:
         elif not (channel[HAS_CLOSING] and later == len(samples) - 1):
             samples[later, IS_VALID] = samples[later, TIME_MS] + channel[MAX_AGE_MS] <= run_end_ms
         later = index
+    # Nothing shows since when the first value has stood.
+    if later < len(samples) and not (channel[HAS_OPENING] and later == 0):
+        samples[later, IS_VALID] = not 0 < run_end_ms - samples[later, TIME_MS] < channel[MAX_AGE_MS]
 
 
 def _has_same_registers(first: Int64Array, second: Int64Array) -> bool:
