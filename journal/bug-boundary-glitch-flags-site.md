@@ -21,3 +21,5 @@
 `tests/market/test_high_readings.py`: `test_high_value_that_falls_back_changes_no_own_line` and `test_fall_after_a_departure_refunds_nothing`.
 
 **Still open.** If the load adds more than the error between two readings, the register never falls. The test's meter then shows 30 kWh in one span and 10 kWh in a later one, exactly as for a true peak and pause, so no rule on its readings can bill both right. `test_high_value_that_lasts_beyond_a_boundary_moves_no_energy` is expected to fail. Nor is energy moved for a check meter, for a high value in an interval's only reading, or for a spike that lost readings hide. The error costs its energy times the two prices' difference and two fees, and [opens no case](bug-high-reading-opens-district-gap.md).
+
+**How it was closed.** The [final run](final-run.md) removes the glitch if the check meter shows it, or if the gateway has seen both of its steps. `tests/market/test_high_readings.py` has a test for each. With neither, the readings are those of a true peak and pause, which is a documented limit.

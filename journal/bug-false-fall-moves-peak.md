@@ -1,4 +1,4 @@
-# A low register value moves a true peak's energy to another interval (open)
+# A low register value moves a true peak's energy to another interval
 
 **Found by:** the tester of the bills' fixes, a model.
 
@@ -18,3 +18,5 @@ moves the energy to an earlier interval. With 45 kWh every hour for five hours t
 
 **Test:** `tests/market/test_high_readings.py`. The low case of `test_low_value_after_a_true_peak_moves_no_energy` is
 expected to fail.
+
+**How it was closed.** The [final run](final-run.md) bills the readings at the boundaries, which were all true, and no fall moves energy any more. A site that shifts energy by false boundary readings leaves two opposite gaps, and a third such pair in a day opens a case. Both cases of the test pass.

@@ -17,3 +17,5 @@
 **Still open.** No monotonic clock spans a reboot, and the gateway cannot measure the clock that dates old samples. The ledger then still infers the step, and any rule bills one of the two cases wrongly. A false step forward that is undone within a first queue still moves the readings before it.
 
 **Tests.** `tests/meter/test_first_queue.py`, whose cases with a reboot and with old samples are expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.
+
+**How it was closed.** Signed times now [stand](meter-admission.md), and nothing infers a clock's step. Both tests pass. The twin, a wrong clock, keeps its total if a record states the opening registers, which the other tests of that file now do.

@@ -19,3 +19,5 @@
 **Still open.** In 13 of those 19 runs a site's meter was low. Deferring its gap too left only 7 cases, but that meter has the readings of a thief that withholds them: `test_theft_behind_late_readings_is_found_when_they_arrive` failed, and a theft of two intervals waited for 7 more in 9 of 20 runs. A low value that begins at a boundary beside a varying load also opens a case. Deferring every gap would cover all, but would delay every theft's case by 7 intervals.
 
 **Tests.** `tests/market/test_high_readings.py`, from `test_high_value_beside_an_estimate_opens_no_case` on. One of its cases is expected to fail.
+
+**How it was closed.** The prompt gap tests postpone one alarm for each sign, and the [final run](final-run.md) pairs a glitch's two gaps before it tests them. All cases of `test_low_value_that_is_believed_opens_no_case` pass, with no finding in the final run either.

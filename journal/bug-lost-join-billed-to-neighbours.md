@@ -1,4 +1,4 @@
-# Neighbours pay for the energy of a site whose join was lost (open)
+# Neighbours pay for the energy of a site whose join was lost
 
 **Found by** the operator tester, a model.
 
@@ -9,3 +9,5 @@
 **Why no fix.** The surviving ledger has no trace of the join or of that meter's earlier registers. Its entries equal those of silent sites that hide their own draw, which is what the premium is for. Without the premium, the same neighbours would pay the energy as `feeder_loss`. The parties have to settle it outside the ledger.
 
 **Test.** Expected to fail: `tests/market/test_lost_join.py`.
+
+**How it was closed.** The final run charges a silent site no premium, and the lost member's energy opens a case (`tests/market/test_lost_join.py`). A repeated join with its original time and opening registers bills that energy to the site (`test_repeated_join_bills_the_site_from_its_original_time`), if its day has not ended before the approval. Otherwise the site pays it in the next day, whose opposite gap refunds the feeder.

@@ -1,4 +1,4 @@
-# Shares depend on when readings arrive (open)
+# Shares depend on when readings arrive
 
 **Found by** the project's own records.
 
@@ -25,3 +25,5 @@ A later attempt changed the bills to share by each site's row, which no reading 
 **Why it is open.** Only the last rule is exact. It needs every site's weight in every interval since the oldest estimate: 23 MB per day at 30,000 sites, for a queue of up to 70 days. Its lines depend on the other sites' energies, so `statement` could no longer recompute a share, and they cannot reach a member that has left. It was not built.
 
 **Test.** `test_shares_do_not_depend_on_when_readings_arrive` in `tests/market/test_late_readings.py` is expected to fail.
+
+**How it was closed.** The [final run](final-run.md) shares each pool once a day, by that day's energy. `test_totals_do_not_depend_on_when_readings_arrive` now compares every kind of line.

@@ -20,5 +20,5 @@ The reading that was accepted later is one that the installed meter has signed, 
 **Test.** `test_reading_from_before_the_installation_stays_rejected` in `tests/market/test_metering.py`.
 
 **How it was closed.** The [entry filter](entry-filter.md) discards an entry whose key was never a member's. Such a reading has no verdict that a later acceptance could contradict, and cannot displace another key from the table.
-The table stays for the rejections of earlier releases, and for keys that an exchange has named without a proof. The test is `test_reading_of_an_uninstalled_meter_has_one_verdict_despite_a_flood_of_unknown_keys` in
+The table was [deleted](meter-admission.md) with the online repairs. The test is `test_reading_of_an_uninstalled_meter_has_one_verdict_despite_a_flood_of_unknown_keys` in
 `tests/validator/test_entry_filter.py`, which replaces one that expected the rejection.

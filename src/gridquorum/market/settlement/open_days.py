@@ -155,12 +155,12 @@ def sum_open_gaps(days: OpenDays, node_count: int) -> Int64Array:
 
 
 def get_end_interval(days: OpenDays, delay_day_count: int) -> int:
-    """Return the first interval that has no room yet. Its readings and its provisional run have to wait."""
+    """Return the first interval that has no room yet. Its provisional run has to wait."""
     return days.first_open_interval + (delay_day_count + _SPARE_DAY_COUNT) * HORIZON
 
 
 def add_readings(old: OpenDays, installations: Int64Array, readings: Int64Array) -> OpenDays:
-    """`readings` has the columns of `pages.py`, and ends before `get_end_interval`."""
+    """`readings` has the columns of `pages.py`. After a long halt, the pages reach up to the block's time."""
     reported_until_ms = old.reported_until_ms.copy()
     np.maximum.at(reported_until_ms, installations, readings[:, page_rules.TIME_MS])
     table = old.installations

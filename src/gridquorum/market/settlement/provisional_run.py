@@ -81,7 +81,7 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
         observation,
         charge_interval(network, terms, sites.net_wh, is_blackout),
         is_blackout[network.site_nodes[:, ELECTRICITY]],
-        sites.is_unmeasured & network.connections_w.any(2),
+        sites.is_unmeasured & sites.lacks_readings[:, None] & network.connections_w.any(2),
         np.maximum(QWH_PER_WH * sites.gross_wh.sum(1), 1) * is_sharing,
     )
 
