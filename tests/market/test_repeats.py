@@ -4,9 +4,12 @@ import pytest
 
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT
 from gridquorum.market.solve.site_tracker import RETURN_TIMEOUT_MS
+from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.payloads import BoundsChange
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import District
+from tests.market.records import replace_nested
 
 SITE = 0
 
@@ -67,6 +70,19 @@ def test_provisional_prices_are_not_certified_while_their_denier_is_silent():
         assert run_without_site(district).failure is None
     assert district.state.schedule.plan.is_certified
     assert district.state.solve_count == 3 + MAX_PROVISIONAL_INTERVAL_COUNT + 1, "only one solve is a repeat"
+
+
+@pytest.mark.parametrize(("limit_w", "is_certified"), [(1000, True), (30_000, False)])
+def test_tiny_denier_cannot_keep_plans_provisional_by_silence(limit_w, is_certified):
+    """It is named as if it had set the pace of an overdue solve."""
+    district, site = District(), 5
+    district.lower_w[site, 0], district.upper_w[site, 0] = -limit_w, limit_w
+    district.commit([district.sign(BoundsChange(site, 1, (Bounds(limit_w, limit_w), Bounds(0, 0))), site)])
+    district.run_solve()
+    district.state = replace_nested(district.state, "schedule.plan.deniers", (site,))
+    district.request_solve(1)
+    district.run_solve(lambda: district.create_bids(excluded=[site]))
+    assert district.state.schedule.plan.is_certified == is_certified
 
 
 def test_wide_site_still_counts_after_a_solve_that_did_not_need_it():

@@ -5,7 +5,7 @@
 2. A site that falls silent is *missing* until it bids again, or for as long as a trade can stay provisional.
    It counts for rule 1 meanwhile.
 3. The prices of a provisional plan say nothing about a denier's costs. So it denies the next certificate too,
-   if it is missing and has no bid.
+   if it is missing, has no bid, and is not tiny.
 4. A grid connection's offer counts as its answer in a correction, and once a solve has awaited its agent.
 5. A repeat awaits the missing deniers, and any other solve those that have just asked for one. After a wait
    in vain, no solve awaits that site for WAIT_SPACING_MS.

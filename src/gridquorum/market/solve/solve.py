@@ -37,6 +37,8 @@ from gridquorum.protocol.units import Int64Array
 
 # A site that was silent in the last solve gets no grace period, but this many rounds to return.
 RETURN_ROUND_COUNT: Final = 8
+# A denier with at most this fraction of each market's widths has cost time, but cannot have moved a price.
+TINY_WIDTH_DIVISOR: Final = 512
 
 
 class FirstValues(Struct, frozen=True):
@@ -225,7 +227,9 @@ class Solve(Struct, frozen=True, dict=True):
     def find_unproved_sites(self) -> Mask:
         """Return the sites without a bid that deny the certificate at any prices; see `deniers.py`."""
         is_unproved = np.zeros(self.site_count, np.bool_)
-        is_unproved[list(self.earlier_deniers)] = True
+        if sites := list(self.earlier_deniers):
+            width_w = self.bids.bounds_w.sum(2)
+            is_unproved[sites] = (TINY_WIDTH_DIVISOR * width_w[sites] > width_w.sum(0)).any(1)
         if (offer := self.grid_offer) is not None and self.is_at_offer[offer.site]:
             is_expected = is_unproved[offer.site] or self.tracker.is_present[offer.site]
             is_unproved[offer.site] = is_expected and self.may_await(offer.site) and self.correction is None
