@@ -14,8 +14,10 @@ so it buys nothing: that flow, like its metered one, becomes a margin or [a shif
 **Cost:** If such a site still draws without a meter, that is not corrected. The gap checks treat it as theft.
 
 **Why the rest is open:** In the day until its final bill, the site's draw is real and billed. Ignoring it would let that site pass a limit by withholding its readings.
-Charging it for the unused relief needs two new rules for the bills, which have not been tried: `Correction.untraded_w` would have to include the part of a deviation that the bounds clip,
-and the grid connection's deficit would have to include an export above its tariff. The latter also leaves a member's brief step unrefunded if its relief exceeds the whole import.
 
-**Tests:** `tests/market/test_untraded_flows.py`: `test_departed_site_without_readings_confirms_no_false_flow`, which is expected to fail before the final bill, and
-`test_grid_connection_does_not_pay_for_a_departed_site_s_brief_step`, which is expected to fail.
+**The money is closed** by two rules. `Correction.untraded_w` includes the part of a deviation that the site's range clips. And the grid connection's loss on exported relief is charged to
+the sites whose projections were too high, whether they had bought them or not (`unused_relief.py`). The existing limit, a missed row's premium, did not work: the plant's price of 0.30 was no
+unusual one, so the premium was 0 while the connection lost 42. The limit is now the price less the export tariff, and a negative tariff counts as 0, so no declaration can raise it beyond the price.
+
+**Tests:** `tests/market/test_untraded_flows.py`: `test_grid_connection_does_not_pay_for_a_site_s_brief_step`, and
+`test_departed_site_without_readings_confirms_no_false_flow`, which is expected to fail before the final bill.

@@ -16,7 +16,7 @@ Only the grid's meter differs, and with 20 feeders by less than its noise. Whate
 
 The first fix went further. It [counted the collateral twice](bug-suspects-collateral-counted-twice.md), and [let a thief leave the suspects](bug-thief-dropped-from-suspects.md).
 
-The figures are in [Performance](../docs/performance.md#meters).
+Today's figures are in [Performance](../docs/performance.md#meters).
 
 **Failed attempts.** These tried to choose among the suspects, on 700 lies of each kind in five days of 400 sites.
 
@@ -29,7 +29,9 @@ The figures are in [Performance](../docs/performance.md#meters).
 
 **Cost.** A case has one more field.
 
-**Still open.** Once an unmatched suspect's debts and the gap exceed its deposit, the gap is held although the site may be honest. Late in a billing period that is at once. Holding nothing would leave the thief's gain unsecured.
+**What remained.** Once an unmatched suspect's debts and the gap exceeded its deposit, the gap was held although the site might be honest. A hold was a bill line, so it became a debt and was called.
 
-**Tests.** `tests/market/test_honest_members.py`: `test_false_check_meter_holds_no_sites_money` and the tests after it, of which the first is expected to fail.
-`test_liar_whose_own_deviation_hides_its_shortfall_is_held` in `tests/market/test_reconciliation.py` checks the amount.
+**Closed** by treating both twins alike. A case [blocks payouts](final-run.md#the-switch) and bills nothing, so an honest suspect is never asked for money. The price is that [a theft is secured only by its site's deposit](bug-large-theft-unsecured.md).
+
+**Tests.** `tests/market/test_honest_members.py`: `test_false_check_meter_asks_no_site_to_pay_although_its_gap_exceeds_their_deposits` and the tests around it.
+`test_liar_whose_own_deviation_hides_its_shortfall_is_blocked` in `tests/market/test_reconciliation.py` checks the amount.

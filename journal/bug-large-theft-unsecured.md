@@ -8,4 +8,6 @@
 
 **Still open.** Such a thief [has the readings of an honest site beside a false check meter](bug-honest-suspects-held.md), where the failed attempts are listed. Without the two bounds, one false meter could have any amount held from every site of its feeder. The case freezes the thief's collateral, and a ruling charges it the whole gap, but it can default on that.
 
-**Tests.** `tests/market/test_honest_members.py`: `test_gap_beyond_a_suspects_base_collateral_is_secured` and the test after it. Both are expected to fail.
+**Since holds became payout blocks,** no suspect and no named site is asked to pay before a ruling. The block has no cap, so a thief can withdraw nothing that the gap needs, but nothing beyond its deposit is collected. That is less than the hold secured for a named thief, and a prompt ruling is the remedy.
+
+**Tests.** `tests/market/test_honest_members.py`: `test_gap_beyond_a_suspects_deposit_is_secured` and the test after it. Both are expected to fail.

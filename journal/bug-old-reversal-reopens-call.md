@@ -23,10 +23,15 @@ whose every payment of a call was then reversed, had no flag on day 18, while a 
 A call with such a reversal now clears the sum of the earlier receipts. If a second old receipt of exactly the amount paid
 is reversed during the very next call, that call is overdue, as it is for a site that did not pay.
 
-**Open:** The second reader of that fix, a model, found by calling `advance_calls` that the delay still repeats for other reversals: of
+**A second regression:** The second reader of that fix, a model, found by calling `advance_calls` that the delay still repeats for other reversals: of
 nearly all of a payment, in two batches, or after the next call. None of 30 calls was overdue, while the second one was for a site
-that paid nothing. The treasurers must record a wrong receipt for every call. No fix was built.
+that paid nothing. The treasurers must record a wrong receipt for every call.
+
+**Closed** by a limit instead of matching amounts. A reversal has the next call's time only up to the sum of the earlier receipts, once in a period,
+and not for a call that was paid late. Any other restores the call's due date, and what exceeds this call's receipts is overdue at once.
+Making every further reversal overdue at once was simpler, but would flag a site for two typing errors before its call is due.
+A site that has one wrong receipt in each period still gets the delay each time.
 
 **Test:** `tests/market/test_returned_money.py`, `test_reversal_of_an_older_receipt_makes_no_paid_call_overdue`, the
 tests before and after it, and `test_site_whose_every_payment_is_reversed_becomes_overdue`.
-`test_site_whose_payments_are_reversed_otherwise_becomes_overdue` is expected to fail.
+`test_site_whose_payments_are_reversed_otherwise_becomes_overdue` has the last three cases.

@@ -7,7 +7,8 @@ shares of rent differ by up to 33% with the order of arrival (`bug-shares-depend
 issues come from glitches that only hindsight can tell from real energy.
 
 Real markets bill provisionally and then recompute. The final run does that once per day, as a pure function of
-the day's pages and terms. It stands beside today's bills, and no block calls it yet. Only `Adjustment` is live.
+the day's pages and terms. It was first built beside the online bills, which the results below call today's.
+[The switch](#the-switch) then replaced them.
 
 ## Design
 1. A page keeps each installation's first reading of an interval, and the last one unless the next boundary has
@@ -132,12 +133,58 @@ the gap tests seemed to need chunks of meters, which would have cost 96 calls fo
 The deadline is also at least a day after the day's last provisional run, instead of the whole delay after it.
 Otherwise one dead meter would let a ledger catch up only 9 days in 7 after a long halt.
 
+## The switch
+The state now has the open days, and the online settlement is deleted, with `comparison.py` and the study's other
+rules. `tests/market/final_days.py` gives a test the final bills of a short run.
+
+**Clearing.** Each provisional day is a small period of its own, which counts for calls and payouts. Its final run
+replaces its amounts, and merges it into the billing period. Booking the difference into one running period would
+have put a later period's provisional amounts into an invoice. `default` lines are booked in the period at once,
+since they cancel what clearing carries over, and both must lie in one invoice.
+
+**Solves.** A step runs only in a block that has no open solve, starts none, and bills no interval. So a solve waits
+for at most the step in progress. If solves leave no such block for half a day, a step shares a solve's first block.
+
+**Cases.** A hold was a bill line. A block is one number for each site, which only the payouts read.
+
+**Withdrawn supply** was recorded plan by plan, against the provisional metered range. It is now judged once, against
+the last plan that was not scarce. With only that baseline, supply that was first sold at a scarce price was free, so
+each site also keeps its lowest row since then. A cut plant is exempt if its meter shows the row that the cut has left.
+
+Porting the online bills' tests found these faults of the final run, which its own tests had not.
+
+| Fault | Example | Now |
+| --- | --- | --- |
+| A gap was in doubt from the day's start. | Honest gain errors outweighed a theft of 250 kWh, so the gap was -15. | From the undecided intervals before the finding. |
+| A ruling took effect amid a neighbour's interpolation. | Restitution was up to 3.5% off, and the neighbours got the rest. | It waits for that meter's next reading, or the day's end. |
+| A false check meter's step looked like glitches in the balance above. | Four earlier intervals were "repaired" by 38 kWh each. The whole day's doubt had hidden that. | No repairs above a feeder with a case. |
+| The balancing pool took the `default` lines. | It would have paid out the default fund. | They have their own account. |
+| An hourly heat register is unmeasured in every provisional run. | Its site got no metered range in either market. | Missing readings count by market, and the final run adds each gap's mean power. |
+| Such a register's stale first value counted as current. | Provisional bills had 50% too much in the test. | A provisional run ignores it. |
+
+**Detection**, with the ledger's own runs, on the seeds and trials of the online bills' last study. Neither honest month
+had a finding. The first two rows are 2 and 1 trials worse, presumably since one alarm is postponed.
+
+| False meter | Trials | Online | Prompt check |
+| --- | --- | --- | --- |
+| A site with 10% of its feeder or more | 1,000 | 99.9% | 99.7% |
+| The same, if it bids as it meters | 1,000 | 99.8% | 99.7% |
+| The first, beside a suspended meter | 718 | 97.8% | 98.6% |
+| A site with 5-10% | 912 | 82% | 82% |
+| 20% or more, from its first reading | 384 | 99.2% | 99.5% |
+| 10-20%, from its first reading, in winter and summer | 616 | 40%, 73% | 43%, 75% |
+| The check meter, 2-10% off | 1,000 | 97.6% | 99.3% |
+
+A theft behind late readings used to open its case when they arrived. The prompt check does not read them, so it needs
+three more intervals of that theft, and otherwise the final run opens the case.
+
 ## Limits
-- `failed_solve` and `withdrawn_supply` pass through from the provisional run, so they still depend on arrival.
+- What a default unwinds, and a site's credit, follow the provisional runs, and so depend on arrival.
+- Provisional runs wait once the open days are full, but readings do not. After a long halt, the pages can hold a meter's whole queue.
 - A glitch that neither the gateway nor a second meter sees is billed as signed.
 - Beside a silent meter, up to two spikes in 15 intervals are excused if its slack could hide their opposites.
 - Outages under 27 minutes may still cost fees on a feeder with fewer than 9 sites, and those of up to 15 minutes
   anywhere. A feeder with fewer than 3 sites has a blackout only with the node above it.
 - A register that is renewed at no boundary is billed with a lag of up to one interval.
 - Without opening registers, four random registers take 16 bytes, and 40,000 sites then need a delay of one day.
-- Without an invoice, the members pay a peak charge only up to the approved rate. Today rent covers the rest.
+- Without an invoice, the members pay a peak charge only up to the approved rate.

@@ -7,6 +7,7 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.settlement import open_days
+from gridquorum.market.solve.triggers import get_next_solve
 from gridquorum.market.state import State, decode_snapshot
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
@@ -52,7 +53,8 @@ def finish_run(district):
 
 def test_solve_opens_at_once_and_no_block_of_it_advances_the_run(district):
     run = district.state.settlement.days.run
-    assert district.commit(elapsed_ms=district.genesis.parameters.roll_delay_ms).open_solve is not None
+    roll_ms = get_next_solve(district.state, district.time_ms)[0]
+    assert district.commit(elapsed_ms=roll_ms - district.time_ms).open_solve is not None
     assert district.run_solve().failure is None
     assert district.state.settlement.days.run is run
     finish_run(district)

@@ -86,12 +86,13 @@ def test_nobody_pays_a_deviation_fee_for_a_blackout(start_district):
     district = start_metered_district(start_district)
     for site_id, load_kw in (("works", 600), ("office", 200), ("depot", 400)):
         district.start_event(LoadStep, site_id, market="electricity", delta_kw=-load_kw, duration_minutes=60)
+    district.run_until(16.1)
     district.halt_ledger(60)
     district.run_until(95)
     district.finish_day()
     for site_id in district.site_ids:
         assert district.sum_final_lines(site_id, LineKind.DEVIATION_ADDER) == approx(0, abs=0.01)
-    assert district.sum_final_lines("works", LineKind.DEVIATION) < -0.8 * IMPORT_PRICE * 600
+    assert district.sum_final_lines("works", LineKind.DEVIATION) == approx(-IMPORT_PRICE * 600, rel=0.1)
 
 
 def test_price_is_capped_in_a_shortage(start_district):

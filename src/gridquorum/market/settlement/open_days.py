@@ -223,6 +223,11 @@ def is_run_due(days: OpenDays, time_ms: int, delay_day_count: int) -> bool:
     return time_ms >= get_run_due_ms(days, delay_day_count)
 
 
+def is_run_overdue(days: OpenDays, delay_day_count: int) -> bool:
+    """Whether the provisional runs would have to wait for it within half a day."""
+    return days.next_interval + HORIZON // 2 >= get_end_interval(days, delay_day_count)
+
+
 def advance_days(
     old: OpenDays, network: MeterNetwork, meter_count: int = MAX_STEP_METER_COUNT
 ) -> tuple[OpenDays, FinalOutput]:

@@ -18,14 +18,13 @@ from gridquorum.market.settlement.interval_terms import list_gap_rulings
 from gridquorum.market.settlement.open_days import (
     advance_days,
     get_delay_day_count,
-    get_end_interval,
     get_run_due_ms,
     is_run_due,
+    is_run_overdue,
 )
 from gridquorum.market.state import State
 from gridquorum.market.topology.feeder_tree import get_node
 from gridquorum.market.transition.bill_documents import derive_bill_secret, publish_final_step
-from gridquorum.protocol.units import HORIZON
 
 
 def get_final_step_due_ms(state: State) -> int:
@@ -36,7 +35,7 @@ def advance_final_run(state: State, block: BlockInput, findings: Findings) -> St
     """A solve that this block has started goes first, unless solves have left the run no block for hours."""
     topology, days = state.roster.topology, state.settlement.days
     delay_day_count = get_delay_day_count(topology)
-    is_overdue = days.next_interval + HORIZON // 2 >= get_end_interval(days, delay_day_count)
+    is_overdue = is_run_overdue(days, delay_day_count)
     if (state.solve is not None and not is_overdue) or not is_run_due(days, block.time_ms, delay_day_count):
         return state
     days, output = advance_days(days, create_network(topology))
