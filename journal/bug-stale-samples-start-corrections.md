@@ -1,4 +1,4 @@
-# Samples that are up to a second old start corrections below a limit (open)
+# Samples that are up to a second old start corrections below a limit
 
 **Found by:** the clients tester, a model.
 
@@ -13,4 +13,6 @@ of the power. The gateway also takes each error for a step. A correction follows
 7 with 16 s and 5 with 32 s, so it does not help enough, and it delays real ones. With 4 s, ages of up to 50 to 250 ms caused one correction, and
 ages of up to 10 ms none. The meter guide now asks for the time at which the meter took the value.
 
-**Test:** `tests/market/test_stale_samples.py` is expected to fail.
+**Fix:** A correction starts only if the [lower bound](error-bounds.md) of the flow passes the limit.
+
+**Tests:** `tests/market/test_stale_samples.py` and `tests/market/test_error_bounds.py`.

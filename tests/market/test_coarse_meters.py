@@ -1,13 +1,15 @@
 """Exact meters whose registers count in large units."""
 
+import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.metering.register_checks import infer_resolution_wh
 from gridquorum.meter.policy import Sample, SigningPolicy
 from gridquorum.protocol.units import HOUR_MS
-from tests.known_bugs import mark_known_bug
+from gridquorum.simulation import founding
 from tests.market.limited_district import (
     BATTERY,
     GRID,
@@ -20,26 +22,12 @@ from tests.market.test_corrections import create_step, list_corrections, run_unt
 from tests.market.test_honest_meters import SingleMeter, check_honest
 
 
-def set_resolution(monkeypatch, resolution_wh, exact_policies=()):
-    """Each meter without one of `exact_policies` counts in `resolution_wh`, as its gateway is configured."""
-    add_sample = SigningPolicy.add_sample
-
-    def add_rounded_sample(policy, sample):
-        if policy in exact_policies:
-            return add_sample(policy, sample)
-        if policy.is_exact and resolution_wh > 1:
-            policy._trackers = SigningPolicy(resolutions_wh=(resolution_wh,) * 4)._trackers
-        registers_wh = tuple(value - value % resolution_wh for value in sample.registers_wh)
-        return add_sample(policy, Sample(sample.time_ms, registers_wh))
-
-    monkeypatch.setattr(SigningPolicy, "add_sample", add_rounded_sample)
-
-
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
 @pytest.mark.parametrize("resolution_wh", [1, 1000])
-def test_constant_load_below_a_limit_is_not_corrected(monkeypatch, kind, resolution_wh):
-    set_resolution(monkeypatch, resolution_wh)
-    district = run_until(start_district(kind, (BATTERY,), plant_kw=985), 31)
+def test_constant_load_below_a_limit_is_not_corrected(kind, resolution_wh):
+    district = run_until(
+        start_district(kind, (BATTERY,), plant_kw=985, meter_resolution_wh=resolution_wh), 31
+    )
     assert list_corrections(district) == []
 
 
@@ -48,33 +36,38 @@ def test_constant_load_below_a_limit_is_not_corrected(monkeypatch, kind, resolut
     ("resolution_wh", "plant_kw", "step_kw"),
     [
         *[(unit_wh, *load) for unit_wh in (100, 1000) for load in ((985, 30), (985, 60), (700, 600))],
-        pytest.param(1000, 985, 500, marks=mark_known_bug("the step is measured up to a minute late")),
+        (1000, 985, 500),
     ],
 )
-def test_load_step_keeps_the_limit(monkeypatch, kind, resolution_wh, plant_kw, step_kw):
-    set_resolution(monkeypatch, resolution_wh)
-    district = start_district(kind, (BATTERY,), plant_kw=plant_kw, events=(create_step(step_kw),))
+def test_load_step_keeps_the_limit(kind, resolution_wh, plant_kw, step_kw):
+    keys = {"plant_kw": plant_kw, "events": (create_step(step_kw),), "meter_resolution_wh": resolution_wh}
+    district = start_district(kind, (BATTERY,), **keys)
     # An interval's mean is known to one unit.
     assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW + 4 * resolution_wh / 1000
 
 
-@pytest.mark.parametrize(
-    "resolution_wh",
-    [1000, pytest.param(10_000, marks=mark_known_bug("the site's mean deviation caps the confirmed flow"))],
-)
+@pytest.mark.parametrize("resolution_wh", [1000, 10_000])
 def test_step_of_a_coarse_site_keeps_a_limit_with_an_exact_meter(monkeypatch, resolution_wh):
+    create_card, indexes = founding._create_meter_card, itertools.count()
+
+    def create_mixed_card(scenario, *arguments):
+        is_coarse = next(indexes) < GRID
+        return create_card(replace(scenario, meter_resolution_wh=resolution_wh**is_coarse), *arguments)
+
+    monkeypatch.setattr(founding, "_create_meter_card", create_mixed_card)
     district = start_district("feeder", (BATTERY,), plant_kw=700, events=(create_step(600, 17),), seed=30)
-    set_resolution(monkeypatch, resolution_wh, district.physics._fleet._policies[GRID:])
+    cards = district.state.roster.topology.meter_cards
+    assert [card.resolutions_wh[0] for card in cards] == [resolution_wh, resolution_wh, 1, 1]
     assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW
 
 
-def test_constant_load_starts_no_drift_solve(monkeypatch):
-    counts = []
-    for resolution_wh in (1, 1000):
-        with monkeypatch.context() as patch:
-            set_resolution(patch, resolution_wh)
-            counts.append(len(run_until(start_district("grid", (BATTERY,), plant_kw=985), 31).solve_ends))
-    assert counts[1] <= counts[0]
+def test_constant_load_starts_no_drift_solve():
+    districts = (
+        start_district("grid", (BATTERY,), plant_kw=985, meter_resolution_wh=item)
+        for item in (1, 1000, 10_000)
+    )
+    exact_count, *counts = (len(run_until(district, 31).solve_ends) for district in districts)
+    assert max(counts) <= exact_count
 
 
 @pytest.mark.parametrize("convert", [int, round])

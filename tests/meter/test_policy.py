@@ -36,7 +36,7 @@ def test_constant_load_is_signed_once_per_period_and_twice_per_boundary(power_w)
 def test_coarse_register_adds_readings_only_while_its_bounds_narrow(power_w):
     seconds = [second for _, second in sign_load([power_w] * 899, resolution_wh=100)]
     assert seconds[:2] == [0, 4] and len(seconds) <= 21
-    assert [second for second in seconds if second >= 210] == [*range(210, 900, 60)]
+    assert [second for second in seconds if second >= 270] == [*range(270, 900, 60)]
 
 
 def test_boundary_between_two_samples_is_interpolated():

@@ -71,3 +71,18 @@ def test_small_step_is_signed_at_once_if_the_samples_are_newer_than_declared(sec
     power_w = (later.registers_wh[0] - earlier.registers_wh[0]) * HOUR_MS / (later.time_ms - earlier.time_ms)
     assert power_w == pytest.approx(1_020_000, abs=7_500 + 1_800)
     assert len(signed) <= 8
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_step_is_proved_within_a_minute_if_an_hourly_register_changes_more_often(seed):
+    signed = sign_load([600_000] * 300 + [900_000] * 60, 1000, HOUR_MS, seed, real_age_ms=1000)
+    assert 600_000 < get_bounds_w(signed, 360)[0] <= 900_000
+    assert all(sample.power_bounds_w[0] <= 600_000 for sample, second in signed if second <= 300)
+
+
+def test_register_that_is_updated_hourly_proves_no_more_than_its_power():
+    policy, signed = SigningPolicy(30_000, 60_000, (1000,) * 4, (HOUR_MS,) * 4, guards_limit=True), []
+    for second in range(0, 8 * 3600, 20):
+        signed += policy.add_sample(Sample(START_MS + 1000 * second, (600_000 * (second // 3600), 0, 0, 0)))
+    lower_w, upper_w = np.array([sample.power_bounds_w[:2] for sample in signed]).T
+    assert lower_w.max() <= 600_000 <= upper_w[lower_w <= upper_w].min()

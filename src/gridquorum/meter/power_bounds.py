@@ -6,9 +6,11 @@ those bounds. That is tighter than the bounds of the first and last sample, whic
 """
 
 from collections import deque
+from itertools import pairwise
+from statistics import median_low
 from typing import Final, NamedTuple
 
-from gridquorum.protocol.units import HOUR_MS, MAX_POWER_W
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_POWER_W
 
 # Each new sample is compared with this many before it, and with the span's first.
 MAX_PAIRED_SAMPLE_COUNT: Final = 64
@@ -17,6 +19,8 @@ JITTER_SAMPLE_COUNT: Final = 32
 JITTER_RANK: Final = 5
 # A register that is updated less often can look steady between its updates.
 MAX_OBSERVED_AGE_MS: Final = 5_000
+# The times between this many changes of a register show how often its meter updates it.
+CHANGE_COUNT: Final = 6
 
 
 class PowerBounds(NamedTuple):
@@ -49,6 +53,8 @@ class PowerTracker:
 
     def __init__(self, resolution_wh: int, max_age_ms: int) -> None:
         self._resolution_wh, self._max_age_ms = resolution_wh, max_age_ms
+        # The times of the registers' latest changes.
+        self._change_times_ms: deque[int] = deque(maxlen=CHANGE_COUNT)
         self._first = _Point(0, 0, 0)
         self._points: deque[_Point] = deque(maxlen=MAX_PAIRED_SAMPLE_COUNT)
         # The latest step between two samples, in Wh per ms, and how far each step was from its predecessor.
@@ -65,9 +71,11 @@ class PowerTracker:
     def measure_bounds(self, time_ms: int, drawn_wh: int, supplied_wh: int) -> PowerBounds:
         """Return `bounds` with a further sample, whose registers have advanced so far in the span."""
         lower_w, upper_w = self.bounds
-        # A conversion from another unit may round by a further Wh.
-        error_wh = (self._resolution_wh + 1) * (2 if drawn_wh and supplied_wh else 1)
+        register_count = 2 if drawn_wh and supplied_wh else 1
         for point in (self._first, *self._points):
+            # A conversion of units may round by a further Wh, and an interpolation by a further unit.
+            is_measured = time_ms % INTERVAL_MS and point.time_ms % INTERVAL_MS
+            error_wh = (self._resolution_wh + (1 if is_measured else self._resolution_wh)) * register_count
             net_wh = drawn_wh - point.drawn_wh - (supplied_wh - point.supplied_wh)
             lower_w = max(lower_w, self._compute_lower_w(net_wh - error_wh, time_ms - point.time_ms))
             upper_w = min(upper_w, -self._compute_lower_w(-net_wh - error_wh, time_ms - point.time_ms))
@@ -80,6 +88,16 @@ class PowerTracker:
             self._jitters_wh.append(abs(net_wh - self._rate * span_ms))
         self._rate, self.bounds = net_wh / span_ms, self.measure_bounds(time_ms, drawn_wh, supplied_wh)
         self._points.append(_Point(time_ms, drawn_wh, supplied_wh))
+        if net_wh:
+            self._record_change(time_ms)
+
+    def _record_change(self, time_ms: int) -> None:
+        """A card's default allows a heat meter an hour between updates. Most show that they need far less."""
+        self._change_times_ms.append(time_ms)
+        if len(self._change_times_ms) == CHANGE_COUNT:
+            gap_ms = median_low(later - earlier for earlier, later in pairwise(self._change_times_ms))
+            # A lower power makes the changes rarer, but not the updates.
+            self._max_age_ms = min(self._max_age_ms, max(2 * gap_ms, MAX_OBSERVED_AGE_MS))
 
     def estimate_noise_wh(self, rate: float) -> float | None:
         """Return the samples' real error at `rate` Wh per ms, if it is under half of the declared one."""

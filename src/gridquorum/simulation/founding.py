@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from msgspec import structs
@@ -12,6 +13,7 @@ from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.registers import REGISTER_COUNT
 from gridquorum.protocol.stored_parameters import flatten_table, store_parameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price, find_typical_price
@@ -87,9 +89,9 @@ def found_district(
         name=scenario.name[:128],
         first_interval=scenario.start_interval,
         validators=tuple(map(_create_validator_card, range(len(addresses)), addresses, keys.validators)),
-        sites=tuple(map(_create_site_card, scenario.sites, keys.sites, ratings_w)),
+        sites=tuple(map(partial(_create_site_card, scenario), scenario.sites, keys.sites, ratings_w)),
         feeders=tuple(
-            _create_feeder_card(name, feeder_keys, feeder_ratings_w[name])
+            _create_feeder_card(scenario, name, feeder_keys, feeder_ratings_w[name])
             for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
         ),
         auditor_keys=(keys.auditor.public_key,),
@@ -163,17 +165,22 @@ def _create_validator_card(index: int, address: tuple[str, int], keys: Validator
     return sign_card(ValidatorCard(f"validator-{index:02d}", *public_keys, *address), keys.owner)
 
 
-def _create_meter_card(key: SigningKey, rating_w: Int64Array) -> MeterCard:
+def _create_meter_card(scenario: Scenario, key: SigningKey, rating_w: Int64Array) -> MeterCard:
     serial = f"M-{key.public_key[:6].hex()}"
-    return MeterCard.create(serial, key.public_key, map(int, rating_w), (1, 1, 1, 1), (0, 0, 0, 0))
+    errors = (
+        [value] * REGISTER_COUNT for value in (scenario.meter_resolution_wh, scenario.meter_sample_age_ms)
+    )
+    return MeterCard.create(serial, key.public_key, map(int, rating_w), *errors)
 
 
-def _create_site_card(site: SiteSpecification, keys: SiteKeys, rating_w: Int64Array) -> SiteCard:
+def _create_site_card(
+    scenario: Scenario, site: SiteSpecification, keys: SiteKeys, rating_w: Int64Array
+) -> SiteCard:
     return create_site_card(
-        site, keys.owner, keys.bidding.public_key, _create_meter_card(keys.meter, rating_w)
+        site, keys.owner, keys.bidding.public_key, _create_meter_card(scenario, keys.meter, rating_w)
     )
 
 
-def _create_feeder_card(name: str, keys: FeederKeys, rating_w: Int64Array) -> FeederCard:
-    card = FeederCard(name, keys.owner.public_key, _create_meter_card(keys.check_meter, rating_w))
+def _create_feeder_card(scenario: Scenario, name: str, keys: FeederKeys, rating_w: Int64Array) -> FeederCard:
+    card = FeederCard(name, keys.owner.public_key, _create_meter_card(scenario, keys.check_meter, rating_w))
     return sign_card(card, keys.owner)

@@ -12,6 +12,7 @@ from gridquorum.config.toml_files import read_toml
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import Currency
+from gridquorum.protocol.registers import MAX_RESOLUTION_WH
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MARKETS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.scenario_feeders import FeederSpecification, list_limits
@@ -24,6 +25,7 @@ from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, Si
 
 SCENARIO_FILE_NAME = "scenario.toml"
 MAX_SITE_COUNT = 50_000
+MAX_SIMULATED_AGE_MS = 10_000
 MAX_EVENT_COUNT = 100_000
 MAX_PROFILE_FILE_COUNT = 20_000
 
@@ -41,6 +43,8 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     forecast_error_fraction: Fraction = 0.0
     meter_error_fraction: Fraction = 0.0
     meter_noise_fraction: Fraction = 0.0
+    meter_resolution_wh: Annotated[int, Meta(ge=1, le=MAX_RESOLUTION_WH)] = 1
+    meter_sample_age_ms: Annotated[int, Meta(ge=0, le=MAX_SIMULATED_AGE_MS)] = 0
     feeder_loss_fraction: Fraction = 0.0
     sites: Annotated[tuple[SiteSpecification, ...], Meta(min_length=1, max_length=MAX_SITE_COUNT)]
     feeders: Annotated[tuple[FeederSpecification, ...], Meta(max_length=MAX_SITE_COUNT)] = ()

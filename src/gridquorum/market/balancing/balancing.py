@@ -36,6 +36,8 @@ class Balancing(Record, frozen=True):
     lost_limits_ms: tuple[dict[int, int], ...] = ({},) * MARKET_COUNT
     # Just after the last failed solve, during which a limit may have become threatened.
     after_failure_ms: int = 0
+    # Each limit, market and direction whose last correction in this interval had only a rough estimate.
+    estimated_limits: tuple[tuple[int, ...], ...] = ()
 
 
 class BalancingInput(NamedTuple):
@@ -62,9 +64,8 @@ def advance_interval(
 ) -> Balancing:
     if (interval := time_ms // INTERVAL_MS) <= balancing.drift.interval:
         return balancing
-    return replace(
-        balancing, drift=drift_rules.begin_interval(topology, balancing.drift, interval, positions)
-    )
+    drift = drift_rules.begin_interval(topology, balancing.drift, interval, positions)
+    return replace(balancing, drift=drift, estimated_limits=())
 
 
 def plan_target(inputs: BalancingInput, trigger: Trigger, time_ms: int) -> tuple[Balancing, SolveTask]:

@@ -1,7 +1,8 @@
 """When a solve re-dispatches the rest of the current interval, and what it asks for.
 
-1. A limit is *threatened* if its own meter projects this interval's mean past it, and the sites' meters
-   agree (see `topology/limit_flows.py`). Until that meter shows a correction, it is taken to have had effect.
+1. A limit is *threatened* if the lower bound of its own meter (see `power_bounds.py`) projects this
+   interval's mean past it, and the sites' meters agree (see `topology/limit_flows.py`). The estimate sizes
+   the relief. Until that meter shows a correction, it is taken to have had effect.
    If the meter has signed no step by READING_TIMEOUT_MS, a load step may have cancelled it.
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
@@ -20,6 +21,8 @@
    0 in the others, and the result amends the schedule in force.
 6. A slow correction takes in new drift and newly threatened limits. It then trades the latest deviations
    behind all of its limits, and plans the other drift as a shift of the later intervals.
+7. If wide bounds have sized a limit's relief, and its meter's upper bound and the sites' meters later show a
+   surplus, the limit counts as threatened again. That correction returns the surplus.
 """
 
 from typing import Final, NamedTuple
@@ -31,7 +34,12 @@ from gridquorum.market.balancing.balancing import Balancing, BalancingInput, sta
 from gridquorum.market.balancing.drift import plan_shift
 from gridquorum.market.balancing.limits import list_current_limits
 from gridquorum.market.balancing.margins import Margins, clip_margins
-from gridquorum.market.balancing.projection import LimitMeters, project_limit_meters, project_site_deviations
+from gridquorum.market.balancing.projection import (
+    LimitMeters,
+    project_limit_meters,
+    project_site_deviations,
+    project_site_errors,
+)
 from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Correction, Schedule
@@ -57,6 +65,9 @@ ALLOWANCE_PERIOD_MS: Final = 15_000
 # A correction aims this fraction of the limit below it, and less in the interval's last FULL_GUARD_MS.
 GUARD_DIVISOR: Final = 400
 FULL_GUARD_MS: Final = 45_000
+# Relief beyond both this fraction of a limit and this mean power is worth a further solve.
+SURPLUS_DIVISOR: Final = 100
+MIN_SURPLUS_W: Final = 5_000
 
 
 class Projection(NamedTuple):
@@ -67,6 +78,10 @@ class Projection(NamedTuple):
     power_deviations_w: Int64Array
     # By limit and direction.
     flows_w: Int64Array
+    # The part of that which no error of the limit's own meter explains.
+    proved_w: Int64Array
+    # What a correction adds to its guard, since a smaller excess would start no further one.
+    guards_w: Int64Array
 
 
 def find_due_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask | None:
@@ -79,10 +94,30 @@ def find_due_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask 
         # A mixed power understates the excess, and each small correction would mix the next one. So the
         # excess must outweigh that uncertainty.
         own_w = own.flows_w - (own.unchanged_w - own.flows_w) * own.is_mixed[:, None, None]
-    is_threatened = own.is_known[:, None, None] & (own_w > limits_w)
+    is_threatened = own.is_known[:, None, None] & (own_w - own.errors_w > limits_w)
     if is_threatened.any():
-        is_threatened &= project_interval(inputs, interval, time_ms).flows_w > limits_w
+        is_threatened &= project_interval(inputs, interval, time_ms).proved_w > limits_w
+    is_threatened |= _find_surplus_relief(inputs, own, limits_w, time_ms)
     return CorrectionTask(is_threatened) if is_threatened.any() else None
+
+
+def _find_surplus_relief(
+    inputs: BalancingInput, own: LimitMeters, limits_w: Int64Array, time_ms: int
+) -> Mask:
+    """Apply rule 7."""
+    is_surplus, interval = np.zeros(limits_w.shape, np.bool_), time_ms // INTERVAL_MS
+    for key in inputs.balancing.estimated_limits:
+        is_surplus[key] = own.is_known[key[0]] and limits_w[key] < UNLIMITED_W
+    highest_w = limits_w - _get_min_surplus_w(limits_w)
+    is_surplus &= own.unchanged_w + own.upper_errors_w < highest_w
+    if not (is_surplus.any() and inputs.balancing.drift.corrected_rows.changes):
+        return np.zeros_like(is_surplus)
+    site_w = inputs.positions[interval].power_w + project_interval(inputs, interval, time_ms).deviations_w
+    return is_surplus & (split_directions(sum_by_limit(inputs.topology, site_w)) < highest_w)
+
+
+def _get_min_surplus_w(limits_w: Int64Array) -> Int64Array:
+    return (limits_w // SURPLUS_DIVISOR).clip(MIN_SURPLUS_W)
 
 
 def is_correction_expected(inputs: BalancingInput, time_ms: int) -> bool:
@@ -93,7 +128,11 @@ def is_correction_expected(inputs: BalancingInput, time_ms: int) -> bool:
     added_w = (
         split_directions(sum_by_limit(inputs.topology, outlook_w)) * (-time_ms % INTERVAL_MS) // INTERVAL_MS
     )
-    return bool((own.is_known[:, None, None] & (added_w > 0) & (own.flows_w + added_w > limits_w)).any())
+    return bool(
+        (
+            own.is_known[:, None, None] & (added_w > 0) & (own.flows_w - own.errors_w + added_w > limits_w)
+        ).any()
+    )
 
 
 def get_reading_deadline_ms(balancing: Balancing) -> int:
@@ -125,6 +164,11 @@ def open_correction(
         is_single_interval=schedule is not None and schedule.plan.first_interval < interval,
         traded_qwh=tuple(outlook_qwh.sum(0).tolist()),
     )
+    errors_w = project_limit_meters(inputs, interval).errors_w
+    is_estimated = errors_w > _get_min_surplus_w(list_current_limits(inputs, interval))
+    estimated_limits = [key for key in balancing.estimated_limits if not task.is_threatened[key]]
+    estimated_limits += map(tuple, np.argwhere(task.is_threatened & is_estimated).tolist())
+    balancing = replace(balancing, estimated_limits=tuple(estimated_limits))
     drift = replace(balancing.drift, is_shift_requested=(False,) * MARKET_COUNT)
     solve_task = SolveTask(Trigger.CORRECTION, interval, stack_shifts_w(inputs.positions, interval), task)
     return replace(balancing, drift=drift), solve_task
@@ -198,6 +242,7 @@ def plan_correction(
     start_ms = time_ms + LEAD_MS
     guard_ms = min((interval + 1) * INTERVAL_MS - start_ms, FULL_GUARD_MS)
     excess_w = projection.flows_w + finite_w // GUARD_DIVISOR * guard_ms // FULL_GUARD_MS - scheduled_w
+    excess_w += projection.guards_w * guard_ms // FULL_GUARD_MS
     # Of a limit that has fallen below the rows in force, what is out of reach stays exceeded.
     overloads_w = (scheduled_w - limits_w).clip(0) * (PPM - task.share_ppm * task.is_threatened) // PPM
     # A feeder that needs no relief must not have to clear a solve's slack, which would set its price.
@@ -251,8 +296,7 @@ def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMet
     limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
-    own = project_limit_meters(inputs, interval)
-    return own, limits_w + own.resolution_w[:, None, None]
+    return project_limit_meters(inputs, interval), limits_w
 
 
 def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Projection:
@@ -261,10 +305,9 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
     deviations_w, power_deviations_w, is_unknown = project_site_deviations(inputs, time_ms)
     own = project_limit_meters(inputs, interval)
     site_w = position.power_w + deviations_w
-    own_w = own.flows_w
+    own_w, limits_w = own.flows_w, list_current_limits(inputs, interval)
     if time_ms >= get_reading_deadline_ms(inputs.balancing):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
-        limits_w = list_current_limits(inputs, interval)
         added_w = sum_by_limit(topology, deviations_w)
         if redispatch := inputs.credit.ranges.redispatches.get(interval):
             # The grid's margin has already taken this part of the untraded deviations.
@@ -275,9 +318,13 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
             added_w[GRID_LIMIT, ELECTRICITY] -= (untraded_w - unused_w).sum()
         cancelled_w = limits_w - limits_w // GUARD_DIVISOR + split_directions(added_w)
         own_w = cancelled_w.clip(own_w, own.unchanged_w)
-    flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, is_unknown)
-    deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, is_unknown)
-    return Projection(deviations_w, power_deviations_w, flows_w)
+    proved_w, guards_w = own_w - own.errors_w, (own.energy_errors_w - MIN_TOLERANCE_W).clip(0) // 2
+    errors_w = limit_flows.add_unknown_errors(
+        topology, site_w, is_unknown, project_site_errors(inputs, interval)
+    )
+    flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, errors_w)
+    deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, errors_w)
+    return Projection(deviations_w, power_deviations_w, flows_w, np.minimum(flows_w, proved_w), guards_w)
 
 
 def _find_traded_sites(inputs: BalancingInput, task: CorrectionTask, time_ms: int) -> Mask:

@@ -16,14 +16,10 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.balancing import drift_trigger
-from gridquorum.market.balancing.coarse_power import (
-    compute_coarse_rounding_wh,
-    compute_mean_power_w,
-    select_power_w,
-)
 from gridquorum.market.balancing.confirmed_drift import confirm_drift
 from gridquorum.market.balancing.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.balancing.drift_trigger import DriftTrigger, SiteArray
+from gridquorum.market.balancing.power_bounds import bound_powers
 from gridquorum.market.balancing.span_shifts import SpanShifts
 from gridquorum.market.core.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
 from gridquorum.market.core.arrays import Mask, sum_rows
@@ -135,6 +131,7 @@ def count_drift(
     is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
+    old_qwh = drift.counted_qwh[sites]
     drift = _add_drift(topology, drift, positions, sites, believed_qwh, deviations_qwh.sum(axis=0))
 
     lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
@@ -142,9 +139,10 @@ def count_drift(
     # Without the remainders, a first span of 4 s would add 112 W to every site's power on average.
     deviations_wms = deviations_qwh[last_indexes] * INTERVAL_MS - remainders_wms[last_indexes]
     elapsed_ms = (last_spans[:, END_MS] - start_ms).clip(MIN_POWER_SPAN_MS)
-    rounding_wh = compute_coarse_rounding_wh(meter_table[sites])
-    mean_w = compute_mean_power_w(rounding_wh, drift.counted_qwh[sites], elapsed_ms)
-    power_w = select_power_w(rounding_wh, deviations_wms // lengths_ms[:, None], lengths_ms, mean_w)
+    power_w, powers = deviations_wms // lengths_ms[:, None], bound_powers(meter_table, sites)
+    # A coarse meter's deviation is expected to be its mean so far, less what may be an error.
+    proved_qwh = powers.remove_errors_qwh(drift.counted_qwh[sites])
+    power_w += powers.estimate_errors_w(proved_qwh * INTERVAL_MS // elapsed_ms[:, None] - power_w)
     power_w = is_current * drift.corrected_rows.estimate_deviations_w(
         drift.interval, last_spans, power_w, drift.trigger.power_w[sites]
     )
@@ -155,6 +153,7 @@ def count_drift(
     is_new = spans[:, START_MS] >= drift.corrected_rows.time_ms
     durations_ms = sum_rows(overlaps_ms * is_new, rows, len(sites)) * is_believed[:, 0]
     new_qwh = sum_rows(deviations_qwh * is_new[:, None], rows, len(sites)) * is_believed
+    new_qwh = np.where(powers.is_coarse, proved_qwh - powers.remove_errors_qwh(old_qwh), new_qwh)
     lagging_sites = sites[last_spans[:, END_MS] < start_ms - MAX_READING_LAG_MS]
     trigger = drift_trigger.record_backlogs(drift.trigger, lagging_sites, time_ms)
     trigger = drift_trigger.record_drift(trigger, sites, new_qwh, durations_ms, power_w, time_ms)

@@ -7,6 +7,7 @@ import numpy as np
 from gridquorum.market.core.columns import BY_FEEDER
 from gridquorum.market.metering.deliveries import IntervalEnergy
 from gridquorum.market.topology.limit_flows import (
+    add_unknown_errors,
     confirm_flows,
     get_own_flows,
     list_limit_meters,
@@ -34,7 +35,8 @@ def record_flow_errors(
     meter_w, is_unknown = QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated
     own, sites = list_limit_meters(topology), slice(topology.site_count)
     own_w = split_directions(get_own_flows(topology, meter_w[own]))
-    flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], is_unknown[sites])
+    site_errors_w = add_unknown_errors(topology, meter_w[sites], is_unknown[sites])
+    flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], site_errors_w)
     new_errors_w = flows_w - split_directions(sum_by_limit(topology, scheduled_w))
     return np.concatenate((errors_w[..., 1:], new_errors_w[..., None]), -1)
 

@@ -8,20 +8,19 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.balancing.balancing import BalancingInput
-from gridquorum.market.balancing.coarse_power import compute_coarse_rounding_wh, select_power_w
 from gridquorum.market.balancing.drift import sum_deviations_qwh
+from gridquorum.market.balancing.power_bounds import MeterPowers, bound_powers
 from gridquorum.market.balancing.span_shifts import divide_long_spans
 from gridquorum.market.core.arrays import Mask, sum_rows
 from gridquorum.market.credit.cases import get_flagged_sites
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.metering.metering import NEVER_MS
 from gridquorum.market.metering.readings import list_last_spans
-from gridquorum.market.metering.register_checks import ROUNDING_ALLOWANCE_WH
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
     METER,
     START_MS,
-    STEPS_WH,
     cut_spans,
     get_net_wh,
     list_spans,
@@ -32,7 +31,7 @@ from gridquorum.market.topology.limit_flows import (
     split_directions,
     sum_by_limit,
 )
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # A site whose meter has missed two periodic readings has no known power.
 MAX_READING_AGE_MS: Final = 150_000
@@ -44,8 +43,11 @@ class LimitMeters(NamedTuple):
     # If it keeps its latest power, and the least if the corrections that it has yet to show have had effect.
     unchanged_w: Int64Array
     flows_w: Int64Array
-    # How much of a flow may be the rounding of its registers.
-    resolution_w: Int64Array
+    # How far the true flow may be below those, and how far above.
+    errors_w: Int64Array
+    upper_errors_w: Int64Array
+    # The part of both that no later reading removes.
+    energy_errors_w: Int64Array
     is_known: Mask
     # Whether its latest power is some mix of those before and after a correction.
     is_mixed: Mask
@@ -67,25 +69,70 @@ def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
     energy_wh = sum_rows(parts_wh, spans[:, METER], meter_count)
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
     rest_ms = INTERVAL_MS - sum_rows(overlaps_ms, spans[:, METER], meter_count)[meters]
-    lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
-    power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
-    if (rounding_wh := compute_coarse_rounding_wh(metering.table[meters]) * is_known[:, None]).any():
-        row_w = positions[interval].power_w.astype(np.int64)
-        site_w = drift.corrected_rows.get_rest_power_w(interval, row_w) + drift.trigger.power_w
-        expected_w = get_own_flows(topology, sum_by_limit(topology, site_w))
-        power_w = select_power_w(rounding_wh, power_w, lengths_ms, expected_w)
-    means_w = QWH_PER_WH * energy_wh[meters] + power_w * rest_ms[:, None] // INTERVAL_MS
-    resolution_w = ROUNDING_ALLOWANCE_WH * QWH_PER_WH * (1 + rest_ms // lengths_ms)
+    powers = bound_powers(metering.table, np.array(meters, np.int64))
+    power_w = powers.measured_w.clip(powers.lower_w, powers.upper_w)
+    if (is_coarse := powers.is_coarse & is_known[:, None]).any():
+        power_w = np.where(is_coarse, _estimate_coarse_powers(inputs, interval, powers, last), power_w)
+    bounds_w = np.stack((powers.lower_w, power_w, powers.upper_w)) * is_known[:, None]
+    lowest_w, means_w, highest_w = QWH_PER_WH * energy_wh[meters] + bounds_w * rest_ms[:, None] // INTERVAL_MS
+    lowest_w, highest_w = (split_directions(get_own_flows(topology, item)) for item in (lowest_w, highest_w))
     flows_w = unchanged_w = split_directions(get_own_flows(topology, means_w))
-    is_mixed = np.zeros_like(is_known)
+    energy_errors_w = powers.energy_errors_qwh[..., None]
+    errors_w = flows_w - np.minimum(lowest_w, highest_w) + energy_errors_w
+    upper_errors_w = np.maximum(lowest_w, highest_w) - flows_w + energy_errors_w
+    is_mixed, is_relieved = np.zeros_like(is_known), np.zeros(flows_w.shape, np.bool_)
     for change in drift.corrected_rows.changes:
-        if (is_unaware := change.find_unaware_spans(last) & is_known).any():
-            is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
-            relief_w = split_directions(sum_by_limit(topology, change.power_w)).clip(max=0)
-            flows_w = (
-                flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
-            )
-    return LimitMeters(unchanged_w, flows_w, resolution_w, is_known, is_mixed)
+        relief_w = split_directions(sum_by_limit(topology, change.power_w)).clip(max=0)
+        is_relieved |= -relief_w > energy_errors_w
+        is_unaware = change.find_unaware_spans(last) & is_known
+        is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
+        flows_w = flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
+    # Once a real excess has been proved, the registers' energy is the best estimate of what remains.
+    errors_w -= (energy_errors_w - MIN_TOLERANCE_W).clip(0) * is_relieved
+    return LimitMeters(unchanged_w, flows_w, errors_w, upper_errors_w, energy_errors_w, is_known, is_mixed)
+
+
+def project_site_errors(inputs: BalancingInput, interval: int) -> Int64Array:
+    """Return by site and direction how far a coarse meter's projected mean may be below the true one."""
+    sites, errors_w, powers = _bound_site_powers(inputs, interval)
+    rest_ms = ((interval + 1) * INTERVAL_MS - inputs.metering.reported_until_ms[sites]).clip(0, INTERVAL_MS)
+    errors_w[sites] = errors_w[sites] * rest_ms[:, None, None] // INTERVAL_MS
+    errors_w[sites] += (powers.energy_errors_qwh * powers.is_coarse)[..., None]
+    return errors_w
+
+
+def _get_site_powers(inputs: BalancingInput, interval: int) -> Int64Array:
+    drift, row_w = inputs.balancing.drift, inputs.positions[interval].power_w.astype(np.int64)
+    return drift.corrected_rows.get_rest_power_w(interval, row_w) + drift.trigger.power_w
+
+
+def _bound_site_powers(inputs: BalancingInput, interval: int) -> tuple[Int64Array, Int64Array, MeterPowers]:
+    """Return the member sites, how far each site's power may pass its estimate by direction, and the bounds.
+
+    A fine meter's errors are small or cancel, and would let a limit's false meter alone invent a flow.
+    """
+    sites, power_w = np.array(inputs.topology.member_sites, np.int64), _get_site_powers(inputs, interval)
+    powers, errors_w = bound_powers(inputs.metering.table, sites), np.zeros((*power_w.shape, 2), np.int64)
+    gaps_w = np.stack((power_w[sites] - powers.lower_w, powers.upper_w - power_w[sites]), -1)
+    # After a correction, the estimate may be outside the bounds of an earlier span.
+    errors_w[sites] = gaps_w.clip(0, ((powers.upper_w - powers.lower_w) * powers.is_coarse)[..., None])
+    return sites, errors_w, powers
+
+
+def _estimate_coarse_powers(
+    inputs: BalancingInput, interval: int, powers: MeterPowers, last_spans: Int64Array
+) -> Int64Array:
+    """Return by limit the middle of that part of its meter's bounds which the sites' meters allow."""
+    topology, (_, errors_w, _) = inputs.topology, _bound_site_powers(inputs, interval)
+    bounds_w = sum_by_limit(topology, split_directions(_get_site_powers(inputs, interval)) + errors_w)
+    for change in inputs.balancing.drift.corrected_rows.changes:
+        undone_w = split_directions(-sum_by_limit(topology, change.power_w)).clip(0)
+        bounds_w += undone_w * change.find_unaware_spans(last_spans)[:, None, None]
+    first_w, second_w = (
+        get_own_flows(topology, item).clip(powers.lower_w, powers.upper_w)
+        for item in (-bounds_w[..., 0], bounds_w[..., 1])
+    )
+    return np.asarray((first_w + second_w) // 2)
 
 
 def project_site_deviations(inputs: BalancingInput, time_ms: int) -> tuple[Int64Array, Int64Array, Mask]:

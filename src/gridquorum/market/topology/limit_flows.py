@@ -52,18 +52,28 @@ def get_own_flows(topology: Topology, meter_w: Int64Array) -> Int64Array:
     return flows_w
 
 
-def confirm_flows(
-    topology: Topology, own_flows_w: Int64Array, is_own_unknown: Mask, site_w: Int64Array, is_unknown: Mask
+def add_unknown_errors(
+    topology: Topology, site_w: Int64Array, is_unknown: Mask, errors_w: Int64Array | int = 0
 ) -> Int64Array:
-    """Return the flows by limit and direction. `site_w` and `is_unknown` are by site.
+    """Return by site and direction how far its power may pass `site_w`: if unknown, up to its connection."""
+    room_w = topology.connections_w - split_directions(site_w)
+    return np.where(is_unknown[:, None, None], room_w, np.minimum(errors_w, room_w.clip(0)))
 
-    Each is that of the limit's own meter, but at most what the sites' meters explain. An unknown site may be
-    anywhere within its connection. Without the limit's own meter, the flow is the sum of the sites'.
+
+def confirm_flows(
+    topology: Topology,
+    own_flows_w: Int64Array,
+    is_own_unknown: Mask,
+    site_w: Int64Array,
+    errors_w: Int64Array,
+) -> Int64Array:
+    """Return the flows by limit and direction. `errors_w` is from `add_unknown_errors`.
+
+    Each is that of the limit's own meter, but at most what the sites' meters explain. Without the limit's own
+    meter, the flow is the sum of the sites'.
     """
     site_w = split_directions(site_w)
-    explained_w = _explain_flows(
-        topology, np.where(is_unknown[:, None, None], topology.connections_w, site_w)
-    )
+    explained_w = _explain_flows(topology, site_w + errors_w)
     return np.where(
         is_own_unknown[:, None, None],
         sum_by_limit(topology, site_w),
@@ -72,16 +82,16 @@ def confirm_flows(
 
 
 def attribute_flows(
-    topology: Topology, flows_w: Int64Array, site_w: Int64Array, is_unknown: Mask
+    topology: Topology, flows_w: Int64Array, site_w: Int64Array, errors_w: Int64Array
 ) -> Int64Array:
-    """Return by site and market the part of `flows_w` that only the unknown sites explain.
+    """Return by site and market the part of `flows_w` that only the sites with `errors_w` explain.
 
     They must buy it, or a limit's meter could invent a flow while an accomplice withholds its readings.
     """
-    if not is_unknown.any():
+    if not errors_w.any():
         return np.zeros_like(site_w)
     site_w = split_directions(site_w)
-    room_w = (topology.connections_w - site_w).clip(0) * is_unknown[:, None, None]
+    room_w = errors_w.clip(0)
     totals_w = sum_by_limit(topology, room_w)
     shares_ppm = (flows_w - _explain_flows(topology, site_w)).clip(0, totals_w) * PPM // totals_w.clip(1)
     shares_ppm = topology.tree.spread_to_sites(topology.tree.reduce_paths(np.maximum, shares_ppm))

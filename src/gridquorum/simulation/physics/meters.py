@@ -18,6 +18,7 @@ from gridquorum.protocol.payloads import NO_OFFSETS, NO_POWER_BOUNDS, create_rea
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, REGISTER_MODULUS
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatArray
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
+from gridquorum.simulation.physics.register_sampler import RegisterSampler
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.inputs.device_file import is_grid_connection
 
@@ -32,6 +33,7 @@ class NoiseSource(IntEnum):
     METER_CONSTANTS = 0
     METER_NOISE = 1
     FORECAST_ERROR = 2
+    SAMPLE_AGE = 3
 
 
 def create_generator(seed: int, source: NoiseSource, interval: int = 0) -> np.random.Generator:
@@ -102,10 +104,20 @@ class MeterFleet:
         guards_limit = [*map(is_grid_connection, scenario.sites), *[True] * (count - len(scenario.sites))]
         self._policies = [
             SigningPolicy(
-                meter * (period_ms % INTERVAL_MS) // count, period_ms, guards_limit=guards_limit[meter]
+                meter * (period_ms % INTERVAL_MS) // count,
+                period_ms,
+                card.resolutions_wh,
+                card.max_sample_ages_ms,
+                guards_limit[meter],
             )
-            for meter in range(count)
+            for meter, card in enumerate(cards)
         ]
+        # These meters get every sample.
+        self._samplers = {
+            meter: RegisterSampler(card, create_generator(scenario.seed, NoiseSource.SAMPLE_AGE, meter))
+            for meter, card in enumerate(cards)
+            if not self._policies[meter].is_exact
+        }
         self._trackers = list(map(OffsetTracker.from_card, cards))
         self._due_times_ms = np.zeros(count, np.int64)
         # By meter: the pending sample times after its latest change of power, in descending order.
@@ -157,13 +169,16 @@ class MeterFleet:
         readings = []
         for meter in meters:
             policy, step_times_ms = self._policies[meter], self._step_times_ms.pop(meter, [])
+            if sampler := self._samplers.get(meter):
+                step_times_ms = []
             lines = list(zip(self._registers_wh[meter].tolist(), rates[meter].tolist(), strict=True))
             due_ms = max(int(self._due_times_ms[meter]), start_ms)
             while (time_ms := min([due_ms, *step_times_ms[-1:]])) <= end_ms:
                 if step_times_ms[-1:] == [time_ms]:
                     step_times_ms.pop()
-                elapsed_ms = time_ms - start_ms
-                values_wh = [math.floor(wh + rate * elapsed_ms) % REGISTER_MODULUS for wh, rate in lines]
+                energies_wh = [wh + rate * (time_ms - start_ms) for wh, rate in lines]
+                energies_wh = sampler.read_registers(time_ms, energies_wh) if sampler else energies_wh
+                values_wh = [math.floor(wh) % REGISTER_MODULUS for wh in energies_wh]
                 offsets_wh = self._trackers[meter].add_sample(time_ms, values_wh)
                 for sample in policy.add_sample(Sample(time_ms, tuple(values_wh), offsets_wh)):
                     readings.append(
@@ -171,6 +186,7 @@ class MeterFleet:
                     )
                 is_idle = self._is_sparse and not time_ms % INTERVAL_MS
                 due_ms = time_ms + INTERVAL_MS if is_idle else max(policy.due_ms, time_ms + 1)
+                due_ms = sampler.get_next_time_ms(time_ms) if sampler else due_ms
             self._due_times_ms[meter] = due_ms
             if step_times_ms:
                 self._step_times_ms[meter] = step_times_ms

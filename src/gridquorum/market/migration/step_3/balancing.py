@@ -11,4 +11,6 @@ def migrate_balancing(old: layout_3.State) -> Balancing:
     metering = old.accounts.metering
     corrected_rows = copy_record(metering.drift.corrected_rows, CorrectedRows, set_points_w={})
     drift = copy_record(metering.drift, Drift, corrected_rows=corrected_rows)
-    return copy_record(old, Balancing, drift=drift, **copy_fields(metering, Balancing, "flow_errors_w"))
+    return copy_record(
+        old, Balancing, drift=drift, estimated_limits=(), **copy_fields(metering, Balancing, "flow_errors_w")
+    )
