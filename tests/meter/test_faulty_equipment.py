@@ -155,8 +155,7 @@ def test_rollback_is_reported_and_flagged(rollback_wh, is_state_lost, tmp_path):
 def test_gateway_that_loses_a_lasting_offset_is_still_believed(tmp_path):
     site = Site(tmp_path / "state")
     site.run_until(22)
-    site.run_until(30, replace_register(0, FIRST_WH[0] + 88_000))
-    site.run_until(33, replace_register(0, 0))
+    site.run_until(33, replace_register(0, 17))
     site.run_until(40)
     assert ReadingChain(site.service._credentials, site.directory / "meter").get_last_sample()[2][0] > 0
     shutil.rmtree(site.directory)

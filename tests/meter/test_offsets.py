@@ -24,7 +24,7 @@ def test_register_less_its_offset_never_falls_or_exceeds_the_rating(seed):
     for _ in range(500):
         true_wh += generator.randrange(1, 100)
         if generator.random() < 0.1:
-            error_wh = generator.choice([0, 0, -true_wh, 40, -40, 7_000, -7_000, 1 << 30])
+            error_wh = generator.choice([0, 0, 1 - true_wh, 40, -40, 7_000, -7_000, 1 << 30])
         values_wh.append(true_wh + error_wh)
     net_wh = [value - offset for value, offset in zip(values_wh, track_values(values_wh), strict=True)]
     assert all(0 <= net_wh[index + 1] - net_wh[index] <= 103 for index in range(len(net_wh) - 1))
@@ -55,3 +55,13 @@ def test_fall_is_open_until_it_is_undone_or_too_old():
     track_values([900, 400], tracker)
     tracker.add_sample(1001 + MAX_GLITCH_MS, (400, 0, 0, 0))
     assert tracker.find_open_falls() == {}
+
+
+@pytest.mark.parametrize("code_wh", [0, 0xFFFF_FFFF])
+def test_failed_reads_leave_no_offset(code_wh):
+    """A restart without the state would take it back, and so move the energy of their time."""
+    assert track_values([code_wh if 5 <= second < 50 else 5_000_000 + 20 * second for second in range(60)]) == [0] * 60
+
+
+def test_jump_of_a_register_that_is_0_returns():
+    assert track_values([0, 0, 7_000, 7_000, 0, 0]) == [0, 0, 7_000, 7_000, 0, 0]

@@ -54,7 +54,9 @@ class OffsetTracker:
         """Return the offsets. The last possible power stands in for a step that is impossible."""
         values_wh = list(registers_wh)
         for register, old_wh in enumerate(self._last_wh):
-            if values_wh[register] in (old_wh, NOT_AVAILABLE_WH):
+            # A failed read adds nothing. A 0 is true if it undoes a jump that was the whole value.
+            is_failed = values_wh[register] == 0 and self._jumps[register][0] != old_wh
+            if is_failed or values_wh[register] in (old_wh, NOT_AVAILABLE_WH):
                 values_wh[register], self._powers_w[register] = old_wh, 0
             elif old_wh != NOT_AVAILABLE_WH:
                 self._add_step(register, old_wh, values_wh[register], time_ms)
