@@ -7,6 +7,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from tests.market.final_days import finalize_days
 from tests.market.limited_district import FLEXIBLE_SITE, GRID, PLANT, create_limited_scenario
 from tests.market.test_correction_retries import PROCESS, run_step
 from tests.market.test_corrections import create_step, run_until, sum_lines
@@ -21,12 +22,19 @@ def create_step_scenario(feeder_limit_kw, end_minute):
     return replace(scenario, sites=(plant, replace(flexible, feeder="west"), grid), feeders=(feeder,))
 
 
-def compute_bills(feeder_limit_kw, end_minute):
-    return run_step(create_step_scenario(feeder_limit_kw, end_minute), 16, 31).bills[1][1]
+def run_district(feeder_limit_kw, end_minute):
+    return run_step(create_step_scenario(feeder_limit_kw, end_minute), 16, 31)
+
+
+def compute_costs_micros(feeder_limit_kw):
+    """Return each site's final bill for the interval of a brief step."""
+    district = run_district(feeder_limit_kw, 17)
+    final = finalize_days(district.state)
+    return [final.sum_lines(site) - sum_lines(bill) for site, bill in enumerate(district.bills[0][1])]
 
 
 def test_brief_step_costs_the_same_whether_or_not_its_feeder_is_given_up():
-    expected, actual = ([sum_lines(bill) for bill in compute_bills(limit_kw, 17)] for limit_kw in (1500, 610))
+    expected, actual = map(compute_costs_micros, (1500, 610))
     assert actual[FLEXIBLE_SITE] < -100e6
     # The grid connection still buys back the guard below its limit.
     assert actual[GRID] == pytest.approx(expected[GRID], abs=-actual[FLEXIBLE_SITE] / 100)
@@ -36,8 +44,9 @@ def test_brief_step_costs_the_same_whether_or_not_its_feeder_is_given_up():
 
 
 def test_lasting_step_pays_no_shortfall():
-    for bill in compute_bills(610, 30):
-        assert sum_lines(bill, LineKind.FEEDER_SHORTFALL) == pytest.approx(0, abs=1e6)
+    final = finalize_days(run_district(610, 30).state)
+    for site in (PLANT, FLEXIBLE_SITE, GRID):
+        assert final.sum_lines(site, LineKind.FEEDER_SHORTFALL) == pytest.approx(0, abs=1e6)
 
 
 def test_untraded_deviation_is_not_relieved_again_while_the_grid_s_reading_is_late():

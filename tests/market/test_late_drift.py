@@ -48,34 +48,51 @@ def test_late_readings_of_unplanned_intervals_add_no_drift():
     district.true_wh = np.tile(district.true_wh, 2)
     for index in range(HORIZON + 4):
         district.run_interval({0: 0} if HORIZON <= index < HORIZON + 2 else None)
-    assert any(bills[0].correction_wh[0] for bills in district.bills)
+    assert any(bills[0].is_estimated for bills in district.bills[HORIZON:])
     assert get_account(district).drift_qwh == pytest.approx(0, abs=16)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_drift_of_any_readings_is_repaid_scheduled_carried_or_written_off(seed):
+    district, generator = ExactDistrict(seed), np.random.default_rng(seed)
+    for _ in range(INTERVAL_COUNT):
+        is_delayed, is_dead = generator.random((2, SITE_COUNT)) < 0.3
+        district.run_interval(dict.fromkeys(np.flatnonzero(is_delayed), 0), np.flatnonzero(is_dead).tolist())
+        rows_w = [
+            district.state.settlement.positions[key].power_w
+            for key in sorted(district.state.settlement.positions)
+        ]
+        district.publish(np.stack((rows_w[1:] * 2)[:HORIZON], 2))
+        account = district.state.balancing.drift.accounts[0]
+        parts_qwh = account.repaid_qwh, account.scheduled_qwh, account.carried_qwh, account.written_off_qwh
+        assert account.drift_qwh == sum(parts_qwh)
+    for _ in range(2):
+        district.run_interval()
+    assert get_account(district).repaid_qwh and get_account(district).written_off_qwh
+    check_drift_of_bills(district)
 
 
 def check_drift_of_bills(district):
     """The last bill is exact, and no reading follows its interval."""
-    assert any(bills[0].correction_wh[0] for bills in district.bills)
-    expected_qwh = sum(
-        4 * (bill.metered_wh[0] + bill.correction_wh[0]) - bill.scheduled_w[0]
-        for bills in district.bills
-        for bill in bills[:SITE_COUNT]
-    )
+    final = district.final
+    scheduled_qwh = sum(bill.scheduled_w[0] for bills in district.bills for bill in bills[:SITE_COUNT])
+    expected_qwh = 4 * sum(map(final.sum_energy_wh, range(SITE_COUNT))) - scheduled_qwh
     assert get_account(district).drift_qwh == pytest.approx(expected_qwh, abs=16 * INTERVAL_COUNT)
 
 
 @pytest.mark.parametrize("seed", range(8))
 def test_outage_that_ends_before_its_intervals_bill_adds_its_drift_once(seed):
-    """The span of the outage is known in time, but waits for the bill of its last interval."""
     district, generator = ExactDistrict(seed, scale_w=40_000), np.random.default_rng(seed)
     for index in range(INTERVAL_COUNT):
         dead_meters = [0] * (index == 2 or generator.random() < 0.3)
         district.run_interval({0: 0} if generator.random() < 0.3 else None, dead_meters, end_offset_ms=20_000)
     for _ in range(2):
         district.run_interval()
+    assert any(bills[0].is_estimated for bills in district.bills)
     check_drift_of_bills(district)
 
 
-def test_held_jump_adds_its_drift_once():
+def test_lasting_jump_adds_its_drift_once():
     district = ExactDistrict(0, deviating_sites=())
     add_glitch(district, 0, 0, 20_000, range(30, 999))
     for _ in range(4):

@@ -60,7 +60,10 @@ def test_fall_is_open_until_it_is_undone_or_too_old():
 @pytest.mark.parametrize("code_wh", [0, 0xFFFF_FFFF])
 def test_failed_reads_leave_no_offset(code_wh):
     """A restart without the state would take it back, and so move the energy of their time."""
-    assert track_values([code_wh if 5 <= second < 50 else 5_000_000 + 20 * second for second in range(60)]) == [0] * 60
+    assert (
+        track_values([code_wh if 5 <= second < 50 else 5_000_000 + 20 * second for second in range(60)])
+        == [0] * 60
+    )
 
 
 def test_jump_of_a_register_that_is_0_returns():
