@@ -4,14 +4,14 @@ BIN := .venv/bin
 INSTALLED := .venv/.installed
 CORE_COUNT := $(shell nproc)
 # A small district has about ten processes, which often wait. With 0 jobs, pytest runs the tests one after the other.
-DISTRICT_JOB_COUNT := $(shell echo $$(($(CORE_COUNT) / 4)))
+DISTRICT_JOB_COUNT := $(shell echo $$(($(CORE_COUNT) >= 16 ? $(CORE_COUNT) * 3 / 8 : $(CORE_COUNT) / 4)))
 # The districts' timeouts need idle cores, so a small machine runs one stage at a time.
 STAGE_COUNT := $(shell echo $$(($(CORE_COUNT) >= 16 ? 2 : 1)))
 # Each stage prints its slowest tests, and records the duration of every test.
 PYTEST = $(BIN)/pytest --quiet --dist worksteal --durations 10 --junit-xml build/$@.xml
 PROCESS_TEST_DIRECTORIES := deployment district fixtures gateway upgrades
 
-.PHONY: install demo test test-fast test-units test-districts test-full-size lint lock replay-matrix
+.PHONY: install demo test test-fast test-units test-processes test-districts test-full-size lint lock replay-matrix
 
 install: $(INSTALLED)
 
@@ -19,16 +19,17 @@ demo: $(INSTALLED)
 	$(BIN)/gridquorum demo
 
 test: $(INSTALLED)
-	@status=0; \
-	$(MAKE) --no-print-directory --keep-going --output-sync --jobs $(STAGE_COUNT) test-units test-districts || status=1; \
-	$(MAKE) --no-print-directory test-full-size || status=1; \
-	exit $$status
+	@$(MAKE) --no-print-directory --keep-going --output-sync --jobs $(STAGE_COUNT) test-units test-processes
+
+# A full-size district needs the cores that the small ones use, so it follows them.
+test-processes: $(INSTALLED)
+	@$(MAKE) --no-print-directory --keep-going --jobs 1 test-districts test-full-size
 
 test-fast: $(INSTALLED)
 	$(PYTEST) -m "not district" --numprocesses auto $(PROCESS_TEST_DIRECTORIES:%=--ignore tests/%)
 
 test-units: $(INSTALLED)
-	nice -n 5 $(PYTEST) -m "not district" --numprocesses auto --maxprocesses 22
+	nice -n 19 $(PYTEST) -m "not district" --numprocesses auto --maxprocesses 22
 
 test-districts: $(INSTALLED)
 	$(PYTEST) -m "district and not many_cores" --numprocesses $(DISTRICT_JOB_COUNT)
