@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.forecasting.settings import ForecastSettings
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.savings_log import _read_tariff
@@ -109,7 +109,7 @@ def test_price_that_no_solve_reaches_is_refused(root, price):
 
 
 def test_format_of_the_forecasts_does_not_apply_to_a_plain_tariff(grid, tmp_path):
-    declared = ProfileFormat(time_marks="end", units={"base": "kwh"})
+    declared = ForecastSettings(time_marks="end", units={"base": "kwh"})
     setup = replace(grid, config=structs.replace(grid.config, forecast=declared))
     (path := tmp_path / "tariff.csv").write_bytes(
         create_rows({START: 0.1, START + 1: 0.2}).replace(b"base", b"spot")
@@ -151,7 +151,7 @@ def test_past_rows_outside_the_range_of_later_rows_are_repeated(grid, night_kw):
 
 
 def declare_format(setup, **keys):
-    return replace(setup, config=structs.replace(setup.config, forecast=ProfileFormat(**keys)))
+    return replace(setup, config=structs.replace(setup.config, forecast=ForecastSettings(**keys)))
 
 
 @pytest.mark.parametrize("placeholder", ["n/a", -999, 999.9, 9999, -99999, 1e9, 0, 1999])

@@ -19,8 +19,8 @@ from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.control.messages import Measurement, SetPoints
 from gridquorum.site.devices.model import State
+from gridquorum.site.forecasting.repeating_forecast import RepeatingForecast
 from gridquorum.site.inputs.input_checks import list_column_names
-from gridquorum.site.live.forecasts import RepeatingForecast
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.specification import Storage, ThermalZone
 

@@ -109,6 +109,15 @@ class SiteChecker:
 
         The columns in `pending_names` may arrive later, so the checks that need them are left out.
         """
+        self.check_devices(site, pending_names)
+        if pending_names:
+            return
+        self._subject = f"site {site.id!r}"
+        if violation := find_limit_violation(site, self._get_range, self._get_values):
+            raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
+
+    def check_devices(self, site: spec.SiteSpecification, pending_names: Collection[str]) -> None:
+        """Like `check_site`, but without the connection's limits."""
         for number, device in enumerate(site.devices, start=1):
             self._subject = f"site {site.id!r}, device {number} ({device.type_name})"
             columns = _get_columns(device)
@@ -118,11 +127,6 @@ class SiteChecker:
             for key in (key for key in columns if key not in pending_keys):
                 self._check_unit(key, columns[key], _QUANTITIES_BY_KEY[key], scale_kw)
             self._check_device(msgspec.structs.replace(device, **dict.fromkeys(pending_keys, 0.0)))
-        if pending_names:
-            return
-        self._subject = f"site {site.id!r}"
-        if violation := find_limit_violation(site, self._get_range, self._get_values):
-            raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
 
     def check_limit_columns(self, subject: str, column_by_key: dict[str, str]) -> None:
         """Raise an InputError for a column of limits in kW that is missing or has a negative value."""
@@ -131,6 +135,15 @@ class SiteChecker:
         for key, name in column_by_key.items():
             self._check_unit(key, name, ("power",))
             self._check_non_negative(key, name)
+
+    def check_weather_columns(self, subject: str, irradiance: str, ambient_c: spec.Series) -> None:
+        """Raise an InputError for a wrong unit or temperature. The columns may arrive later."""
+        self._subject = subject
+        if irradiance in self._forecast.columns:
+            self._check_unit("irradiance", irradiance, ("irradiance",))
+        if isinstance(ambient_c, str) and ambient_c in self._forecast.columns:
+            self._check_unit("ambient_c", ambient_c, ("temperature",))
+            self._check_ambient(ambient_c)
 
     def _check_columns_exist(self, column_by_key: dict[str, str]) -> None:
         headers = self._profiles.headers
@@ -256,25 +269,28 @@ class SiteChecker:
             )
             self._warn("loss", problem)
 
-    def _check_thermal_zone(self, zone: spec.ThermalZone) -> None:
-        if isinstance(ambient_c := zone.ambient_c, str):
-            for index in (
-                self._find_excess(MIN_AMBIENT_C, ambient_c),
-                self._find_excess(ambient_c, MAX_TEMPERATURE_C),
-            ):
-                if index is not None:
-                    problem = (
-                        f"{self._get_values(ambient_c)[index]:g} is not between {MIN_AMBIENT_C:g} and "
-                        f"{MAX_TEMPERATURE_C:g} degrees Celsius"
-                    )
-                    raise InputError(self._describe(problem, ambient_c, index))
-            values_c = self._get_values(ambient_c)
-            for index in np.flatnonzero(np.abs(np.diff(values_c)) > MAX_AMBIENT_STEP_K)[:1].tolist():
+    def _check_ambient(self, ambient_c: str) -> None:
+        for index in (
+            self._find_excess(MIN_AMBIENT_C, ambient_c),
+            self._find_excess(ambient_c, MAX_TEMPERATURE_C),
+        ):
+            if index is not None:
                 problem = (
-                    f"`ambient_c` changes from {values_c[index]:g} to {values_c[index + 1]:g} in one row, by "
-                    f"over {MAX_AMBIENT_STEP_K:g} K; is one of them a sensor's error code?"
+                    f"{self._get_values(ambient_c)[index]:g} is not between {MIN_AMBIENT_C:g} and "
+                    f"{MAX_TEMPERATURE_C:g} degrees Celsius"
                 )
-                raise InputError(self._describe(problem, ambient_c, index + 1))
+                raise InputError(self._describe(problem, ambient_c, index))
+        values_c = self._get_values(ambient_c)
+        for index in np.flatnonzero(np.abs(np.diff(values_c)) > MAX_AMBIENT_STEP_K)[:1].tolist():
+            problem = (
+                f"`ambient_c` changes from {values_c[index]:g} to {values_c[index + 1]:g} in one row, by "
+                f"over {MAX_AMBIENT_STEP_K:g} K; is one of them a sensor's error code?"
+            )
+            raise InputError(self._describe(problem, ambient_c, index + 1))
+
+    def _check_thermal_zone(self, zone: spec.ThermalZone) -> None:
+        if isinstance(zone.ambient_c, str):
+            self._check_ambient(zone.ambient_c)
         if INTERVAL_HOURS * zone.conductance_kw_per_k > zone.capacitance_kwh_per_k:
             problem = (
                 "`capacitance_kwh_per_k` / `conductance_kw_per_k` is a time constant below one interval, "

@@ -5,7 +5,7 @@ import unicodedata
 from collections.abc import Mapping
 from typing import Final, Literal, NamedTuple
 
-Quantity = Literal["price", "power", "temperature", "ratio"]
+Quantity = Literal["price", "power", "temperature", "ratio", "irradiance"]
 Unit = Literal[
     "per_kwh",
     "cent_per_kwh",
@@ -21,6 +21,7 @@ Unit = Literal[
     "kelvin",
     "fraction",
     "percent",
+    "w_per_m2",
 ]
 
 
@@ -53,6 +54,7 @@ CONVERSIONS: Final[Mapping[Unit, Conversion]] = {
     "kelvin": Conversion("temperature", offset=-273.15),
     "fraction": Conversion("ratio"),
     "percent": Conversion("ratio", 0.01),
+    "w_per_m2": Conversion("irradiance"),
 }
 
 
@@ -89,6 +91,7 @@ _CELL_PATTERNS: Final = _compile_patterns(
         "kelvin": r"k",
         "fraction": r"p\.?u\.?|per[ _-]unit|fraction|kw ?/ ?kwp?",
         "percent": r"%|percent",
+        "w_per_m2": r"w ?(?:/ ?m\^?2|m\^?[-\N{MINUS SIGN}]2)",
     }
 )
 # Units in which fuel and heat are metered and priced.

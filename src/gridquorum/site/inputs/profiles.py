@@ -153,10 +153,14 @@ class RowMap:
         first_interval: int,
         required: range,
         usual_spacing: int | None = None,
+        past_count: int = HORIZON,
     ) -> None:
-        """A file with too few rows to show their spacing has `usual_spacing`, that of the file it updates."""
+        """A file with too few rows to show their spacing has `usual_spacing`, that of the file it updates.
+
+        Columns begin `past_count` intervals before `first_interval`.
+        """
         self._table, self._layout = table, layout
-        self._first_interval = first_interval
+        self._first_interval, self._past_count = first_interval, past_count
         is_aligned = table.unix_seconds % INTERVAL_SECONDS == 0
         is_past = (table.unix_seconds < (first_interval - 1) * INTERVAL_SECONDS) & is_aligned.any()
         for index in np.flatnonzero(~is_aligned & ~is_past)[:1]:
@@ -182,7 +186,7 @@ class RowMap:
         self._end_interval = int(self._starts[-1] + self._durations[-1])
         self._check_durations(stated_durations, timezone)
         self._check_coverage(required)
-        intervals = np.arange(first_interval - HORIZON, self._end_interval)
+        intervals = np.arange(first_interval - past_count, self._end_interval)
         self._positions = np.searchsorted(self._starts, intervals, side="right") - 1
         ends = self._starts + self._durations
         self._is_covered = (self._positions >= 0) & (intervals < ends[self._positions])
@@ -233,10 +237,10 @@ class RowMap:
         table, row_indexes = self._table, self._order[self._positions]
         values = np.where(self._is_covered, table.values[row_indexes, index], np.nan)
         length = len(values)
-        required_length = required_end_interval - self._first_interval + HORIZON
+        required_length = required_end_interval - self._first_interval + self._past_count
         while length > required_length and table.is_cell_blank(row_indexes[length - 1], index):
             length -= 1
-        start = HORIZON - is_current
+        start = self._past_count - is_current
         for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[start:length])[:1]:
             table.check_cell(row_indexes[start + offset], index)
         # Past values may be repeated in the plan, so a code for a missing one must not stay.
@@ -251,7 +255,8 @@ class RowMap:
                 values /= self._durations[self._positions] * INTERVAL_HOURS
         values.flags.writeable = False
         line_numbers = table.line_numbers[row_indexes] * self._is_covered
-        first_interval, spacing = self._first_interval - HORIZON, int(self._durations[self._positions].min())
+        first_interval = self._first_interval - self._past_count
+        spacing = int(self._durations[self._positions].min())
         is_stated = table.stated_units[index] is not None
         return Column(
             table.path,

@@ -22,13 +22,15 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
+from gridquorum.site.forecasting.derived_columns import check_settings
+from gridquorum.site.forecasting.settings import ForecastSettings
 from gridquorum.site.inputs.device_file import (
     create_bounds,
     is_grid_connection,
     list_device_names,
     read_device_file,
 )
-from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.specification import ConnectionLimits, SiteSpecification
 
 _logger: Final = logging.getLogger(__name__)
@@ -52,7 +54,7 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     meter_card: PathText | None = None
     # "module:name" of a class or function that returns an Optimizer.
     optimizer: str | None = None
-    forecast: ProfileFormat = ProfileFormat()
+    forecast: ForecastSettings = ForecastSettings()
     files: FilesConfig | None = None
     http: HttpConfig | None = None
     mqtt: MqttConfig | None = None
@@ -116,6 +118,7 @@ def load_site_setup(
     _check_against_card(devices_path, specification, card)
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
+    check_settings(path, config.forecast, list_column_names([specification]))
     new_meter_key = None
     if config.meter_card is not None:
         new_meter_key = read_meter_card(resolve_path(path, config.meter_card)).key

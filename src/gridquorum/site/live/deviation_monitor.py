@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Final
 
@@ -25,19 +26,24 @@ _logger: Final = logging.getLogger(__name__)
 class DeviationMonitor:
     """It reads the site's bills, since a meter may submit its readings without the agent."""
 
-    def __init__(self, setup: SiteSetup) -> None:
+    def __init__(
+        self, setup: SiteSetup, on_bill: Callable[[Bill], None], needs_bill: Callable[[], bool]
+    ) -> None:
+        """While `needs_bill` returns true, it reads every minute."""
+        self._on_bill, self._needs_bill = on_bill, needs_bill
         # Of the latest bill.
         self.warnings: list[str] = []
         self._setup = setup
 
     async def run(self, verifier: Verifier, clock: Clock) -> None:
-        # Sites spread their reads over the interval.
-        delay_ms, read_interval, billed_interval = random.randrange(MINUTE_MS, INTERVAL_MS), 0, 0
+        # Sites spread their reads over the time between an interval's bill and the next roll.
+        delay_ms, read_ms, billed_interval = random.randrange(3 * MINUTE_MS, INTERVAL_MS - MINUTE_MS), 0, 0
         while True:
             await asyncio.sleep(TICK_S)
-            if read_interval == (interval := (clock.get_time_ms() - delay_ms) // INTERVAL_MS):
+            time_ms, period_ms = clock.get_time_ms(), MINUTE_MS if self._needs_bill() else INTERVAL_MS
+            if (time_ms - delay_ms) // period_ms == (read_ms - delay_ms) // period_ms:
                 continue
-            read_interval = interval
+            read_ms = time_ms
             with closing(Reader(verifier, self._setup.key)) as reader, suppress(ReadError):
                 own_bill = (await reader.read_own_bill()).value
                 if own_bill is not None and (bill := own_bill[1]).interval > billed_interval:
@@ -45,6 +51,7 @@ class DeviationMonitor:
                     self.warnings = describe_deviations(self._setup.specification, bill)
                     for warning in self.warnings:
                         _logger.warning("%s", warning)
+                    self._on_bill(bill)
 
 
 def describe_deviations(site: SiteSpecification, bill: Bill) -> list[str]:

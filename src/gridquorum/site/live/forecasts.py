@@ -1,14 +1,14 @@
-"""Keeps the last good forecast, on disk as well."""
+"""Keeps the last good forecast, on disk as well, and completes it with the columns that the agent derives."""
 
 import logging
 import operator
 import tempfile
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Final, NamedTuple
-from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
@@ -20,7 +20,13 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecasting.derived_columns import add_derived_columns, list_replaced_names
+from gridquorum.site.forecasting.load_attribution import find_load_columns
+from gridquorum.site.forecasting.load_store import LoadStore
+from gridquorum.site.forecasting.price_documents import convert_price_document, is_price_document
+from gridquorum.site.forecasting.repeating_forecast import UTC, RepeatingForecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
+from gridquorum.site.inputs.profile_format import ProfileFormat
 from gridquorum.site.inputs.profile_updates import KnownColumn, read_update
 from gridquorum.site.inputs.profiles import (
     Column,
@@ -38,7 +44,6 @@ MIN_REGULAR_INTERVAL_COUNT: Final = HORIZON // 2
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
 MATERIAL_CHANGE_FRACTION: Final = 0.05
 _KIND: Final = "forecast"
-_UTC: Final = ZoneInfo("UTC")
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -67,32 +72,6 @@ class _Update(NamedTuple):
     repeated_names: list[str]
 
 
-@dataclass(frozen=True, eq=False)
-class RepeatingForecast(Forecast):
-    """Outside its range it repeats its first or last day, so that a site can always plan."""
-
-    # These columns follow the sun. The others follow the local clock, also across a clock change.
-    solar_names: Collection[str] = ()
-
-    def get_series(self, series: float | str, first_interval: int, count: int) -> FloatArray:
-        if not isinstance(series, str):
-            return super().get_series(series, first_interval, count)
-        column = self.columns[series]
-        offsets = np.arange(count) + (first_interval - self.first_interval)
-        zone = _UTC if series in self.solar_names else self.timezone
-        for index in np.flatnonzero((offsets < 0) | (offsets >= len(column))).tolist():
-            day_start = self.first_interval + (0 if offsets[index] < 0 else len(column) - HORIZON)
-            offsets[index] = _find_same_time(first_interval + index, day_start, zone) - self.first_interval
-        return column[offsets]
-
-
-def _find_same_time(interval: int, day_start: int, timezone: ZoneInfo) -> int:
-    """Return the interval in the 24 hours from `day_start` that has the local time of `interval`."""
-    source = day_start + (interval - day_start) % HORIZON
-    shift = get_offset_interval_count(interval, timezone) - get_offset_interval_count(source, timezone)
-    return day_start + (source + shift - day_start) % HORIZON
-
-
 class ForecastStore:
     def __init__(
         self,
@@ -104,6 +83,13 @@ class ForecastStore:
         self._setup, self._start_write = setup, start_write
         self._path = setup.state_directory / "forecast.json"
         self._column_names = list_column_names([setup.specification])
+        self._settings = setup.config.forecast
+        source_names = set().union(*self._settings.sources_by_name.values())
+        self._input_names = self._column_names | source_names
+        self.load_columns = find_load_columns(setup.specification)
+        self._loads = LoadStore(
+            setup.state_directory / "loads.json", set(self.load_columns), setup.timezone, start_write
+        )
         grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
         # Any change of a limit within the plan is material.
         limits = [limit for grid in grids for limit in (grid.max_import_kw, grid.max_export_kw)]
@@ -111,17 +97,19 @@ class ForecastStore:
         devices = setup.specification.devices
         self._solar_names = {str(device.profile) for device in devices if isinstance(device, Pv)}
         self._solar_names |= {str(device.ambient_c) for device in devices if isinstance(device, ThermalZone)}
+        self._solar_names |= {name for array in self._settings.solar.values() for name in array.source_names}
         self._row_spacings: dict[str, int] = {}
         self._repeated_names: list[str] = []
         # The district's, which a quorum can change.
         self.parameters = setup.members.parameters
-        # None before the first. It lacks the columns that no file has had yet.
-        self.forecast: Forecast | None = None
+        # Both are None before the first, and lack the columns that are unknown. One has no predicted loads.
+        self._own: Forecast | None = None
+        self.forecast = self._loads.extend_forecast(None, {})
         self.end_interval: int | None = None
         self._column_ends: dict[str, int] = {}
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
-            _log_warnings(self._check_devices(Profiles({}, {}, []), self.forecast))
+            _log_warnings(self._check_devices(Profiles({}, {}, []), self.forecast, {}))
         elif self._path.exists():
             self._use(read_versioned_file(self._path, _KIND).decode_content(_StoredForecast))
 
@@ -132,11 +120,29 @@ class ForecastStore:
 
     @property
     def warnings(self) -> list[str]:
+        short_names = self._loads.list_short_histories()
         return [
+            f"the load {name!r} is predicted from less than a week of measurements; send its `history`"
+            for name in short_names
+            if self._column_ends.get(name, 0) < self._loads.interval + HORIZON // 2
+        ] + [
             f"the forecast of {name!r} ends within the plan, which repeats that file's past rows; if a "
             "number there stands for an unknown value, declare it in `forecast.missing_values`"
             for name in self._repeated_names
+            if name not in self._loads.predicted_names and name not in self._list_replaced_names()
         ]
+
+    def list_own_names(self, interval: int) -> set[str]:
+        """Return the columns for which the user has sent a value of `interval`."""
+        return {name for name, end in self._column_ends.items() if interval < end}
+
+    def update_predictions(self, interval: int, measurements: Forecast | None = None) -> bool:
+        """Predict the loads anew if there are `measurements` or the plan needs it. Return whether it did."""
+        if measurements is None and not self._loads.is_expiring(interval):
+            return False
+        self._loads.update_predictions(interval, measurements, self._own, self.forecast)
+        self.forecast = self._loads.extend_forecast(self._own, self._column_ends)
+        return True
 
     def select_devices(self, record: SiteRecord) -> tuple[SiteSpecification, list[str]]:
         """Return the devices that can be planned, and their names.
@@ -161,24 +167,24 @@ class ForecastStore:
         """
         if not self._column_names:
             raise InputError(f"{source}: no device of this site uses a forecast column")
-        with tempfile.TemporaryDirectory(dir=self._setup.state_directory) as directory:
-            path = Path(directory) / "forecast.csv"
-            path.write_bytes(data)
-            try:
-                new, ends, current_values, row_spacings, repeated_names = self._read_forecast(
-                    path, interval + 1
-                )
-            except InputError as error:
-                raise InputError(str(error).replace(str(path), source)) from error
+        layout: ProfileFormat = self._settings
+        if is_price_document(data):
+            if not self._settings.prices:
+                raise InputError(f"{source}: an XML price document needs `forecast.prices` in the config")
+            data, layout = convert_price_document(source, data), ProfileFormat()
+        with write_input_file(self._setup.state_directory, source, data) as path:
+            update = self._read_forecast(path, layout, interval + 1)
+        new, ends, current_values, row_spacings, repeated_names = update
         try:
             # Once stored, a forecast that defeats the solver would stop the agent at every start.
-            if self._column_names <= new.columns.keys():
-                SitePlanner(self._setup.specification, new, interval + 1).compute_fallback(interval + 1)
+            complete = self._loads.extend_forecast(add_derived_columns(self._settings, new, ends), ends)
+            if complete and self._column_names <= complete.columns.keys():
+                SitePlanner(self._setup.specification, complete, interval + 1).compute_fallback(interval + 1)
         except ArithmeticError as error:
             raise InputError(f"{source}: no plan can be computed from these values ({error})") from error
-        columns, is_material = {}, bool(missing_names := self.missing_names)
+        columns, is_material = {}, bool(self.missing_names)
         for name, values in new.columns.items():
-            old = None if name in missing_names else self.forecast
+            old = self.forecast if self.forecast and name in self.forecast.columns else None
             current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
             if old is None and np.isfinite(current_values[name]):
                 current = current_values[name]
@@ -203,15 +209,15 @@ class ForecastStore:
         self._use(stored)
         return is_material
 
-    def _read_forecast(self, path: Path, first_interval: int) -> _Update:
+    def _read_forecast(self, path: Path, layout: ProfileFormat, first_interval: int) -> _Update:
         setup, missing_names = self._setup, self.missing_names
         known = {
             name: KnownColumn(end, self._row_spacings.get(name)) for name, end in self._column_ends.items()
         }
         profiles = read_update(
             path,
-            setup.config.forecast,
-            self._column_names,
+            layout,
+            self._input_names,
             setup.timezone,
             first_interval,
             known,
@@ -225,13 +231,9 @@ class ForecastStore:
             or np.count_nonzero(column.line_numbers) >= MIN_REGULAR_INTERVAL_COUNT
         }
         # While a column is missing, a device's earlier definition applies, and keeps its own columns.
-        kept_names = (
-            known.keys() & self._column_names if missing_names <= new_columns.keys() else known.keys()
-        )
+        kept_names = known.keys() & self._input_names if missing_names <= new_columns.keys() else known.keys()
         # Those values are already converted. A file without any used column fails the check of the devices.
-        kept_column = Column(
-            path, "kw", first_interval - HORIZON, np.full(HORIZON, np.nan), np.zeros(HORIZON, np.int64)
-        )
+        kept_column = _create_converted_column(path, first_interval)
         if new_columns:
             profiles = replace(
                 profiles, columns=dict.fromkeys(sorted(kept_names), kept_column) | dict(new_columns)
@@ -250,7 +252,7 @@ class ForecastStore:
             name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
-        _log_warnings(self._check_devices(profiles, forecast))
+        _log_warnings(self._check_devices(profiles, forecast, ends))
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
         }
@@ -258,7 +260,7 @@ class ForecastStore:
             if (limit_kw := current_values[name]) < 0:
                 cell = profiles.describe_cell(name, first_interval - 1)
                 raise InputError(f"{cell}: the limit is {limit_kw:g}, but must not be negative")
-        if missing_names and not self._accepts_values(profiles, forecast, current_values):
+        if missing_names and not self._accepts_values(profiles, forecast, ends, current_values):
             current_values |= dict.fromkeys(missing_names, np.nan)
         repeated_names = [
             name
@@ -272,7 +274,11 @@ class ForecastStore:
         return _Update(forecast, ends, current_values, row_spacings, repeated_names)
 
     def _accepts_values(
-        self, profiles: Profiles, forecast: Forecast, current_values: dict[str, float]
+        self,
+        profiles: Profiles,
+        forecast: Forecast,
+        ends: Mapping[str, int],
+        current_values: dict[str, float],
     ) -> bool:
         """Whether the values of the interval before `forecast` are valid, which a file need not have."""
         columns = {
@@ -280,7 +286,9 @@ class ForecastStore:
             for name, values in forecast.columns.items()
         }
         try:
-            self._check_devices(profiles, Forecast(forecast.first_interval - 1, columns, forecast.timezone))
+            self._check_devices(
+                profiles, Forecast(forecast.first_interval - 1, columns, forecast.timezone), ends
+            )
         except InputError:
             return False
         return True
@@ -296,7 +304,7 @@ class ForecastStore:
                 self.forecast.get_series(name, column.first_interval, len(known)),
                 where=np.isnan(known),
             )
-        zone = _UTC if name in self._solar_names else self._setup.timezone
+        zone = UTC if name in self._solar_names else self._setup.timezone
         for index in (HORIZON + np.flatnonzero(np.isnan(values[HORIZON:]))).tolist():
             interval = column.first_interval + index
             # The day before has 23 or 25 hours at a clock change.
@@ -307,10 +315,16 @@ class ForecastStore:
             values[index] = values[index - 1 if np.isnan(values[source]) else source]
         return values[HORIZON:]
 
-    def _check_devices(self, profiles: Profiles, forecast: Forecast) -> list[str]:
+    def _check_devices(self, profiles: Profiles, forecast: Forecast, ends: Mapping[str, int]) -> list[str]:
         """Return the warnings."""
         setup = self._setup
+        forecast = add_derived_columns(self._settings, forecast, ends)
+        derived_column = _create_converted_column(setup.config_path, forecast.first_interval)
+        columns = dict.fromkeys(forecast.columns, derived_column) | dict(profiles.columns)
+        profiles = replace(profiles, columns=columns)
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
+        for array in self._settings.solar.values():
+            checker.check_weather_columns("`forecast.solar`", array.irradiance, array.ambient_c)
         pending_names = self._column_names - forecast.columns.keys() if forecast.columns else ()
         checker.check_site(setup.specification, pending_names)
         _check_grid_prices(setup.specification, self.parameters, profiles, forecast)
@@ -318,13 +332,36 @@ class ForecastStore:
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
-        self.forecast = RepeatingForecast(
-            stored.first_interval, columns, self._setup.timezone, self._solar_names
-        )
-        self.end_interval, self._repeated_names = stored.end_interval, stored.repeated_names
+        self._repeated_names = stored.repeated_names
         common_spacings = dict.fromkeys(columns, stored.row_spacing) if stored.row_spacing else {}
         self._row_spacings = common_spacings | stored.row_spacings
         self._column_ends = dict.fromkeys(columns, stored.end_interval) | stored.column_ends
+        own = RepeatingForecast(stored.first_interval, columns, self._setup.timezone, self._solar_names)
+        self._own = add_derived_columns(self._settings, own, self._column_ends)
+        self.forecast = self._loads.extend_forecast(self._own, self._column_ends)
+        replaced_names = self._list_replaced_names()
+        self.end_interval = min(end for name, end in self._column_ends.items() if name not in replaced_names)
+
+    def _list_replaced_names(self) -> set[str]:
+        return list_replaced_names(self._settings, self._column_ends)
+
+
+@contextmanager
+def write_input_file(directory: Path, source: str, data: bytes) -> Iterator[Path]:
+    """Yield a temporary file with `data`. An InputError names `source` instead of its path."""
+    with tempfile.TemporaryDirectory(dir=directory) as temporary_directory:
+        path = Path(temporary_directory) / "input.csv"
+        path.write_bytes(data)
+        try:
+            yield path
+        except InputError as error:
+            message = str(error).replace(str(path), source)
+            raise InputError(message if source in message else f"{source}: {message}") from error
+
+
+def _create_converted_column(path: Path, first_interval: int) -> Column:
+    """It stands for values that no cell of the file at `path` has."""
+    return Column(path, "kw", first_interval - HORIZON, np.full(HORIZON, np.nan), np.zeros(HORIZON, np.int64))
 
 
 def _check_grid_prices(

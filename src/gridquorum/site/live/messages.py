@@ -13,6 +13,7 @@ MISNAMED_FILE_KEY: Final = "file"
 
 class InputKind(StrEnum):
     FORECAST = "forecast"
+    HISTORY = "history"
     READING = "reading"
     STATE = "state"
     OVERRIDE = "override"

@@ -26,7 +26,7 @@ class MqttGateway:
                 partial(site.save_input, kind),
                 partial(site.accepts_old_input, kind),
                 kind is not InputKind.OVERRIDE,
-                has_time=kind in (InputKind.READING, InputKind.STATE),
+                has_time=kind in (InputKind.HISTORY, InputKind.READING, InputKind.STATE),
             )
             for kind in InputKind
         }

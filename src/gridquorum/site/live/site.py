@@ -23,6 +23,7 @@ from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
+from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import Members
@@ -40,6 +41,7 @@ from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.ledger_reads import LedgerReads, wait_for_meter
+from gridquorum.site.live.load_measurements import LoadMeasurements
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, MISNAMED_FILE_KEY, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner
 from gridquorum.site.live.optimizer_process import OptimizerProcess
@@ -78,7 +80,8 @@ class LiveSite:
         # A gateway adds the functions that list its problems and warnings.
         self.problem_sources: list[ProblemSource] = []
         self.warning_sources: list[Callable[[], list[str]]] = []
-        self.deviations = DeviationMonitor(setup)
+        self._loads = LoadMeasurements(setup, self._forecasts)
+        self.deviations = DeviationMonitor(setup, self.record_bill, self._loads.needs_bill)
         self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
         self._readings.on_receipt = self._proofs.save_proof
@@ -152,16 +155,20 @@ class LiveSite:
         self._input_errors.pop(MISNAMED_FILE_KEY, None)
         self._advance_time()
 
+    def record_bill(self, bill: Bill) -> None:
+        if measurements := self._loads.measure_bill(bill):
+            self._update_predictions(self._advance_time(), measurements)
+
     def record_refusal(self, kind: str, error: InputError) -> None:
         _logger.warning("refused a %s: %s", kind, error, extra={"input": kind})
         self._input_errors[kind] = str(error)
 
     def accepts_old_input(self, kind: InputKind) -> bool:
-        """Whether an input of unknown age cannot undo a newer one. Readings and states have their time."""
+        """Whether an input of unknown age cannot undo a newer one. Measurements have their time."""
         if kind is InputKind.FORECAST:
             end_interval = self._forecasts.end_interval
             return end_interval is None or end_interval <= self._clock.get_time_ms() // INTERVAL_MS + 1
-        return kind in (InputKind.READING, InputKind.STATE)
+        return kind is not InputKind.OVERRIDE
 
     def get_status(self) -> Status:
         client = self._agent.client if self._agent else None
@@ -200,6 +207,7 @@ class LiveSite:
             if self._optimizer_process is not None:
                 self._optimizer_process.check_running()
             time_ms = self._advance_time()
+            self._update_predictions(time_ms)
             problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:
                 if status.is_connected != (self._status is not None and self._status.is_connected):
@@ -277,18 +285,32 @@ class LiveSite:
             baseline = self._controller.frozen_forecast if self._controller else None
             had_all_columns = not self._forecasts.missing_names
             is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS, baseline)
-            if self._controller is None:
-                self._start_planning()
-            elif self._forecasts.forecast is not None:
-                self._controller.set_forecast(self._forecasts.forecast, is_material)
-                if not had_all_columns and not self._forecasts.missing_names:
-                    self._controller.set_devices(self.setup.specification, self.setup.device_names)
+            self._use_forecast(had_all_columns, is_material)
+        elif kind is InputKind.HISTORY:
+            measurements = self._loads.read_history(source, data, time_ms // INTERVAL_MS)
+            self._update_predictions(time_ms, measurements, is_material=True)
         elif self._controller is None:
             raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
         elif kind is InputKind.STATE:
             self._controller.apply_measurement(source, decode_message(source, data, Measurement), time_ms)
         else:
             self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
+
+    def _update_predictions(
+        self, time_ms: int, measurements: Forecast | None = None, is_material: bool = False
+    ) -> None:
+        had_all_columns = not self._forecasts.missing_names
+        if self._forecasts.update_predictions(time_ms // INTERVAL_MS, measurements):
+            self._use_forecast(had_all_columns, is_material)
+
+    def _use_forecast(self, had_all_columns: bool, is_material: bool) -> None:
+        if self._controller is None:
+            self._start_planning()
+        elif self._forecasts.forecast is not None:
+            is_completed = not had_all_columns and not self._forecasts.missing_names
+            self._controller.set_forecast(self._forecasts.forecast, is_material or is_completed)
+            if is_completed:
+                self._controller.set_devices(self.setup.specification, self.setup.device_names)
 
     def _start_planning(self) -> None:
         setup, record = self.setup, self._record
@@ -370,6 +392,7 @@ class LiveSite:
         # If the clock has left the controller's interval since the latest poll, the next one sees that.
         time_ms = min(max(time_ms, interval * INTERVAL_MS), (interval + 1) * INTERVAL_MS - 1)
         set_points = controller.compute_set_points(time_ms)
+        self._loads.record_set_points(time_ms, controller.planner, set_points)
         previous_warnings, self._shedding_warnings = self._shedding_warnings, controller.describe_shedding()
         for warning in self._shedding_warnings:
             if warning not in previous_warnings:

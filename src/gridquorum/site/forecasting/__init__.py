@@ -1,0 +1,1 @@
+"""Derives the forecast columns that a live site's user does not send."""

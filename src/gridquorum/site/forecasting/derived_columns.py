@@ -1,0 +1,61 @@
+"""Derives a supplier's prices from the day-ahead market's, and a solar array's output from the weather."""
+
+import importlib.util
+from collections.abc import Collection, Mapping
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from gridquorum.config.validation import suggest_name
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import FloatArray
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecasting.settings import DAY_AHEAD_COLUMN, ForecastSettings
+
+
+def check_settings(path: Path, settings: ForecastSettings, column_names: Collection[str]) -> None:
+    """`column_names` are those that the devices use."""
+    for table, names in (("prices", settings.prices), ("solar", settings.solar)):
+        for name in names.keys() - column_names:
+            raise InputError(
+                f"{path}, `forecast.{table}`: no device uses the column {name!r}"
+                + suggest_name(name, column_names)
+            )
+    for name in settings.prices.keys() & settings.solar.keys():
+        raise InputError(f"{path}: the column {name!r} is in both `forecast.prices` and `forecast.solar`")
+    for name in settings.sources_by_name.keys() & set().union(*settings.sources_by_name.values()):
+        raise InputError(f"{path}, `forecast`: the column {name!r} cannot be both derived and a source")
+    if settings.solar and importlib.util.find_spec("pvlib") is None:
+        raise InputError(f"{path}: `forecast.solar` needs pvlib; install `gridquorum[solar]`")
+
+
+def list_replaced_names(settings: ForecastSettings, ends: Mapping[str, int]) -> set[str]:
+    """Return the columns whose sources reach further than the user's own values.
+
+    `ends` has each known column's first interval that is only a guess.
+    """
+    return {
+        name
+        for name, sources in settings.sources_by_name.items()
+        if ends.get(name, 0) < min(ends.get(source, 0) for source in sources)
+    }
+
+
+def add_derived_columns(settings: ForecastSettings, forecast: Forecast, ends: Mapping[str, int]) -> Forecast:
+    """The user's own values apply until their end."""
+    columns = dict(forecast.columns)
+    for name in sorted(list_replaced_names(settings, ends)):
+        derived = _derive_column(settings, name, forecast)
+        own = columns[name][: ends[name] - forecast.first_interval] if name in ends else derived[:0]
+        columns[name] = np.concatenate((own, derived[len(own) :]))
+    return replace(forecast, columns=columns)
+
+
+def _derive_column(settings: ForecastSettings, name: str, forecast: Forecast) -> FloatArray:
+    if terms := settings.prices.get(name):
+        return terms.factor * (forecast.columns[DAY_AHEAD_COLUMN] + terms.adder_per_kwh)
+    # Only an agent that uses pvlib pays for its import.
+    from gridquorum.site.forecasting.solar import compute_solar_profile
+
+    return compute_solar_profile(settings.solar[name], forecast)

@@ -1,0 +1,93 @@
+"""Attributes a site's metered energy to its load columns, after subtracting the other devices' set-points."""
+
+from collections.abc import Collection, Mapping
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
+from gridquorum.site import specification as spec
+from gridquorum.site.inputs.input_checks import list_column_names, list_non_negative_names
+
+# A bill follows its interval within a few minutes, and is read within the next.
+TRACKED_INTERVAL_COUNT: Final = 8
+
+
+class LoadColumn(NamedTuple):
+    market: int
+    # Of all the devices that use it.
+    scale_kw: float
+    min_value: float
+
+
+def find_load_columns(site: spec.SiteSpecification) -> dict[str, LoadColumn]:
+    """Return the columns that are only profiles of loads in one market."""
+    loads = [item for item in site.devices if isinstance(item, spec.FixedLoad | spec.CurtailableLoad)]
+    others = spec.SiteSpecification(
+        site.id, devices=tuple(item for item in site.devices if item not in loads)
+    )
+    non_negative_names, columns = list_non_negative_names([site]), {}
+    for name in sorted(list_column_names([site]) - list_column_names([others])):
+        users = [load for load in loads if load.profile == name]
+        if len({load.market for load in users}) == 1 and all(load.scale_kw > 0 for load in users):
+            min_value = 0.0 if name in non_negative_names else -np.inf
+            scale_kw = sum(load.scale_kw for load in users)
+            columns[name] = LoadColumn(MARKETS.index(users[0].market), scale_kw, min_value)
+    return columns
+
+
+class Expectation(NamedTuple):
+    """What the agent has assumed of an interval."""
+
+    # By market: the draw of the set-points, less the load columns' forecast.
+    other_kw: FloatArray
+    # By column. It lacks those without a forecast.
+    values: Mapping[str, float]
+    # The columns whose value is the user's own.
+    own_names: Collection[str]
+
+
+class ExpectationLog:
+    """It averages the set-points over each interval, since corrections and overrides change them."""
+
+    def __init__(self) -> None:
+        self._changes: list[tuple[int, Expectation]] = []
+
+    def record_change(self, time_ms: int, expectation: Expectation) -> None:
+        first_ms = (time_ms // INTERVAL_MS - TRACKED_INTERVAL_COUNT) * INTERVAL_MS
+        kept = [change for change in self._changes if first_ms <= change[0] < time_ms]
+        if kept and kept[-1][0] // INTERVAL_MS == time_ms // INTERVAL_MS:
+            if np.array_equal(kept[-1][1].other_kw, expectation.other_kw):
+                time_ms = kept.pop()[0]
+        elif kept and kept[-1][0] // INTERVAL_MS == time_ms // INTERVAL_MS - 1:
+            # An interval's set-points were issued before its start.
+            time_ms -= time_ms % INTERVAL_MS
+        self._changes = [*kept, (time_ms, expectation)]
+
+    def compute_mean(self, interval: int) -> Expectation | None:
+        """Return None unless the log covers all of `interval`."""
+        changes = [change for change in self._changes if change[0] // INTERVAL_MS == interval]
+        if not changes or changes[0][0] % INTERVAL_MS:
+            return None
+        durations_ms = np.diff([*(time_ms for time_ms, _ in changes), (interval + 1) * INTERVAL_MS])
+        other_kw = durations_ms @ np.array([item.other_kw for _, item in changes]) / INTERVAL_MS
+        return changes[-1][1]._replace(other_kw=other_kw)
+
+
+def attribute_load(
+    columns: Mapping[str, LoadColumn], expectation: Expectation, metered_kw: FloatArray
+) -> dict[str, float]:
+    """Return each column's value. A user's own forecast is taken as right while another column has none."""
+    values = {name: expectation.values.get(name, 0.0) for name in columns}
+    for market in range(MARKET_COUNT):
+        names = [name for name, column in columns.items() if column.market == market]
+        forecast_kw = sum(columns[name].scale_kw * values[name] for name in names)
+        error_kw = float(metered_kw[market] - expectation.other_kw[market]) - forecast_kw
+        names = [name for name in names if name not in expectation.own_names] or names
+        weights = {name: columns[name].scale_kw * abs(values[name]) for name in names}
+        if not all(weights.values()):
+            weights = {name: columns[name].scale_kw for name in names}
+        for name in names:
+            share_kw = error_kw * weights[name] / sum(weights.values())
+            values[name] = max(values[name] + share_kw / columns[name].scale_kw, columns[name].min_value)
+    return values

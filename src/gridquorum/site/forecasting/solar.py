@@ -1,0 +1,59 @@
+"""Computes a solar array's output from the irradiance. It needs the extra `solar`."""
+
+from typing import Final
+
+import numpy as np
+import pandas
+import pvlib
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import INTERVAL_SECONDS, FloatArray
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecasting.settings import SolarArray
+from gridquorum.site.inputs.profiles import format_interval
+
+# Clouds' edges can raise the irradiance above the solar constant of 1,361 W/m2.
+MAX_IRRADIANCE: Final = 1500.0
+# A sensor's offset. An hourly row keeps its mean for less than an hour of darkness.
+MAX_NIGHT_IRRADIANCE: Final = 50.0
+NIGHT_ZENITH_DEG: Final = 100.0
+# An overcast sky gives over 20 W/m2 at this zenith angle, so a column below 2 is in kW/m2.
+DAY_ZENITH_DEG: Final = 75.0
+MIN_DAY_IRRADIANCE: Final = 2.0
+# Of crystalline silicon.
+POWER_COEFFICIENT_PER_K: Final = -0.004
+
+
+def compute_solar_profile(array: SolarArray, forecast: Forecast) -> FloatArray:
+    """Return the output per peak power in each interval of the column `array.irradiance`."""
+    irradiance = forecast.columns[array.irradiance]
+    intervals = forecast.first_interval + np.arange(len(irradiance))
+    times = pandas.to_datetime(intervals * INTERVAL_SECONDS + INTERVAL_SECONDS // 2, unit="s", utc=True)
+    sun = pvlib.solarposition.get_solarposition(times, array.latitude_deg, array.longitude_deg)
+    zenith_deg, azimuth_deg = sun["zenith"].to_numpy(), sun["azimuth"].to_numpy()
+    _check_irradiance(array.irradiance, forecast, zenith_deg)
+    irradiance = irradiance.clip(0)
+    parts = pvlib.irradiance.erbs(irradiance, zenith_deg, times.day_of_year.to_numpy())
+    on_plane = pvlib.irradiance.get_total_irradiance(
+        array.tilt_deg, array.azimuth_deg, zenith_deg, azimuth_deg, parts["dni"], irradiance, parts["dhi"]
+    )["poa_global"]
+    ambient_c = forecast.get_series(array.ambient_c, forecast.first_interval, len(irradiance))
+    cell_c = pvlib.temperature.faiman(on_plane, ambient_c)
+    output = pvlib.pvsystem.pvwatts_dc(on_plane, cell_c, 1.0, POWER_COEFFICIENT_PER_K)
+    return np.asarray(output * (1 - array.loss_fraction), np.float64).clip(0, 1)
+
+
+def _check_irradiance(name: str, forecast: Forecast, zenith_deg: FloatArray) -> None:
+    values = forecast.columns[name]
+    is_in_kw = (values > 0) & (zenith_deg < DAY_ZENITH_DEG) & (values.max() < MIN_DAY_IRRADIANCE)
+    for is_wrong, cause in (
+        ((values > MAX_IRRADIANCE) | (values < -MAX_NIGHT_IRRADIANCE), "which is no irradiance in W/m2"),
+        (is_in_kw, "in daylight; convert it to W/m2"),
+        (
+            (values > MAX_NIGHT_IRRADIANCE) & (zenith_deg > NIGHT_ZENITH_DEG),
+            "at night; check the file's time zone, and the array's `latitude_deg` and `longitude_deg`",
+        ),
+    ):
+        for index in np.flatnonzero(is_wrong)[:1].tolist():
+            time = format_interval(forecast.first_interval + index)
+            raise InputError(f"column {name!r} is {values[index]:g} at {time}, {cause}")

@@ -1,0 +1,130 @@
+"""Turns a site's bills and its `history` inputs into measurements of its load columns."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.protocol.bills import Bill
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS, MARKET_COUNT, MARKETS
+from gridquorum.site.control.messages import SetPoints
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecasting.load_attribution import Expectation, ExpectationLog, attribute_load
+from gridquorum.site.forecasting.load_model import HISTORY_DAY_COUNT
+from gridquorum.site.forecasting.load_store import HISTORY_LENGTH
+from gridquorum.site.inputs.device_file import is_grid_connection
+from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
+from gridquorum.site.inputs.input_limits import list_power_ranges
+from gridquorum.site.inputs.profile_table import group_column_names, read_profile_table
+from gridquorum.site.inputs.profiles import Profiles, RowMap
+from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.live.forecasts import ForecastStore, write_input_file
+from gridquorum.site.planner import SitePlanner
+
+# Of the connection and the ratings of the site's own sources. It exceeds any heat pump's COP.
+MAX_LOAD_RATIO: Final = 10
+
+
+class LoadMeasurements:
+    def __init__(self, setup: SiteSetup, forecasts: ForecastStore) -> None:
+        self._setup, self._forecasts, self._log = setup, forecasts, ExpectationLog()
+        # A grid connection's meter shows the district's import.
+        self._metered_columns = {} if is_grid_connection(setup.specification) else forecasts.load_columns
+
+    def needs_bill(self) -> bool:
+        """Whether a load has neither a forecast nor a measurement."""
+        return not self._forecasts.missing_names.isdisjoint(self._metered_columns)
+
+    def record_set_points(self, time_ms: int, planner: SitePlanner, set_points: SetPoints) -> None:
+        interval, forecast = time_ms // INTERVAL_MS, planner.forecast
+        if not self._metered_columns or planner.specification != self._setup.specification:
+            return
+        other_kw = np.zeros(MARKET_COUNT)
+        for timeline, items in zip(planner.timelines, set_points.devices.values(), strict=True):
+            controls_kw = np.array([[items[0].controls_kw[name]] for name in timeline.model.control_names])
+            other_kw += timeline.model.compute_draw_kw(forecast, interval, controls_kw)[:, 0]
+        expectation = self._create_expectation(interval)
+        for name, column in self._metered_columns.items():
+            other_kw[column.market] -= column.scale_kw * expectation.values[name]
+        self._log.record_change(time_ms, expectation._replace(other_kw=other_kw))
+
+    def measure_bill(self, bill: Bill) -> Forecast | None:
+        if bill.is_estimated or not self._metered_columns:
+            return None
+        if (expectation := self._log.compute_mean(bill.interval)) is None:
+            if not self.needs_bill():
+                return None
+            # The site has had no set-points, so its whole draw is the best first guess.
+            expectation = self._create_expectation(bill.interval)
+        metered_kw = np.array(bill.metered_wh) / (1000 * INTERVAL_HOURS)
+        values = attribute_load(self._metered_columns, expectation, metered_kw)
+        columns = {name: np.array([value]) for name, value in values.items()}
+        return Forecast(bill.interval, columns, self._setup.timezone)
+
+    def read_history(self, source: str, data: bytes, interval: int) -> Forecast:
+        """Return the loads before `interval` that a profile file has. Its gaps are NaN."""
+        setup, layout, names = self._setup, self._setup.config.forecast, self._forecasts.load_columns
+        if not names:
+            raise InputError(f"{source}: no load of this site has a column of its own")
+        with write_input_file(setup.state_directory, source, data) as path:
+            table = read_profile_table(
+                path, layout, group_column_names(names), setup.timezone, interval * INTERVAL_SECONDS
+            )
+            if not table.column_names:
+                raise InputError(f"{path}: has none of the load columns {', '.join(map(repr, names))}")
+            # A row within these bounds is all that is required.
+            required = range(interval - 1, interval - HISTORY_LENGTH + 1)
+            if not (
+                (required.stop <= (stamps := table.unix_seconds // INTERVAL_SECONDS)) & (stamps < interval)
+            ).any():
+                raise InputError(f"{path}: has no row in the last {HISTORY_DAY_COUNT} days")
+            rows = RowMap(table, layout, setup.timezone, interval, required, past_count=HISTORY_LENGTH)
+            columns = {
+                name: rows.create_column(index, required.stop)
+                for index, name in enumerate(table.column_names)
+            }
+            profiles = Profiles(columns, {path: table.header}, [])
+            return self._check_history(
+                profiles.clip_noise(list_non_negative_names([setup.specification])), interval
+            )
+
+    def _check_history(self, profiles: Profiles, interval: int) -> Forecast:
+        site, columns = self._setup.specification, {}
+        first_interval = interval - HISTORY_LENGTH
+        for name, column in profiles.columns.items():
+            values = column.values[:HISTORY_LENGTH]
+            columns[name] = values = np.pad(values, (0, HISTORY_LENGTH - len(values)), constant_values=np.nan)
+            load = self._forecasts.load_columns[name]
+            supply_kw = sum(
+                max(-item.lowest_kw, 0)
+                for device in site.devices
+                for item in list_power_ranges(device)
+                if item.market == MARKETS[load.market]
+            )
+            max_kw = MAX_LOAD_RATIO * (site.limits[load.market].max_draw_kw + supply_kw)
+            if np.isnan(values).all():
+                raise InputError(f"{column.path}: the column {name!r} has no number in the past rows")
+            is_wrong = (values < load.min_value) | (np.abs(values) * load.scale_kw > max_kw)
+            for index in np.flatnonzero(is_wrong)[:1].tolist():
+                cell, load_kw = (
+                    profiles.describe_cell(name, first_interval + index),
+                    values[index] * load.scale_kw,
+                )
+                raise InputError(
+                    f"{cell}: this site cannot have a load of {load_kw:,.1f} kW; correct the cell, or "
+                    "declare the column's `units`"
+                )
+        known = {name: np.nan_to_num(values) for name, values in columns.items()}
+        path = self._setup.resolve_path(self._setup.config.devices)
+        checker = SiteChecker(path, profiles, Forecast(first_interval, known, self._setup.timezone))
+        checker.check_devices(site, list_column_names([site]) - known.keys())
+        return Forecast(first_interval, columns, self._setup.timezone)
+
+    def _create_expectation(self, interval: int) -> Expectation:
+        forecast = self._forecasts.forecast
+        values = {
+            name: float(forecast.get_series(name, interval, 1)[0])
+            for name in self._metered_columns
+            if forecast and name in forecast.columns
+        }
+        return Expectation(np.zeros(MARKET_COUNT), values, self._forecasts.list_own_names(interval))
