@@ -43,9 +43,9 @@ def check_owes_only_own_lines(district, site):
     own_kinds = LineKind.TRADE, LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.MISSED_ROW
     own_micros = district.sum_provisional_lines(site, *own_kinds)
     assert district.sum_provisional_lines(site) == own_micros
-    # The final bills add the shares of the pools, and of the losses before the case.
-    assert district.bills[-1][site].account.uninvoiced_micros < 1.01 * own_micros
-    assert district.sum_lines(site) < 1.01 * own_micros
+    # The final bills add a share of the surveyed losses of 2%.
+    assert district.bills[-1][site].account.uninvoiced_micros < 1.02 * own_micros
+    assert district.sum_lines(site) < 1.02 * own_micros
 
 
 def run_varying_days(district, day_count, seed):
