@@ -58,7 +58,7 @@ These are 24 recorded solves of four generated districts, each with one outage. 
 | Not chosen: a full round after two active ones, without the last row | 38.9 | 21/103 | 22.0 |
 | Not chosen: test 1 exempts four times the room | 34.6 | 16/115 | 18.0 |
 
-So a large district gains the proof, but no speed. A round's execution took 25 ms of CPU in the mean before and after, on a busy machine. The last row is promising, but its accuracy was not measured in small districts.
+So a large district gained the proof, but no speed, until its [search asked all sites](fewer-rounds.md). A round's execution took 25 ms of CPU in the mean before and after, on a busy machine. The last row is promising, but its accuracy was not measured in small districts.
 The tail is an outage after which one or two prices lie on a nearly vertical part of the supply curve. They swing by 3% on an imbalance of 500 W, long after the regrets are small.
 
 ## False bids
@@ -74,7 +74,25 @@ That closed [the noisy site](bug-noisy-site-prevents-range-retry.md). A site wit
 
 The smallest steps also prove nothing while a slow site's answers to them are still to come, whether or not rounds wait for it. The estimate's rules passed that test by chance, at one length of a round.
 
+## A stalled site
+When the site that had moved most fell silent after two rounds, 5 of 89 plans with a wrong price were certified, in 234 replayed solves. A price was wrong if it differed from the optimum in which that site answers. There were two causes.
+
+**A small last step is no evidence.** A site that was rigid at its last prices may move at others, so its room must count once the price is far from its marginal value. The table has the certified plans, and the wrong ones among them, with 5% of the sites silent.
+
+| Rule for a site that is not wide | 12 to 40 sites, silent within the solve (408) | ... from its start (421) | 400 sites, from its start (48) |
+| --- | --- | --- | --- |
+| Only its last bid, at its last step | 345, 2 | 385, 19 | 47, 7 |
+| **Also an offset beyond 1/8 with a room of `4 R`** | 311, 0 | 313, 6 | 34, 2 |
+| It responds with a step of its width, beyond `R` | 320, 1 | 313, 3 | 30, 1 |
+| ... with a quarter of its width | 340, 2 | 345, 9 | 40, 2 |
+| ... with its width, and no exemption | 272, 0 | 269, 2 | 14, 0 |
+| Test 1 as for any other site | 277, 0 | 274, 1 | 9, 0 |
+
+No rule both certifies four fifths and misses nothing. A site without any bid may have new inputs, which nothing shows; all of these prices are right for its held row.
+
+**Discarding a bid discarded the evidence.** A solve replaces a stale bid by the held row if it blocks the balance or the certificate. The site then counted as one without a bid, which is content at the last plan's prices, although its bid had shown otherwise.
+The next solves started from those prices, and certified them again. With the first fix alone, 7 of 132 warm solves were wrong and certified (`--fault stalling`, seeds 300001 to 300012). Such a site now denies the certificate until it bids again, and none was.
+
 ## Open
 - At 60 sites and more, a shortage of 200 W is close to the rounding of the bids, and its price was up to 22% off.
-- When the site that had to move most fell silent after two rounds, 27 of 60 published plans had a wrong price, and one of those was certified. Its price was 140 times the optimal one.
 - Test 1 bounds a change of the costs, not of the prices. A small price that is the difference of large ones can be further off.

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import PRICE_SCALE
 from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, solve_central
 from tests.oracle.model import DT
@@ -70,9 +71,22 @@ def measure_price_error(driver, price_errors):
     return error
 
 
-def _describe_inputs(driver):
+def measure_stall_error(driver):
+    """Return the price error against the optimum in which every site that has bid would still answer."""
+    inputs = _describe_inputs(driver, driver.stop_rounds == 1)
+    terms = inputs, driver.scenario.balance_tolerance_kw, _get_prices(driver), SHARED_PRICE_SPREAD
+    try:
+        return _compare_prices(driver, solve_central(driver.scenario, *terms)).max()
+    except InfeasibleError:
+        return np.inf
+
+
+def _describe_inputs(driver, is_held=None):
     inputs, plan = driver.describe_inputs(), driver.state.schedule.plan
-    for site in np.flatnonzero(plan.rounds == 0):
+    if is_held is None:
+        last_round = driver.solve_end.round_count if driver.solve_end else 0
+        is_held = (plan.rounds == 0) | (driver.stop_rounds < last_round - MAX_STALE_ROUND_COUNT)
+    for site in np.flatnonzero(is_held):
         inputs.held_kw[driver.scenario.sites[site].id] = plan.power_w[site] / 1000
     return inputs
 

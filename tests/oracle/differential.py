@@ -4,6 +4,7 @@
 
 A price counts as wrong if it is over 5% from every price that is optimal for a target within the balance
 tolerance. The summary also gives the share of prices that are over 5% from those of the exact target.
+With a fault or slow rounds, the bounds apply to the certified plans. Without, 99.5% of the plans must be so.
 """
 
 import argparse
@@ -22,10 +23,13 @@ from tests.oracle.comparison import (
     is_feasible,
     measure_price_error,
     measure_schedule,
+    measure_stall_error,
 )
-from tests.oracle.driver import FAULTS, KINDS
+from tests.oracle.driver import FAULTS, KINDS, STOPPING_FAULTS
 from tests.oracle.program import InfeasibleError
 from tests.oracle.stressed_districts import MAX_SITE_COUNT, StressedDistrict
+
+MIN_CERTIFIED_SHARE = 0.995
 
 
 class Verdict(NamedTuple):
@@ -43,15 +47,22 @@ class Verdict(NamedTuple):
     price_error: float = 0.0
     inexact_price_share: float = 0.0
     is_certified: bool = False
+    # The price error if the sites that have stopped after a bid had gone on.
+    stall_error: float = 0.0
+    fault: str = "none"
 
     def list_violations(self):
         checks = {
-            "false failure": self.is_feasible and not self.is_published,
+            "false failure": self.is_feasible and not self.is_published and self.fault not in STOPPING_FAULTS,
             "false schedule": self.is_published and not self.is_tolerable,
-            "cost gap": abs(self.cost_gap) > MAX_COST_GAP,
-            "lost opportunity": self.lost_opportunity > MAX_LOST_OPPORTUNITY,
-            "price error": self.price_error > MAX_PRICE_ERROR,
         }
+        if self.is_certified or self.fault == "none":
+            checks |= {
+                "cost gap": abs(self.cost_gap) > MAX_COST_GAP,
+                "lost opportunity": self.lost_opportunity > MAX_LOST_OPPORTUNITY,
+                "price error": self.price_error > MAX_PRICE_ERROR,
+                "price that a stalled site has set": self.stall_error > MAX_PRICE_ERROR,
+            }
         return [name for name, is_violated in checks.items() if is_violated]
 
 
@@ -66,21 +77,22 @@ def judge_solve(driver, is_published):
     except InfeasibleError:
         return False, is_feasible(driver, tolerance_kw), 0.0, 0.0, 0.0, 0.0, is_certified
     price_error, inexact_share = measure_price_error(driver, errors), np.mean(errors > MAX_PRICE_ERROR)
-    return True, True, *map(float, (cost_gap, lost_opportunity, price_error, inexact_share)), is_certified
+    stall_error = measure_stall_error(driver) if is_certified and np.isfinite(driver.stop_rounds).any() else 0
+    errors = map(float, (cost_gap, lost_opportunity, price_error, inexact_share))
+    return True, True, *errors, is_certified, float(stall_error)
 
 
-def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none"):
+def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none", round_ms=None):
     logging.disable(logging.WARNING)
     district, verdicts = StressedDistrict(seed, max_site_count), []
     driver = district.driver
-    driver.fault = fault
+    driver.fault, driver.round_ms = fault, round_ms
     for index in range(solve_count):
         result = driver.run_solve(district.change_inputs())
         kind = "disturbed" if district.is_disturbed else result.kind
         judgement = judge_solve(driver, result.is_published)
-        verdicts.append(
-            Verdict(seed, index, len(driver.keys), kind, result.round_count, result.is_published, *judgement)
-        )
+        terms = seed, index, len(driver.keys), kind, result.round_count, result.is_published
+        verdicts.append(Verdict(*terms, *judgement, fault="slow" if round_ms and fault == "none" else fault))
         if violations := verdicts[-1].list_violations():
             print(f"{', '.join(violations)}: {verdicts[-1]}", flush=True)
     logging.disable(logging.NOTSET)
@@ -117,17 +129,26 @@ def main():
     parser.add_argument("--solves", type=int, default=12, help="per district; the first is cold")
     parser.add_argument("--max-sites", type=int, default=MAX_SITE_COUNT)
     parser.add_argument("--fault", choices=FAULTS, default="none")
+    parser.add_argument("--round-ms", type=int, help="a round's simulated time, to reach the deadlines")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
     seeds = range(options.first_seed, options.first_seed + options.districts)
     with ProcessPoolExecutor(options.jobs) as pool:
         run = partial(
-            run_district, solve_count=options.solves, max_site_count=options.max_sites, fault=options.fault
+            run_district,
+            solve_count=options.solves,
+            max_site_count=options.max_sites,
+            fault=options.fault,
+            round_ms=options.round_ms,
         )
         runs = pool.map(run, seeds)
         verdicts = [verdict for run in runs for verdict in run]
     print_summary(verdicts)
-    sys.exit(any(verdict.list_violations() for verdict in verdicts))
+    healthy = [
+        verdict.is_certified for verdict in verdicts if verdict.is_published and verdict.fault == "none"
+    ]
+    is_certified = sum(healthy) >= MIN_CERTIFIED_SHARE * len(healthy)
+    sys.exit(not is_certified or any(verdict.list_violations() for verdict in verdicts))
 
 
 if __name__ == "__main__":

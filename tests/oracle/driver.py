@@ -48,7 +48,11 @@ FAULTS = {
     "silent": "10% of the sites never answer",
     "late": "10% of the sites and the energy centre answer 1 to 3 rounds late",
     "grid": "the grid connection misses 12 of every 30 rounds",
+    "stalling": "in each warm solve, the site that has moved most stops answering after round 2",
+    "restarting": "in each warm solve, 10% of the sites stop answering in one of the first 12 rounds",
 }
+# With these, the held rows can make a feasible solve fail.
+STOPPING_FAULTS = ("stalling", "restarting")
 
 
 class Result(NamedTuple):
@@ -85,8 +89,10 @@ class Driver:
         self.outages = set()
         self.state = market.create_state(self.genesis)
         self.meters = ExactMeters(self.genesis, district.keys)
-        self.height, self.time_ms = 0, 0
+        self.height, self.time_ms, self.round_ms = 0, 0, None
         self.problems, self.previous_w, self.solve_end = [], None, None
+        # By site: the first round of the latest solve that it has not answered, if it has stopped.
+        self.stop_rounds = np.full(len(self.keys), np.inf)
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
 
     def run_step(self, step):
@@ -204,7 +210,7 @@ class Driver:
         outcome, _ = self._commit([], closes_round=False)
         plans, arrivals, execution_ms, asked_shares = {}, defaultdict(list), [], []
         self.problems, histories = [None] * len(self.keys), {}
-        self.solve_end = None
+        self.solve_end, self.stop_rounds = None, np.full(len(self.keys), np.inf)
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
             solve = outcome.open_solve
@@ -241,11 +247,17 @@ class Driver:
 
     def _draw_faults(self, round_number):
         count = len(self.keys)
+        if self.previous_w is not None and (self.fault, round_number) == ("stalling", 3):
+            power_w = self.state.solve.include_all_rows().bids.answers.power_w
+            self.stop_rounds[np.abs(power_w - self.previous_w)[..., :-1].sum((1, 2)).argmax()] = round_number
+        if self.previous_w is not None and (self.fault, round_number) == ("restarting", 1):
+            is_restarting = self.random.random(count) < 0.1
+            self.stop_rounds[is_restarting] = self.random.integers(1, 13, is_restarting.sum())
         is_answering = {
             "missing": self.random.random(count) >= 0.2,
             "silent": ~self.is_faulty,
             "grid": ~self.is_grid | ((round_number - 3) % 30 >= 12),
-        }.get(self.fault, np.ones(count, bool))
+        }.get(self.fault, round_number < self.stop_rounds)
         is_late = (self.is_faulty | self.is_centre) & (self.fault == "late")
         return is_answering, self.random.integers(1, 4, count) * is_late
 
@@ -258,7 +270,7 @@ class Driver:
 
     def _commit(self, entries, closes_round):
         self.height += 1
-        self.time_ms += ROUND_MS
+        self.time_ms += self.round_ms or ROUND_MS
         block = market.BlockInput(
             self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries)
         )

@@ -4,6 +4,7 @@
 2. A verdict also awaits a site that may return, or whose standing answer has expired (see `Solve.may_end`).
 3. A site that has stopped answering gets its held vector if its last bid makes the solve fail. So it does if
    that bid denies the certificate and the search has time, since it answers prices that have since moved.
+   That bid has shown that the held vector no longer suits the site, which thus denies until it bids again.
 """
 
 import numpy as np
@@ -98,7 +99,8 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
 
 def _discard_bids(solve: Solve, sites: list[int]) -> Solve:
     bids = solve.include_all_rows().bids.discard_vectors(sites)
-    return replace(solve, bids=bids, search=reopen_search(solve.search, bids.answers))
+    task = replace(solve.task, discarded_sites=tuple(sorted({*solve.task.discarded_sites, *sites})))
+    return replace(solve, task=task, bids=bids, search=reopen_search(solve.search, bids.answers))
 
 
 def _list_obstructing_sites(search: Search, held_w: Int64Array) -> list[int]:

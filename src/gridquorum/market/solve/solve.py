@@ -94,6 +94,8 @@ class Task(Struct, frozen=True):
     # By silent site: what the releases so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
     revisions: tuple[Revision, ...] = ()
+    # The held sites whose last bids the solve has replaced by their held vectors.
+    discarded_sites: tuple[int, ...] = ()
     # The kind and the sender of each request or restriction that the solve has taken in.
     senders: tuple[tuple[Revision, int], ...] = ()
     # If requests were due when the solve opened: the priority with which they wait again after a timeout.
@@ -227,7 +229,7 @@ class Solve(Struct, frozen=True, dict=True):
     def find_unproved_sites(self) -> Mask:
         """Return the sites without a bid that deny the certificate at any prices; see `deniers.py`."""
         is_unproved = np.zeros(self.site_count, np.bool_)
-        if sites := list(self.earlier_deniers):
+        if sites := [*self.earlier_deniers, *self.task.discarded_sites]:
             width_w = self.bids.bounds_w.sum(2)
             is_unproved[sites] = (TINY_WIDTH_DIVISOR * width_w[sites] > width_w.sum(0)).any(1)
         if (offer := self.grid_offer) is not None and self.is_at_offer[offer.site]:
