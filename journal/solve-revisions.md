@@ -33,7 +33,7 @@ For releases, the 83 solves of the tests of ranges, margins, limits and shifts t
 | Continue | 39.7 | 42 | 96 |
 
 Continuing also left a held grid connection's price wrong. **So a release saves no rounds.** I had expected it to. Most of them go into raising a price until it proves the constraint infeasible, and into undoing that.
-Saving them needs a slack with a threshold price in the exchange itself, which is not built.
+For a shift, which is nearly every release, [a proof of scarcity](fewer-rounds.md#releases) now saves them.
 
 ## What failed
 

@@ -27,7 +27,7 @@ MAX_PRICE_ERROR = 0.005
 
 def create_district(**parameters):
     """Return a district whose demand has changed since its first solve. Six sites are the most flexible."""
-    district = District(SITE_COUNT, **{"active_set_min_site_count": SITE_COUNT} | parameters)
+    district = District(SITE_COUNT, **{"active_set_min_site_count": SITE_COUNT // 5} | parameters)
     district.demand_w[6:] /= 20
     district.slope_w[6:] /= 20
     district.run_solve()

@@ -1,5 +1,7 @@
 """The certificate's sums against exact regrets, and against unbounded integers at the protocol's limits."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -147,3 +149,23 @@ def test_feeder_that_leaves_its_limit_is_priced_at_its_premium(premium, is_negli
     tolerances = certificate.create_tolerances(congestion, prices, by_zone * 10**6, TOLERANCE_W)
     imbalance_w = congestion.compute_imbalances(by_zone * [[[-990_000]], [[990_000]]], 0 * by_zone[0])
     assert certificate.is_imbalance_negligible(tolerances, imbalance_w, 0 * by_zone, 2) == is_negligible
+
+
+@pytest.mark.parametrize("period", [6, 12, 18])
+def test_price_that_swings_beyond_its_bound_passes_in_no_round(period):
+    """The imbalance is the price's change times the steps, so it is near 0 at each turning point."""
+    answers = create_answers(*np.zeros((3, 2, *VECTOR_SHAPE), np.int64))
+    tolerances = create_tolerances(np.zeros(VECTOR_SHAPE, np.int64), answers)
+    step_w, ones = 1_000_000, np.ones((1, *VECTOR_SHAPE), np.int64)
+
+    def count_passing_rounds(amplitude):
+        prices = amplitude * 0.06 * np.cos(2 * np.pi * np.arange(period + 2) / period)
+        imbalances_w = np.rint(step_w * np.diff(prices)).astype(np.int64)
+        return sum(
+            certificate.are_imbalances_small(
+                tolerances, last_w * ones, previous_w * ones, step_w * ones, ones > 0, 2
+            )
+            for previous_w, last_w in pairwise(imbalances_w)
+        )
+
+    assert (count_passing_rounds(0.05), count_passing_rounds(0.003)) == (0, period)

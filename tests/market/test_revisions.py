@@ -12,7 +12,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason, Revision, Trigger
 from gridquorum.protocol.payloads import FeederRestriction, SolveRequest
-from gridquorum.protocol.units import ELECTRICITY, HEAT, INTERVAL_MS
+from gridquorum.protocol.units import ELECTRICITY, HEAT, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario_feeders import FlowLimits
@@ -277,3 +277,20 @@ def test_late_request_does_not_defer_the_plan():
     district.commit([*district.create_bids(), sign_request(district, SITE)])
     task = district.state.solve.task
     assert task.budget.is_urgent and not task.revisions and district.state.is_solve_requested
+
+
+def test_shift_is_dropped_long_before_its_price_reaches_the_maximum():
+    """The boiler is at its limit, so nobody can follow the shift of heat."""
+    works = create_site("works", create_load(1000, "heat"), heat=(1500, 0))
+    prices = []
+
+    def record_prices(_, transition):
+        if solve := transition.state.solve:
+            prices.append(solve.exchange.requests.prices.max() / PRICE_SCALE)
+
+    steps = [LoadStep(("works",), "heat", 300, at_minute=2)]
+    sites = create_grid_site(1000, 100), works, create_boiler_site(1000)
+    district = start_district(sites, steps, on_block=record_prices)
+    district.run_until(2.5)
+    assert (district.solve_ends[-1].failure, district.solve_ends[-1].revisions) == (None, (Revision.SHIFT,))
+    assert max(prices) < 8

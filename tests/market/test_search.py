@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.exchange import certificate
 from gridquorum.market.exchange.zones import Zones
@@ -90,7 +91,7 @@ def test_congested_feeder_has_the_price_of_its_own_sites_at_its_limit(seed):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_standing_answers_are_certified_too_but_read_in_few_rounds(seed, monkeypatch):
-    run, row_counts = SearchRun(LinearSites(seed, 400)), []
+    run, row_counts = SearchRun(LinearSites(seed, 400), active_set_min_site_count=0), []
     sum_regrets = certificate.sum_regrets
 
     def count_rows(tolerances, site_zones, *arguments):
@@ -223,3 +224,13 @@ def test_round_cannot_be_opened_twice():
     run.run_round()
     with pytest.raises(ValueError, match="evaluate_round must precede"):
         open_round(open_round(run.search))
+
+
+def test_district_of_400_sites_uses_active_rounds_only_to_close():
+    run, phases = SearchRun(LinearSites(0, 400), balance_tolerance_w=2000), []
+    run.search = replace(run.search, is_cold=False)
+    while not phases or run.search.verdict is None:
+        phases.append(run.search.phase)
+        run.run_round()
+    asked_counts = {(phase, count == 400) for phase, count in zip(phases, run.asked_counts, strict=True)}
+    assert asked_counts == {(Phase.SEARCHING, True), (Phase.CLOSING, False)}

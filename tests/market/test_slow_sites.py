@@ -44,7 +44,7 @@ def close_rounds_quickly(monkeypatch):
 @pytest.fixture
 def postpone_release(monkeypatch):
     """An infeasible shift is then dropped only after its proof, as an infeasible range or margin is."""
-    rows = [row._replace(results=row.results & ~releases.Result.PACED) for row in releases.RELEASES]
+    rows = [row._replace(results=row.results & ~releases.Result.OPEN) for row in releases.RELEASES]
     monkeypatch.setattr(releases, "RELEASES", rows)
 
 

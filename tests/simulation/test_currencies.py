@@ -57,16 +57,21 @@ def test_curtailment_above_the_default_infeasible_price_is_scheduled(tmp_path, c
     assert prices[0] == pytest.approx(np.full(96, cost), rel=0.01)
 
 
-def test_unlimited_grid_connection_gives_the_same_plan_at_any_size(tmp_path):
-    """The certificate is stricter for a connection with more room, so both run the same number of rounds."""
-    plans_kw, parameters = [], MarketParameters(min_round_count=40)
+@pytest.mark.parametrize(("min_round_count", "max_difference_kw"), [(0, 2), (40, 0.01)])
+def test_unlimited_grid_connection_gives_the_same_plan_at_any_size(
+    tmp_path, min_round_count, max_difference_kw
+):
+    """The certificate is stricter for a connection with more room, which can take a few more rounds."""
+    plans_kw, prices, parameters = [], [], MarketParameters(min_round_count=min_round_count)
     for limit_kw in (10_000, 1_000_000):
         document = build_plant(1)
         document["sites"][0]["electricity"] = {"max_draw_kw": limit_kw, "max_supply_kw": limit_kw}
-        plans_kw.append(
-            get_plant_power_kw(run_district(tmp_path / str(limit_kw), document, 1, parameters)[0])
-        )
-    assert plans_kw[0] == pytest.approx(plans_kw[1], abs=0.01)
+        district, last_prices = run_district(tmp_path / str(limit_kw), document, 1, parameters)
+        assert district.state.schedule.plan.is_certified
+        plans_kw.append(get_plant_power_kw(district))
+        prices.append(last_prices[0])
+    assert plans_kw[0] == pytest.approx(plans_kw[1], abs=max_difference_kw)
+    assert prices[0] == pytest.approx(prices[1], rel=0.002)
 
 
 @pytest.mark.parametrize(("price", "amount"), [(0.0018, "0.01234567"), (0.18, "1.234567"), (180, "1234.567")])

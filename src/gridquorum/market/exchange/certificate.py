@@ -7,12 +7,14 @@ For any prices p and the *offset* e = p - m, convexity bounds what the site coul
     regret(y) <= regret(x) + (p - m_y) . (y - x)    # for any other bid y of the same site
 
 The regrets and the value of the imbalance r sum to the duality gap, which bounds the plan's excess cost. With
-the *scale* s = |p| + PRICE_FLOOR, the traded value V and the tolerance R of a search, the tests are:
+the *scale* s = |p| + PRICE_FLOOR, the traded value V, the balance tolerance T, the sum X of the bids'
+magnitudes at a price, and R = max(T, X / 512), the tests are:
 
-1. Per price, the sites with |e| > max(|p|, PRICE_FLOOR) / 64 have at most R / 4 of room.
+1. Per price, the sites with |e| > max(|p|, PRICE_FLOOR) / 64 have at most T / 4 of room, or X / 512.
 2. sum(min(|e|, s) room) <= V / 1024. By test 1 the minimum concerns only that little room. Without it, a site
    of a few watts could fail this test with a false marginal value.
-3. Per price, |r| <= R, and r moves the price by at most s / 256 in a round. Where no site moves, r = 0.
+3. Per price, in each of the last two rounds, |r| <= R. Neither r nor its change moves the price by more than
+   s / 256 in a round. Where no site moves, r = 0.
 
 Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summed over the sites:
 
@@ -60,7 +62,6 @@ from gridquorum.protocol.units import (
 PRICE_FLOOR: Final = PRICE_SCALE * 6 // 100
 # A scarcity price is mostly a transfer between sites, so only this fraction beyond SCARCITY_PRICE adds to V.
 SCARCITY_VALUE_DIVISOR: Final = 256
-# R is the balance tolerance, or this fraction of the price's traded volume if that is more.
 IMBALANCE_VOLUME_DIVISOR: Final = 512
 # The divisors of tests 1 to 6.
 OFFSET_DIVISOR: Final = 64
@@ -105,6 +106,7 @@ class Tolerances(Struct, frozen=True):
     scales: Int64Array
     traded_value: int
     max_imbalance_w: Int64Array
+    max_distant_room_w: Int64Array
 
 
 class Regrets(Struct, frozen=True):
@@ -132,6 +134,7 @@ def create_tolerances(
         magnitudes + PRICE_FLOOR,
         1 + multiply_exactly(discounted_prices, volume_w) // 2,
         np.maximum(max_imbalance_w, balance_tolerance_w),
+        np.maximum(max_imbalance_w, balance_tolerance_w // EXEMPT_ROOM_DIVISOR),
     )
 
 
@@ -154,21 +157,29 @@ def are_bids_optimal(tolerances: Tolerances, regrets: Regrets) -> bool:
     """Apply tests 1 and 2."""
     distant_room_w = tolerances.congestion.sum_pool(regrets.distant_room_w)
     return REGRET_DIVISOR * regrets.total <= tolerances.traded_value and bool(
-        (EXEMPT_ROOM_DIVISOR * distant_room_w <= tolerances.max_imbalance_w).all()
+        (distant_room_w <= tolerances.max_distant_room_w).all()
     )
 
 
-def limit_imbalances(
-    tolerances: Tolerances, step_w: Int64Array, is_moving: Mask, site_count: int
-) -> Int64Array:
-    """Return each pool's limit in test 3. `step_w` has the sum of its steps.
+def are_imbalances_small(
+    tolerances: Tolerances,
+    imbalance_w: Int64Array,
+    previous_w: Int64Array,
+    step_w: Int64Array,
+    is_moving: Mask,
+    site_count: int,
+) -> bool:
+    """Apply test 3 to each pool's imbalances of the last two rounds. `step_w` has the sum of its steps.
 
+    A price that swings stands still at its turning point, where only the change of the imbalance shows that.
     An imbalance against which no site moves is evidence of a wrong price, however small it is.
     """
     max_change_w = multiply_by_total_steps(tolerances.scales // PRICE_CHANGE_DIVISOR, step_w)
-    moving_w = np.maximum(max_change_w, ROUNDING_W + site_count // 2)
-    limit_w = np.where(is_moving, moving_w, MIN_PERSISTENT_IMBALANCE_W + site_count // 2)
-    return np.minimum(limit_w, tolerances.max_imbalance_w)
+    max_change_w = np.maximum(max_change_w, ROUNDING_W + site_count // 2)
+    is_settled = np.abs((imbalance_w, previous_w, imbalance_w - previous_w)).max(0) <= max_change_w
+    is_rounding = np.abs(imbalance_w) <= MIN_PERSISTENT_IMBALANCE_W + site_count // 2
+    is_tolerated = np.abs((imbalance_w, previous_w)) <= tolerances.max_imbalance_w
+    return bool(is_tolerated.all() and np.where(is_moving, is_settled, is_rounding).all())
 
 
 def compute_gap_percent(tolerances: Tolerances, regrets: Regrets, imbalance_w: Int64Array) -> int:

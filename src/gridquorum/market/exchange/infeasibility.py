@@ -1,11 +1,14 @@
-"""Proves from the bids alone that no plan balances."""
+"""Proves from the bids alone that no plan balances, or that power is scarce."""
 
 from typing import Final
 
 import numpy as np
 
-from gridquorum.market.exchange.certificate import multiply_exactly
+from gridquorum.market.core.arrays import Mask
+from gridquorum.market.exchange.certificate import EXEMPT_ROOM_DIVISOR, multiply_exactly
+from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import MAX_PRICE, Exchange, Observation
+from gridquorum.protocol.units import Int64Array
 
 # Marginal costs this close to a price, relative to the maximum price, count as equal to it.
 EQUAL_PRICE_DIVISOR: Final = 64
@@ -35,3 +38,22 @@ def is_infeasibility_proven(exchange: Exchange, observation: Observation, tolera
     differences = (differences - max_price // EQUAL_PRICE_DIVISOR).clip(0, MAX_PRICE).sum(-1)
     max_saving = multiply_exactly(differences, exchange.width_w[is_free])
     return 2 * (multiply_exactly(prices, imbalance_w) - max_saving) >= max_price * tolerance_w
+
+
+def find_proven_scarcity(
+    answers: Answers,
+    limits_w: Int64Array,
+    imbalance_w: Int64Array,
+    signs: Int64Array,
+    prices: Int64Array,
+    tolerance_w: int,
+) -> Mask:
+    """Return by market and interval where no site can remove `imbalance_w` for less than `prices`.
+
+    `signs` is 1 to test for a shortage, and -1 for a surplus. A price can overshoot far while a cheap site is
+    still moving or late, but that site's marginal value cannot. `limits_w` has the rows of `answers`.
+    """
+    room_w = np.where(signs > 0, limits_w[..., :1] + answers.power_w, limits_w[..., 1:] - answers.power_w)
+    cheap_room_w = room_w.clip(0).sum(0, where=-answers.gradient * signs < prices)
+    is_short = (signs != 0) & (imbalance_w * signs >= -tolerance_w)
+    return np.asarray(is_short & (EXEMPT_ROOM_DIVISOR * cheap_room_w <= tolerance_w))

@@ -57,7 +57,7 @@ MIN_PERSISTENT_IMBALANCE_W: Final = 32
 _MIN_WEIGHT_CHANGE: Final = 3 * OCTAVE // 2
 # A marginal cost is known to 1 W over the step. So the minimum does not take an interval's steps below those
 # at which its price plus PRICE_FLOOR is worth this many W, times the square root of the site count.
-_MIN_TOTAL_RESPONSE_W: Final = 1024
+_MIN_TOTAL_RESPONSE_W: Final = 256
 PRICE_FLOOR: Final = PRICE_SCALE // 25
 # A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
 _SPEED_DIVISOR: Final = 3
@@ -72,8 +72,8 @@ SCARCITY_PRICE: Final = PRICE_SCALE
 # A round changes a weight by at most this much, which is a factor of 4.
 _MAX_WEIGHT_CHANGE: Final = 2 * OCTAVE
 _CHANGE_BITS: Final = (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
-# Damping divides a weight's change by 2 to this power.
-_DAMPING_SHIFT: Final = 3
+# From each of these step counts on, a search keeps so many eighths of a weight's rise and of its fall.
+DAMPING_EIGHTHS: Final = {16: (6, 4), 48: (1, 1)}
 _MAX_COST_CHANGE: Final = 1 << 29
 # Products of prices and steps saturate here, which only connections of several GW reach.
 _MAX_PRODUCT: Final = 1 << 61
@@ -255,10 +255,13 @@ def adapt_weights(
     return Weights(adapted, is_rigid, last.searched if is_anchored else adapted)
 
 
-def damp_weights(last: Weights, adapted: Weights) -> Weights:
+def damp_weights(last: Weights, adapted: Weights, step_count: int) -> Weights:
     """ADMM converges for fixed steps. Steps that follow each round's movement can sustain a cycle."""
+    if not (passed_counts := [count for count in DAMPING_EIGHTHS if step_count >= count]):
+        return adapted
+    rise_eighths, fall_eighths = DAMPING_EIGHTHS[max(passed_counts)]
     change = adapted.logarithms - last.logarithms
-    change = np.sign(change) * (np.abs(change) + (1 << _DAMPING_SHIFT - 1) >> _DAMPING_SHIFT)
+    change = np.where(change > 0, change * rise_eighths + 4 >> 3, -(-change * fall_eighths + 4 >> 3))
     logarithms = (last.logarithms + change).astype(np.int16)
     return Weights(logarithms, adapted.is_rigid, logarithms)
 

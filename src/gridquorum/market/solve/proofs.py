@@ -84,16 +84,15 @@ def _compute_mean_prices(exchange: Exchange, observation: Observation, is_tested
 def _is_nearly_balanced(
     search: Search, tolerances: Tolerances, observation: Observation, is_tested: Mask
 ) -> bool:
-    """Apply test 3. It covers two rounds, since one can be the turning point of a price that swings."""
+    """Apply test 3, and the lower limits that failed closings have left."""
     exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
     step_w = observation.free_step_w
     if search.standing is not None:
         step_w = step_w + observation.congestion.sum_pool(search.standing.total_step_w)
-    limit_w = certificate.limit_imbalances(tolerances, step_w, is_moving, search.site_count)
-    previous_limit_w = np.where(is_moving, limit_w, tolerances.max_imbalance_w)
-    if ((np.abs(imbalance_w) > limit_w) | (np.abs(exchange.accepted_imbalance_w) > previous_limit_w)).any():
+    imbalances_w = imbalance_w, exchange.accepted_imbalance_w
+    if not certificate.are_imbalances_small(tolerances, *imbalances_w, step_w, is_moving, search.site_count):
         return False
     if search.max_imbalance_w is None or (np.abs(imbalance_w) <= search.max_imbalance_w).all():
         return True

@@ -15,8 +15,9 @@ from msgspec.structs import replace
 from gridquorum.market.balancing.balancing import stack_shifts_w
 from gridquorum.market.balancing.corrections import LEAD_MS, MIN_REMAINING_MS
 from gridquorum.market.credit.ranges import find_failing_ranges, find_suspended_sites
+from gridquorum.market.exchange.infeasibility import find_proven_scarcity
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
-from gridquorum.market.solve.budget import Stage
+from gridquorum.market.solve.attendance import find_held_sites
 from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
 from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
 from gridquorum.market.solve.failures import find_failing_excesses
@@ -33,7 +34,6 @@ from gridquorum.market.solve.shifts import (
     reduce_shift,
     release_shift,
 )
-from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT, SiteState
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Revision
@@ -45,8 +45,8 @@ class Result(Flag):
 
     BALANCED = auto()
     INFEASIBLE = auto()
-    # No result yet. A large site sets the pace, so proving a shortage would leave no time to resolve it.
-    PACED = auto()
+    # No result yet, but every site that the search awaits has a bid.
+    OPEN = auto()
 
 
 class Release(NamedTuple):
@@ -80,14 +80,7 @@ def _classify_result(solve: Solve) -> Result:
         return Result.INFEASIBLE
     if solve.is_published:
         return Result.BALANCED
-    tracker = solve.tracker
-    if (
-        solve.has_ended
-        or tracker.paced_stage != Stage.BALANCE
-        or not tracker.find_sites(SiteState.LAGGING).any()
-    ):
-        return Result(0)
-    return Result(0) if tracker.lacks_first_bid() or tracker.has_lag(MAX_STALE_ROUND_COUNT) else Result.PACED
+    return Result(0) if solve.has_ended or solve.is_waiting else Result.OPEN
 
 
 def _contain_contradictions(state: State, solve: Solve) -> Task | None:
@@ -157,14 +150,25 @@ def _drop_harmful_shifts(state: State, solve: Solve) -> Task | None:
     return release_shift(solve.task, solve.task.shift_w * ~is_harmful) if is_harmful.any() else None
 
 
-def _drop_market_shift(state: State, solve: Solve) -> Task | None:
-    """Give up the shift of the market with the largest shortage, or with the largest shift that is scarce."""
-    if solve.has_ended:
-        sizes_w = np.abs(find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)).max(0)
-    else:
-        sizes_w = np.abs(solve.task.shift_w) * find_scarce_shifts(state.roster.topology, solve)
-    if not (solve.has_ended or sizes_w.any()):
+def _drop_scarce_shifts(state: State, solve: Solve) -> Task | None:
+    """Once the bids prove scarcity, the rounds that would raise the price to its maximum add nothing."""
+    is_scarce, signs = find_scarce_shifts(state.roster.topology, solve), -np.sign(solve.task.shift_w)
+    if not is_scarce.any():
         return None
+    scarcity_price, cap = compute_price_thresholds(state.roster.topology)
+    thresholds = np.where(solve.first_prices * signs <= scarcity_price, scarcity_price, cap)
+    full, is_free = solve.include_all_rows(), ~find_held_sites(solve) | solve.is_at_offer
+    bids = full.bids.answers.select(is_free), full.search.limits_w[is_free], full.imbalance_w
+    is_proven = find_proven_scarcity(*bids, signs, thresholds, full.search.balance_tolerance_w)
+    # A wider range has priority, and only the search's result shows whether it is needed.
+    if not (is_proven & is_scarce).any() or _extend_ranges(state, full):
+        return None
+    return release_shift(solve.task, solve.task.shift_w * ~is_scarce)
+
+
+def _drop_market_shift(state: State, solve: Solve) -> Task | None:
+    """Give up the shift of the market with the largest shortage."""
+    sizes_w = np.abs(find_failing_excesses(solve, state.roster.parameters.balance_tolerance_w)).max(0)
     old_shift_w = stack_shifts_w(state.settlement.positions, solve.task.first_interval)
     return reduce_shift(solve, int(sizes_w.max(1).argmax()), old_shift_w)
 
@@ -178,11 +182,12 @@ RELEASES: Final = (
     Release(None, Result.INFEASIBLE, _contain_contradictions),
     Release(Revision.RANGES, Result.BALANCED | Result.INFEASIBLE, _extend_ranges, is_for_corrections=True),
     Release(Revision.SHIFT, Result.BALANCED, _drop_harmful_shifts),
+    Release(Revision.SHIFT, Result.OPEN, _drop_scarce_shifts),
     Release(Revision.MARGINS, Result.BALANCED | Result.INFEASIBLE, _cut_margins),
     Release(Revision.RAMPS, Result.INFEASIBLE, _relax_ramps),
     Release(None, Result.INFEASIBLE, _contain_excesses),
     Release(Revision.FALLBACKS, Result.BALANCED | Result.INFEASIBLE, _cut_fallbacks),
-    Release(Revision.SHIFT, Result.INFEASIBLE | Result.PACED, _drop_market_shift),
+    Release(Revision.SHIFT, Result.INFEASIBLE, _drop_market_shift),
     Release(Revision.SHIFT, Result.BALANCED | Result.INFEASIBLE, restore_shifts, is_for_corrections=True),
     Release(
         Revision.HORIZON, Result.BALANCED | Result.INFEASIBLE, drop_later_intervals, is_for_corrections=True

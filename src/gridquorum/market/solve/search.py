@@ -65,10 +65,10 @@ MIN_STEP_SCALE: Final = 4
 BALANCING_SCALE_EIGHTHS: Final = (3, 5)
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
-# After this many steps, a search adapts the weights slowly.
-DAMPED_STEP_COUNT: Final = 48
 # From a cold start all sites have far to move. Its rounds are full until they have asked for this many bids.
 COLD_FULL_BID_COUNT: Final = 20_000
+# Active rounds double a search's rounds, which pays only from this multiple of active_set_min_site_count on.
+ACTIVE_SEARCH_SIZE_FACTOR: Final = 5
 # Balancing leaves this fraction of the tolerance, or all of it once the step scale has fallen by this shift.
 SMALL_IMBALANCE_DIVISOR: Final = 4
 SHRUNK_SCALE_SHIFT: Final = 3
@@ -88,6 +88,9 @@ def start_search(
 ) -> Search:
     """Return a search whose `first_round` is open, and asks all sites."""
     site_count, min_site_count = len(limits_w), parameters.active_set_min_site_count
+    uses_active_sets = min_site_count == 0 or (
+        site_count >= min_site_count and parameters.min_round_count == 0
+    )
     return Search(
         np.arange(site_count),
         exchange,
@@ -95,7 +98,8 @@ def start_search(
         target_w,
         limits_w,
         parameters.balance_tolerance_w,
-        min_site_count == 0 or (site_count >= min_site_count and parameters.min_round_count == 0),
+        uses_active_sets,
+        uses_active_sets and site_count >= ACTIVE_SEARCH_SIZE_FACTOR * min_site_count,
         is_cold,
         first_round,
         exchange.requests.prices,
@@ -214,8 +218,11 @@ def _adapt_weights(
         return search
     is_adapted = is_step | ~round_input.is_late[search.sites]
     exchange = adapt_exchange(search.exchange, observation, previous, previous.has_bid, is_adapted)
-    if search.phase == Phase.SEARCHING and search.resumed_step_count + search.step_count >= DAMPED_STEP_COUNT:
-        exchange = replace(exchange, weights=damp_weights(search.exchange.weights, exchange.weights))
+    if search.phase == Phase.SEARCHING:
+        step_count = search.resumed_step_count + search.step_count
+        exchange = replace(
+            exchange, weights=damp_weights(search.exchange.weights, exchange.weights, step_count)
+        )
     return replace(search, exchange=exchange)
 
 
@@ -282,6 +289,8 @@ def _needs_full_round(search: Search, round_input: RoundInput) -> bool:
     round_number, standing = round_input.round, search.standing
     bid_count = (round_number + 1 - search.first_round) * search.site_count
     if not search.uses_active_sets or (search.is_cold and bid_count < COLD_FULL_BID_COUNT):
+        return True
+    if search.phase == Phase.SEARCHING and not search.searches_with_active_sets:
         return True
     if not round_input.is_past_deadline:
         return search.step_count >= LONG_STEP_COUNT

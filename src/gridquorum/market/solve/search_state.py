@@ -96,7 +96,9 @@ class Search(Struct, frozen=True, dict=True):
     # By site and market: the largest supply and draw that it may bid.
     limits_w: Int64Array
     balance_tolerance_w: int
+    # Whether any round may be active, and whether one may before closing.
     uses_active_sets: bool
+    searches_with_active_sets: bool
     is_cold: bool
     first_round: int
     # The district's prices at which the imbalance last changed its sign, or else its first ones.
