@@ -5,6 +5,7 @@ import pytest
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, PAYLOAD_OFFSET
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.generator import generate_scenario
@@ -267,3 +268,18 @@ def test_importing_grid_connection_does_not_declare_its_load():
     district = start_district((create_grid_site(1000, 100, create_load(200)), works))
     district.run_until(16)
     assert district.state.settlement.tariffs[GRID].own_flows_w is None
+
+
+def test_active_rounds_ask_a_narrow_grid_connection_for_its_offer():
+    sites = [create_grid_site(300, 0)]
+    for index in range(24):
+        load = CurtailableLoad("electricity", 1.0, 10 + index, 0.0, 0.15 + index / 100)
+        sites.append(create_site(f"works-{index}", load, electricity=(2000, 0)))
+    events = (
+        SiteSilent(("grid",), at_minute=1),
+        DeviceOutage(("works-23",), "curtailable_load", at_minute=14.9),
+    )
+    district = start_district(sites, events, parameters=MarketParameters(active_set_min_site_count=0))
+    district.run_until(17)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[GRID, ELECTRICITY] == pytest.approx(-300_000, abs=2000)

@@ -2,12 +2,18 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.core.schedule import Correction, Schedule
+from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.unseen_rows import FINALITY_TIMEOUT_MS
 from gridquorum.market.transition.grid_replacement import _transfer_position
+from gridquorum.market.transition.trades import trade_schedule
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import GridReplacement, ParameterChange, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE
@@ -182,6 +188,25 @@ def test_statement_applies_a_cap_only_from_the_trade_that_fixed_it(tmp_path):
     summary = district.summaries[-1]
     assert summary.prices_micros_per_kwh[0] < summary.shadow_prices_micros_per_kwh[0]
     assert_statements_match(district, tmp_path, [1, 2])
+
+
+def test_late_correction_before_a_replacement_is_cancelled_with_the_former_holder():
+    district = start_district()
+    apply_change(district, GridReplacement(NEW_GRID_CARD))
+    state, interval, height = (
+        district.state,
+        district.get_interval(),
+        district.members.join_heights[SUCCESSOR],
+    )
+    row_w, start_ms = state.settlement.positions[interval].power_w, (interval + 1) * INTERVAL_MS - 60_000
+    expected_w = row_w.copy()
+    expected_w[1, 0] += 60_000
+    plan = replace(state.schedule.plan, correction=Correction(start_ms, start_ms, expected_w, row_w, row_w))
+    reference = replace(state.schedule.reference, height=height - 1, binding_interval=interval)
+    block = BlockInput(height + 1, 0, start_ms + 20_000, False, EntryTable.from_entries(()))
+    state = trade_schedule(replace(state, schedule=Schedule(plan, reference)), block, Findings())
+    position = cancel_late_trade(state.roster.topology.tree, state.settlement.positions[interval])
+    assert (position.power_w - row_w)[[GRID, 1, SUCCESSOR], 0].tolist() == [-20_000, 20_000, 0]
 
 
 def test_correction_in_the_interval_of_a_replacement_pays_one_holder():

@@ -61,7 +61,8 @@ def _select_sites(search: Search, evaluation: Evaluation, congestion: Congestion
     exchange, round_input = search.exchange, evaluation.input
     zones, prices = exchange.zones, exchange.requests.zone_prices
     is_selected = np.asarray(congestion.sides.any((1, 2)))[zones.site_zones]
-    is_selected |= round_input.answered_rounds < round_input.round
+    # An offer answers only the rounds that ask its site.
+    is_selected |= (round_input.answered_rounds < round_input.round) | round_input.is_at_offer
     is_selected |= find_wide_sites(exchange.width_w[..., 0]).any(1)
     site_count, (divisor, min_divisor) = search.site_count, SELECTION_DIVISORS
     count = min(isqrt(site_count) + site_count // divisor, 1 + site_count // min_divisor)

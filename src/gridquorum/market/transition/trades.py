@@ -55,7 +55,10 @@ def _record_correction_delay(state: State, block: BlockInput) -> State:
     if (correction := schedule.binding_correction) is None:
         return state
     position = (positions := state.settlement.positions)[correction.interval]
-    uncorrected_w = correction.compute_uncorrected_w(position.power_w, state.roster.topology.grid_sites)
+    # A grid connection's successor may have joined since the rows were published.
+    members, height = state.roster.members, schedule.reference.height
+    grid_sites = [site for site in state.roster.topology.grid_sites if members.has_leaf(site, height)]
+    uncorrected_w = correction.compute_uncorrected_w(position.power_w, grid_sites)
     position = record_delay(position, uncorrected_w, correction.start_ms, block.time_ms)
     return replace(
         state, settlement=replace(state.settlement, positions=positions | {correction.interval: position})
