@@ -29,7 +29,13 @@ KWH_PER_W_INTERVAL = 0.25 / 1000
 RECOVERY_INTERVAL_COUNT = 2
 # The first attacker's meter reads low while the others' are broken.
 HIDDEN_THEFT = "hidden_theft"
-VECTOR_REASONS = (Reason.OUT_OF_BOUNDS, Reason.BEYOND_LIMIT, Reason.MISSING_NOTICE, Reason.NON_CONVEX)
+VECTOR_REASONS = (
+    Reason.OUT_OF_BOUNDS,
+    Reason.BEYOND_LIMIT,
+    Reason.MISSING_NOTICE,
+    Reason.NON_CONVEX,
+    Reason.CLOSING,
+)
 MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2, "join_in_turn": 0.5}
 
 
@@ -160,7 +166,7 @@ class ObservedDistrict(InProcessDistrict):
             return
         reasons = {rejection.entry_index: rejection.reason for rejection in transition.outcome.rejections}
         entries = [
-            self._replace_vector(entry) if index in reasons else entry
+            self._replace_vector(parent.solve, entry, reasons[index]) if index in reasons else entry
             for index, entry in enumerate(block.entries)
             if index not in reasons or (reasons[index] in VECTOR_REASONS and isinstance(entry.payload, Bid))
         ]
@@ -170,9 +176,15 @@ class ObservedDistrict(InProcessDistrict):
         self.rejecting_round_count += 1
         self.tainted_round_count += outcome.prices != transition.outcome.prices
 
-    def _replace_vector(self, entry):
-        """Return a bid with other invalid values. Without any bid, the solve would wait for its site."""
-        bid = structs.replace(entry.payload, power_w=encode_vector32(np.full(VECTOR_SHAPE, -(1 << 31))))
+    def _replace_vector(self, solve, entry, reason):
+        """Return a bid with other values. Without any bid, the solve would wait for its site.
+
+        They are valid only if the original ones are, and were refused for coming too late.
+        """
+        power_w = np.full(VECTOR_SHAPE, -(1 << 31))
+        if reason == Reason.CLOSING:
+            power_w = solve.bids.held_w[entry.payload.site]
+        bid = structs.replace(entry.payload, power_w=encode_vector32(power_w))
         return self.agents[bid.site].sign_payload(bid)
 
     def _describe_contained_inputs(self, solve):

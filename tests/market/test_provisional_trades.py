@@ -90,6 +90,16 @@ def test_trades_become_final_if_no_certificate_comes():
     assert costs == [25] * (HORIZON - MAX_PROVISIONAL_INTERVAL_COUNT) + [100] * MAX_PROVISIONAL_INTERVAL_COUNT
 
 
+@pytest.mark.parametrize(("site", "expected_surcharge"), [(SELLER, 88 * 100 * 0.5), (BUYER, 0)])
+def test_denier_gains_nothing_by_the_prices_that_the_deadline_makes_final(site, expected_surcharge):
+    state = District().state
+    state = book_plans(state, create_plan(state, 400_000, 0.25))
+    for offset in (0, MAX_PROVISIONAL_INTERVAL_COUNT):
+        state = book_plans(state, create_plan(state, 800_000, 0.75, False, offset, (site,)))
+    surcharges_micros = state.settlement.penalties.surcharges_micros
+    assert sum(surcharges_micros.values()) == expected_surcharge * MICROS_PER_CURRENCY
+
+
 @pytest.mark.parametrize(("price", "expected_loss"), [(0.125, 96 * 100 * 0.625), (0.75, 96 * 100 * 0.5)])
 def test_credit_assumes_the_worse_price(price, expected_loss):
     """The site has bought at 0.75, and the last certified price is 0.25."""

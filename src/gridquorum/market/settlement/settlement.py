@@ -4,6 +4,7 @@ Its dictionaries are never modified in place, and their order is the same on eve
 """
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Annotated
 
 import numpy as np
@@ -39,9 +40,10 @@ from gridquorum.market.settlement.positions import (
     stack_caps,
     trade_plan,
 )
-from gridquorum.market.settlement.prices import PriceHistory, choose_caps
+from gridquorum.market.settlement.prices import PriceHistory, choose_caps, get_usual_prices
 from gridquorum.market.settlement.rent import apply_tariff
 from gridquorum.market.settlement.uncertified_trades import (
+    compute_deadline_surcharges,
     compute_surcharges,
     mark_trades,
     release_caps,
@@ -149,6 +151,10 @@ def book_plan(
         topology.tree, settlement.positions, positions, intervals, is_begun
     )
     penalties = add_surcharges(penalties, surcharges_micros)
+    get_prices = partial(get_usual_prices, topology.members.parameters, price_history)
+    penalties = add_surcharges(
+        penalties, compute_deadline_surcharges(topology.tree, plan, old_positions, positions, get_prices)
+    )
     return replace(
         settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
     ), update_collateral(replace(credit, corrected_w=corrected_w), clearing, resale_micros)

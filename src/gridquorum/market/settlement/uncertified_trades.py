@@ -10,11 +10,11 @@ A *denier* is a site whose bids have kept the plan from being certified, or that
 sites' rows are their best answers to the provisional prices. So a denier could have had the same plan and
 prices with a certificate, by bidding its row as a fixed one. Denial only adds an option on a second price:
 the last certified one, or the next. A denier therefore trades at the worse of the two, and the other members
-get the surcharge.
+get the surcharge. It does so at the deadline too.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -125,7 +125,28 @@ def compute_surcharges(
         discounts = _get_prices(tree, other, sites) - _get_prices(tree, billed, sites)
         values_micros = compute_values(position.power_w[sites] - trade.final.power_w[sites], discounts)
         gains_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
-    return {site: amount for site, amount in gains_micros.items() if amount > 0}
+    return dict(+gains_micros)
+
+
+def compute_deadline_surcharges(
+    tree: FeederTree,
+    plan: Plan,
+    reverted: Mapping[int, Position],
+    marked: Mapping[int, Position],
+    get_usual_prices: Callable[[int], tuple[int, ...]],
+) -> dict[int, int]:
+    """Return by denier of `plan` what it owes for the trades that their deadline has made final.
+
+    Their other prices are the last final ones, or else the usual ones.
+    """
+    sites, gains_micros = list(plan.deniers), Counter[int]()
+    for interval, position in marked.items() if sites else ():
+        if position.provisional is None and (final := reverted.get(interval)) is not position:
+            change_w = position.power_w[sites] - (final.power_w[sites] if final else 0)
+            other_prices = _get_prices(tree, final, sites) if final else np.array(get_usual_prices(interval))
+            values_micros = compute_values(change_w, other_prices - _get_prices(tree, position, sites))
+            gains_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
+    return dict(+gains_micros)
 
 
 def list_last_denials(tree: FeederTree, position: Position) -> list[Denial]:
