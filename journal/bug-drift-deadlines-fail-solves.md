@@ -28,8 +28,9 @@ Of 80 random second steps beside a grid agent of 2.2 to 4.5 s, five took 65 to 7
 Letting further drift replace a young drift solve that a large site paces was tried and not kept. It plans that case in 42 s, but delays the first step, and any third one.
 Of 250 random districts with up to four steps, 17 instead of 21 took 60 s or more if a solve could be replaced for 7.5 s: five were fixed, one was broken, and the worst still took 75 s. With 15 s, four of 100 were fixed and three were broken.
 
-**Since then:** The open solve [takes in](solve-revisions.md) the second step, and one [time budget](solve-time-budget.md) has replaced the drift deadlines. That test passes. A site that is slow enough can still delay a plan beyond 60 s, if only it can balance.
+**Since then:** The open solve [takes in](solve-revisions.md) the second step, and one [time budget](solve-time-budget.md) has replaced the drift deadlines. That test passes, and the issue is closed. Of 300 random second steps beside a grid agent of 2.2 to 12 s, half of them with a battery, each one with an agent of up to 10 s was planned within 42 s, and no solve failed. Eight of them are a test.
+A slower agent can count as silent. The solve then still publishes in time, but gives up the shift, which nobody else can follow. My first count missed those 26 cases, because it took a dropped shift for a planned step.
 
-**Cost:** That delay. A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the scarcity price can drop a feasible shift.
+**Cost:** A retry can time out while it awaits a slow site that has fallen silent, or that delays each first bid on purpose. A price that only overshoots the scarcity price can drop a feasible shift.
 
 **Test:** `tests/market/test_slow_sites.py`, from `test_drift_fails_no_solve_that_only_a_slow_site_can_balance` on.

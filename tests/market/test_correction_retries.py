@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.balancing.corrections import project_interval
 from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.solve.admission import BidTable
+from gridquorum.protocol.outcome import FailureCause, Revision
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep, SiteSilent
@@ -126,3 +128,20 @@ def test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need(h
     district = run_step(replace(scenario, sites=(*scenario.sites, process), events=events), 54, 61)
     assert list_imports_kw(district)[3] <= LIMIT_KW
     assert district.state.schedule.plan.first_interval == scenario.start_interval + 5
+
+
+@pytest.mark.parametrize("first_minute", [0, 15.6])
+def test_partial_relief_is_followed_by_a_failure_whenever_the_readings_begin(first_minute):
+    """The plant's step exceeds its connection, so its corrected row is far below its power."""
+    scenario = create_limited_scenario("grid", (PROCESS,), plant_kw=100, events=(create_step(1400, 15.5),))
+    plant = replace(scenario.sites[PLANT], electricity=ConnectionLimits(150, 150))
+    scenario = replace(scenario, sites=(plant, *scenario.sites[1:]))
+    district = InProcessDistrict(scenario)
+    advance, first_ms = district.physics.advance, scenario.convert_minute_to_ms(first_minute)
+    district.physics.advance = lambda time_ms: [item for item in advance(time_ms) if item.time_ms >= first_ms]
+    run_until(run_until(district, 15.4, spacing_s=60), 18)
+    *_, partial, last = list_corrections(district)
+    assert (partial.failure, partial.revisions) == (None, (Revision.RELIEF,))
+    assert last.failure.cause == FailureCause.INFEASIBLE
+    inputs, interval = district.state.balancing_input, scenario.start_interval + 1
+    assert project_interval(inputs, interval, district.time_ms).flows_w[0, 0, 1] > 1_400_000

@@ -154,7 +154,8 @@ def test_the_next_interval_repays_its_share_of_the_whole_step(at_minute):
     assert shift_w[0, 0] == pytest.approx(-2_000_000 * step.duration_minutes / 15 / 8, abs=5_000)
 
 
-def test_only_the_infeasible_shift_is_dropped():
+@pytest.mark.parametrize("min_round_count", [0, 20])
+def test_only_the_infeasible_shift_is_dropped(min_round_count):
     """The boiler is at its limit, so extra heat drawn cannot be repaid."""
     boiler = Generator(market="heat", max_kw=2_000, cost_per_kwh=0.05)
     devices = [FLEXIBLE_LOAD, boiler, FixedLoad(market="heat", profile=1.0, scale_kw=4_000)]
@@ -163,14 +164,17 @@ def test_only_the_infeasible_shift_is_dropped():
     scenario = create_scenario([10_000, 10_000], extra_devices=devices, events=steps)
     first, second, grid = (replace(site, heat=ConnectionLimits(9_000, 9_000)) for site in scenario.sites)
     second = replace(second, devices=(*second.devices[:2], boiler))
-    # Rows that still approach the optimum would add their own changes to the drift.
-    parameters = MarketParameters(min_round_count=20)
+    parameters = MarketParameters(min_round_count=min_round_count)
     district = InProcessDistrict(replace(scenario, sites=(first, second, grid)), parameters)
     district.run_until(16)
     assert any(Revision.SHIFT in end.revisions for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None
     electricity, heat = district.state.balancing.drift.accounts
-    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)
+    assert electricity.scheduled_qwh + electricity.carried_qwh == pytest.approx(400_000, abs=20)
+    # The roll also plans the power of each site's first 4 s, in which 1 Wh of rounding is 900 W.
+    tolerance_qwh = 20 if min_round_count else 2 * 900
+    assert electricity.scheduled_qwh == pytest.approx(400_000, abs=tolerance_qwh)
+    assert electricity.written_off_qwh == 0
     assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=20))
 
 

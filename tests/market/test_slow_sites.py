@@ -331,6 +331,29 @@ def test_second_step_that_only_a_slow_site_can_balance_is_planned_within_a_minut
     assert end_times_s[0] - step_s < 60
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_any_second_step_beside_a_slow_supplier_is_planned_within_a_minute(seed):
+    generator, end_times_s = np.random.default_rng(seed), []
+    step_s, delay_ms = generator.uniform(120, 175), int(generator.uniform(2200, 10_000))
+
+    def record_end_time(time_ms, plan):
+        """The first step alone shifts -17 kW."""
+        shift_w = plan.shift_w[ELECTRICITY, 0]
+        if shift_w < -30_000 if delta_kw > 0 else shift_w > 5_000:
+            end_times_s.append(time_ms % INTERVAL_MS / 1000)
+
+    delta_kw = int(generator.choice([200, 600, -300]))
+    events = (
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=delay_ms),
+        LoadStep(sites=("factory",), market="electricity", delta_kw=delta_kw, at_minute=step_s / 60),
+    )
+    battery = Storage(market="electricity", capacity_kwh=400, max_kw=200, initial_kwh=200, efficiency=0.9)
+    sites = [create_site("battery", battery, electricity=(200, 200))] * (seed % 2)
+    district, _ = run_drift_beside_slow_grid(events, *sites, on_plan=record_end_time)
+    assert 0 < end_times_s[0] - step_s < 60
+    assert not any(end.failure and not end.is_retried for end in district.solve_ends)
+
+
 @pytest.mark.parametrize("delay_ms", [2100, 2500])
 def test_search_restarts_for_a_large_slow_site_while_a_small_one_paces(delay_ms):
     """At 2,100 ms, the grid's first bid is too few rounds late to count as slow."""

@@ -164,8 +164,11 @@ def count_drift(
 
 
 def sum_deviations_qwh(drift: Drift, parts: SpanParts) -> Int64Array:
-    """Return each site's deviation in `parts`."""
-    return sum_rows(_compute_deviations(drift, parts)[0], parts.meters, len(drift.counted_qwh))
+    """Return each site's deviation in `parts`, which are all that it has in any corrected interval."""
+    first_ms = np.full(len(drift.counted_qwh), INTERVAL_MS)
+    np.minimum.at(first_ms, parts.meters, parts.from_ms)
+    deviations_qwh, _ = _compute_deviations(drift, parts, first_ms[parts.meters])
+    return sum_rows(deviations_qwh, parts.meters, len(drift.counted_qwh))
 
 
 def record_correction(
@@ -383,17 +386,22 @@ def _compute_limits_qwh(
     return (REPAYMENT_INTERVAL_COUNT * np.array(caps_w, np.int64) - drift.used_qwh[sites]).clip(0)
 
 
-def _compute_deviations(drift: Drift, parts: SpanParts) -> tuple[Int64Array, Int64Array]:
-    """Return each part's metered minus scheduled energy.
+def _compute_deviations(
+    drift: Drift, parts: SpanParts, first_ms: Int64Array | int = 0
+) -> tuple[Int64Array, Int64Array]:
+    """Return each part's metered minus scheduled energy. Its site's readings begin at `first_ms`.
 
     The second array has the scheduled energy, in W ms, that rounding to quarter Wh has left out.
     """
     power_w, from_ms, to_ms = parts.rows_w, parts.from_ms[:, None], parts.to_ms[:, None]
     scheduled_qwh = power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
     deviations_qwh = QWH_PER_WH * parts.net_wh - scheduled_qwh
+    remainders_wms = power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS
+    # The first part is due a corrected row's whole offset, even if it begins within the interval.
+    from_ms = from_ms * (parts.from_ms > first_ms)[:, None]
     for interval in drift.corrected_rows.offsets_w:
         rows = parts.intervals == interval
         deviations_qwh[rows] -= drift.corrected_rows.compute_offsets_qwh(
             interval, parts.meters[rows], from_ms[rows], to_ms[rows]
         )
-    return deviations_qwh, power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS
+    return deviations_qwh, remainders_wms
