@@ -10,4 +10,4 @@
 
 **Test.** Expected to fail: `tests/market/test_lost_join.py`.
 
-**How it was closed.** The final run charges a silent site no premium, and the lost member's energy opens a case (`tests/market/test_lost_join.py`). A repeated join with its original time and opening registers bills that energy to the site (`test_repeated_join_bills_the_site_from_its_original_time`), if its day has not ended before the approval. Otherwise the site pays it in the next day, whose opposite gap refunds the feeder.
+**How it was closed.** The final run charges a silent site no premium, and the lost member's energy opens a case (`tests/market/test_lost_join.py`). A repeated join with its original time and opening registers bills that energy to the site (`test_repeated_join_bills_the_site_from_its_original_time`), if its day has not ended before the approval. Otherwise the site pays it in the next day, and the feeder has opposite gaps in the two days.

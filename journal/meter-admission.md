@@ -42,6 +42,14 @@ minutes at the rating. No rule flagged any glitch.
 Offsets change no flag, and save every reading. The history for each register gains the flags. Most of the smallest
 rollbacks are below a minute's load, so the register never falls. `market/metering` has 1,250 lines fewer.
 
+On real processes with default cards and a sample each second, no reading of an honest meter stays rejected, and the
+totals are right. The solves are those of a site that follows its row, with a threshold of 1 kW:
+
+SOLVES
+
+A day with a code at the start, four glitches, four kills of the service, one loss of its state and a clock that was
+an hour behind for 25 minutes was billed 2,880.000 kWh of 2,880 in its final run, with no flag.
+
 ## What failed
 | First version | Result | Now |
 | --- | --- | --- |

@@ -120,3 +120,16 @@ def test_day_does_not_wait_for_a_meter_that_can_deliver_nothing_more(name, monke
     assert submit_service(district, name, district.time_ms) == []
     skip_intervals(district, 30)
     assert district.state.settlement.days.first_open_interval > district.genesis.first_interval
+
+
+def test_join_that_is_repeated_after_its_day_is_billed_in_the_next_one(monkeypatch):
+    shorten_days(monkeypatch, 6)
+    district = start_district()
+    start_ms = district.get_interval() * INTERVAL_MS
+    skip_intervals(district, 6)
+    assert district.state.settlement.days.days[0].network is not None
+    apply_change(district, MeteredJoin(create_site_card(3), start_ms, (40_000, 0, 0, 0)))
+    district.sites.append(3)
+    district.meters[3] = (40_000 + 6 * DRAWN_WH, ZERO_DIGEST)
+    skip_intervals(district, 2)
+    assert sum_final_wh(district, 3) == 8 * DRAWN_WH

@@ -5,6 +5,7 @@ import pytest
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.key_files import KeyRole, read_key_file
+from gridquorum.meter.card_check import CardCheck
 from gridquorum.meter.config import MeterConfig
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.errors import DecodeError, InputError
@@ -80,3 +81,29 @@ def test_gateway_takes_its_card_from_its_config_its_directory_or_the_genesis(tmp
     assert config.load_card(path, own).resolutions_wh == (10, 10, 1000, 1000)
     with pytest.raises(InputError, match="another key"):
         config.load_card(path, founder)
+
+
+@pytest.mark.parametrize(
+    ("resolution_wh", "period_s", "card_facts", "warning_count"),
+    [
+        (63, 1, (1, 1000), 1),
+        (63, 1, (63, 1000), 0),
+        (1, 10, (1, 1000), 1),
+        (1, 10, (1, 10_000), 0),
+        (1, 1, (1, 1000), 0),
+    ],
+)
+def test_gateway_warns_once_of_a_register_that_its_card_does_not_describe(
+    resolution_wh, period_s, card_facts, warning_count, caplog
+):
+    """The load is 60 kW for five minutes, and then off for as long."""
+    check, energy_wh = (
+        CardCheck(MeterCard.create("M", bytes(32), (10**6, 0), *([value] * 4 for value in card_facts))),
+        0,
+    )
+    for second in range(7200):
+        energy_wh += 60_000 / 3600 * (second % 600 < 300)
+        if second % period_s == 0:
+            value_wh = int(energy_wh // resolution_wh) * resolution_wh
+        check.add_sample(1000 * second, (value_wh, 0, 0, 0))
+    assert len(caplog.records) == warning_count

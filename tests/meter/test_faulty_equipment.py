@@ -5,12 +5,15 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.client.meter import ReadingChain
 from gridquorum.config.client_config import Credentials
+from gridquorum.market.balancing import drift
+from gridquorum.market.balancing.balancing import plan_target
 from gridquorum.meter.service import MeterService
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.protocol.units import HORIZON, HOUR_MS, MINUTE_MS
 from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
@@ -22,15 +25,16 @@ FIRST_WH = np.array([5_060_013, 17, 81_234_567, 0])
 class Site(MeteredDistrict):
     """No other meter reports, so nothing but its gateway can show a glitch. It is its gateway's clock."""
 
-    def __init__(self, directory, heat_age_ms=0):
+    def __init__(self, directory, heat_age_ms=0, resolution_wh=1, row_w=200_000):
         super().__init__(create_scenario([200]))
         power_w = np.zeros((2, 2, HORIZON))
-        power_w[0] = [[200_000], [HEAT_W * (heat_age_ms > 0)]]
+        power_w[0] = [[row_w], [HEAT_W * (heat_age_ms > 0)]]
         self.publish(power_w)
         self.card = declare_registers(
-            self, 0, max_age_ms=(0, 0, heat_age_ms, heat_age_ms), rating_w=(800_000, 400_000)
+            self, 0, resolution_wh, (0, 0, heat_age_ms, heat_age_ms), rating_w=(800_000, 400_000)
         )
         self.directory, self.elapsed_ms, self.lag_ms, self.reasons = directory, 0, 0, []
+        self.drift_solve_count = 0
         self.restart_service()
 
     def get_time_ms(self):
@@ -49,6 +53,11 @@ class Site(MeteredDistrict):
         self.reasons += self.commit(
             [item.entry for item in readings], max(self.start_ms + self.elapsed_ms, self.time_ms)
         )
+        balancing = self.state.balancing
+        if balancing.drift.trigger.due_ms is not None:
+            self.drift_solve_count += 1
+            balancing, _ = plan_target(self.state.balancing_input, Trigger.DRIFT, self.time_ms)
+            self.state = replace(self.state, balancing=balancing)
         return mock.Mock()
 
     def run_until(self, minute, distort=lambda registers_wh: registers_wh, heat_period_ms=1):
@@ -128,6 +137,19 @@ def test_slow_heat_register_leaves_electricity_exact(period_ms, tmp_path):
     expected_wh = pytest.approx([HEAT_W // 4] * INTERVAL_COUNT, abs=2)
     assert [bills[0].metered_wh[1] for bills in site.bills] == expected_wh
     assert site.final.list_energies_wh(0, 1) == expected_wh
+
+
+@pytest.mark.parametrize(
+    ("heat_period_ms", "resolution_wh"), [(1, 63), (1, 10), (5 * MINUTE_MS, 1), (HOUR_MS, 1)], ids=str
+)
+def test_site_that_follows_its_row_starts_no_solve(heat_period_ms, resolution_wh, tmp_path, monkeypatch):
+    """A 32-bit float that has reached 640 MWh has steps of 62.5 Wh. The threshold is about 1 kW."""
+    monkeypatch.setattr(drift, "_get_min_drift_qwh", lambda _: 1_000)
+    site = Site(tmp_path, HOUR_MS, resolution_wh, LOAD_W)
+    site.run_until(75, lambda values_wh: values_wh - values_wh % resolution_wh, heat_period_ms)
+    assert site.drift_solve_count == 0
+    site.run_until(75.5, lambda values_wh: values_wh * 0 + FIRST_WH + [300_000, 0, 150_000, 0])
+    assert site.drift_solve_count > 0
 
 
 def test_idle_slow_register_marks_no_bill_as_estimated(tmp_path):

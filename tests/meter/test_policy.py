@@ -75,14 +75,6 @@ def test_selected_samples_are_in_order_for_irregular_input():
     assert all(earlier.time_ms < later.time_ms for earlier, later in itertools.pairwise(signed))
 
 
-def test_interpolated_boundary_keeps_a_resolution_that_is_not_configured():
-    policy, signed = SigningPolicy(30_000), []
-    for second in range(910):
-        register_wh = 5_000_000 + 1_000 * (second // 100)
-        signed += policy.add_sample(Sample(START_MS + 250 + 1000 * second, (register_wh, 0, 0, 0)))
-    assert Sample(START_MS + INTERVAL_MS, (5_008_000, 0, 0, 0)) in signed
-
-
 def test_offset_is_no_step_and_is_interpolated_with_its_register():
     policy, signed = SigningPolicy(30_000), []
     for second in range(910):

@@ -14,7 +14,6 @@ district's throughput, over however many sites they are spread.
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from math import gcd
 from operator import sub
 from typing import Final, NamedTuple
 
@@ -23,9 +22,8 @@ from gridquorum.meter.power_bounds import PowerBounds, PowerTracker
 from gridquorum.protocol.payloads import NO_OFFSETS, NO_POWER_BOUNDS
 from gridquorum.protocol.registers import (
     NARROW_REGISTER_MODULUS,
+    NOT_AVAILABLE_WH,
     compute_steps_wh,
-    convert_megajoules_wh,
-    count_megajoules,
 )
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT
 
@@ -84,11 +82,6 @@ class SigningPolicy:
         self._samples: list[Sample] = []
         # The signed sample before that one.
         self._anchor: Sample | None = None
-        # By register: the latest step between two samples, and the greatest common divisor of the changes in
-        # those steps. That is its resolution, even if the configured one is finer.
-        self._last_wh: tuple[int, ...] = ()
-        self._steps_wh: list[int] = []
-        self._divisors_wh = [0] * 2 * MARKET_COUNT
         # The first sample at or after this time is signed.
         self.due_ms = 0
 
@@ -99,7 +92,6 @@ class SigningPolicy:
 
     def add_sample(self, sample: Sample) -> list[Sample]:
         """Return the samples to sign, in order. One that is not later than its predecessor is ignored."""
-        self._record_steps(sample.registers_wh)
         if not self._samples:
             return [self._select(sample, is_step=True)]
         previous, selected = self._samples[-1], []
@@ -107,7 +99,7 @@ class SigningPolicy:
             return []
         boundary_ms = sample.time_ms - sample.time_ms % INTERVAL_MS
         if previous.time_ms < boundary_ms < sample.time_ms and self._can_interpolate(previous, sample):
-            previous = self._select(_interpolate_sample(previous, sample, boundary_ms, self._divisors_wh))
+            previous = self._select(_interpolate_sample(previous, sample, boundary_ms))
             selected.append(previous)
         if sample.time_ms >= self.due_ms:
             return [*selected, self._select(sample)]
@@ -167,18 +159,13 @@ class SigningPolicy:
         rate = max(-bounds.lower_w, bounds.upper_w) / HOUR_MS
         return self._guards_limit or self._trackers[market].estimate_noise_wh(rate) is None
 
-    def _record_steps(self, registers_wh: tuple[int, ...]) -> None:
-        steps_wh = compute_steps_wh(self._last_wh, registers_wh) if self._last_wh else []
-        if self._steps_wh:
-            self._divisors_wh = list(map(gcd, self._divisors_wh, map(sub, steps_wh, self._steps_wh)))
-        self._last_wh, self._steps_wh = registers_wh, steps_wh
-
     def _can_interpolate(self, earlier: Sample, later: Sample) -> bool:
         """Across a longer gap the ledger interpolates, and marks the bill as estimated."""
         is_adjacent = later.time_ms - earlier.time_ms <= 2 * READING_PERIOD_MS
         # A value between a false 0 and a true one would not be known as that fault.
         has_zero = list(map(bool, earlier.registers_wh)) != list(map(bool, later.registers_wh))
-        return is_adjacent and not has_zero and min(_compute_steps_wh(earlier, later)) >= 0
+        has_code = NOT_AVAILABLE_WH in (*earlier.registers_wh, *later.registers_wh)
+        return is_adjacent and not (has_zero or has_code) and min(_compute_steps_wh(earlier, later)) >= 0
 
     def _select(self, sample: Sample, is_step: bool = False) -> Sample:
         if self._trackers and self._samples and sample.time_ms > self._samples[-1].time_ms:
@@ -242,20 +229,12 @@ def _compute_net_wh(earlier: Sample, later: Sample) -> tuple[int, int]:
     return drawn_wh - supplied_wh, heat_drawn_wh - heat_supplied_wh
 
 
-def _interpolate_sample(earlier: Sample, later: Sample, time_ms: int, divisors_wh: list[int]) -> Sample:
-    """Return values that the registers can show: multiples of `divisors_wh`, or whole MJ."""
+def _interpolate_sample(earlier: Sample, later: Sample, time_ms: int) -> Sample:
     elapsed_ms, span_ms = time_ms - earlier.time_ms, later.time_ms - earlier.time_ms
     registers_wh = []
     steps_wh = _compute_steps_wh(earlier, later)
-    for old_wh, step_wh, divisor_wh in zip(earlier.registers_wh, steps_wh, divisors_wh, strict=True):
-        part_wh = step_wh * elapsed_ms // span_ms
-        value_wh = old_wh + part_wh - part_wh % max(divisor_wh, 1)
-        old_count, new_count = count_megajoules(old_wh), count_megajoules(old_wh + step_wh)
-        # Rounded to Wh, equal steps in MJ differ by 1.
-        if divisor_wh <= 1 and 0 <= old_count < new_count:
-            part_count = (new_count - old_count) * elapsed_ms // span_ms
-            part_count -= part_count % gcd(old_count, new_count)
-            value_wh = convert_megajoules_wh(old_count + part_count) if part_count else old_wh
+    for old_wh, step_wh in zip(earlier.registers_wh, steps_wh, strict=True):
+        value_wh = old_wh + step_wh * elapsed_ms // span_ms
         registers_wh.append(
             value_wh % NARROW_REGISTER_MODULUS if old_wh < NARROW_REGISTER_MODULUS else value_wh
         )

@@ -18,6 +18,7 @@ from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
+from gridquorum.meter.card_check import CardCheck
 from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
@@ -63,6 +64,7 @@ class MeterService:
             _logger.warning("completing an interrupted renumbering of the queued readings")
             self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
         self._policy = self._create_policy()
+        self._card_check = CardCheck(card)
         self._offsets = OffsetTracker.from_card(card, self._chain.get_last_sample())
         # The monotonic time of the latest timely reading, or of the start.
         self._signed_ms = clock.get_monotonic_ms()
@@ -86,6 +88,7 @@ class MeterService:
         if not self._record_sample_time(time_ms, now_ms):
             return
         values_wh = tuple([value % REGISTER_MODULUS for value in registers_wh])
+        self._card_check.add_sample(time_ms, values_wh)
         sample = Sample(time_ms, values_wh, self._offsets.add_sample(time_ms, values_wh))
         for selected in self._policy.add_sample(sample):
             if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:

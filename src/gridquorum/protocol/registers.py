@@ -25,8 +25,6 @@ MAX_SAMPLE_AGE_MS: Final = HOUR_MS
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # What rounding to whole Wh can add to a step.
 ROUNDING_ALLOWANCE_WH: Final = 2
-# 9 MJ are exactly this.
-_NINE_MEGAJOULES_WH: Final = 2_500
 _HALF: Final = NARROW_REGISTER_MODULUS // 2
 
 
@@ -60,20 +58,6 @@ def is_within_rating(energy_wh: int, rating_w: int, elapsed_ms: int) -> bool:
     if energy_wh <= 0:
         return True
     return energy_wh < 1 << 41 and rating_w > 0 and elapsed_ms > (energy_wh * HOUR_MS - 1) // rating_w
-
-
-def count_megajoules(energy_wh: int) -> int:
-    """Return the whole MJ that `energy_wh` is to within 1 Wh, or -1. Heat meters often count in those."""
-    ninths_wh = energy_wh % _NINE_MEGAJOULES_WH * 9
-    count = (ninths_wh + _NINE_MEGAJOULES_WH // 2) // _NINE_MEGAJOULES_WH
-    # A conversion in floating point that rounds down can lose a whole Wh.
-    if not -9 <= ninths_wh - count * _NINE_MEGAJOULES_WH < 9:
-        return -1
-    return energy_wh // _NINE_MEGAJOULES_WH * 9 + count
-
-
-def convert_megajoules_wh(count: int) -> int:
-    return count * _NINE_MEGAJOULES_WH // 9
 
 
 def limit_resolution_wh(resolution_wh: int, rating_w: int) -> int:

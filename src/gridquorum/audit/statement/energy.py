@@ -17,10 +17,10 @@ from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.window import Window
 from gridquorum.market.settlement.provisional_run import get_window, reset_anchors
 from gridquorum.protocol.billed_meters import Anchor, BilledMeter
-from gridquorum.protocol.changes import MeterExchange
+from gridquorum.protocol.changes import TimedMeterExchange
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, get_offsets_wh
+from gridquorum.protocol.payloads import get_offsets_wh
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 
@@ -48,12 +48,13 @@ class EnergyMeter:
     def __init__(self, members: Members, site: int, records: Records) -> None:
         self._records, self._is_grid = records, members.sites[site].is_grid_connection
         self._readings = sorted(records.readings, key=_get_time_ms)
-        self._services = [
-            (change.card.key, change.service_height, applied.time_ms + MAX_CLOCK_SKEW_MS)
-            for applied in members.changes
-            if isinstance(change := applied.change, MeterExchange)
+        # By key and time of each service record: the block in which it has taken effect.
+        self._service_heights = {
+            (change.card.key, change.time_ms): change.service_height
+            for applied in reversed(members.changes)
+            if isinstance(change := applied.change, TimedMeterExchange)
             and members.get_meter_index(change.meter) == site
-        ]
+        }
 
     def measure_interval(self, interval: BilledInterval, meters: Sequence[BilledMeter]) -> Energy:
         """Use the readings that had arrived at the provisional bill."""
@@ -159,23 +160,14 @@ class EnergyMeter:
 
     def _find_meter(self, meters: Sequence[BilledMeter], item: AcceptedReading) -> int | None:
         """A reading at a rebase's time belongs to the new installation only if it follows that record."""
-        time_ms, indexes = (
-            item.reading.time_ms,
-            [
-                index
-                for index, meter in enumerate(meters)
-                if meter.key == item.key and item.reading.time_ms <= meter.end_ms
-            ],
-        )
-        is_serviced = any(
-            key == item.key and height <= item.height and time_ms <= applied_ms
-            for key, height, applied_ms in self._services
-        )
-        started = [index for index in indexes if meters[index].start_ms < time_ms + is_serviced]
-        # A key's first installation takes the reading at its start in any case.
-        return max(
-            started or [index for index in indexes[:1] if meters[index].start_ms <= time_ms], default=None
-        )
+        time_ms = item.reading.time_ms
+        indexes = [
+            index
+            for index, meter in enumerate(meters)
+            if meter.key == item.key and meter.start_ms <= time_ms <= meter.end_ms
+        ]
+        choose = min if item.height < self._service_heights.get((item.key, time_ms), 0) else max
+        return choose(indexes, default=None)
 
     def _find_own_values(
         self,

@@ -142,7 +142,8 @@ def count_drift(
     # Without the remainders, a first span of 4 s would add 112 W to every site's power on average.
     deviations_wms = deviations_qwh[last_indexes] * INTERVAL_MS - remainders_wms[last_indexes]
     elapsed_ms = (last_spans[:, END_MS] - start_ms).clip(MIN_POWER_SPAN_MS)
-    power_w, powers = deviations_wms // lengths_ms[:, None], bound_powers(meter_table, sites)
+    rows_w = positions[drift.interval].power_w[sites].astype(np.int64) if drift.interval in positions else 0
+    power_w, powers = deviations_wms // lengths_ms[:, None], bound_powers(meter_table, sites, rows_w)
     # A coarse meter's deviation is expected to be its mean so far, less what may be an error.
     proved_qwh = powers.remove_errors_qwh(drift.counted_qwh[sites])
     power_w += powers.estimate_errors_w(proved_qwh * INTERVAL_MS // elapsed_ms[:, None] - power_w)

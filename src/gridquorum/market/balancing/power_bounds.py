@@ -22,7 +22,7 @@ from gridquorum.protocol.registers import REGISTER_COUNT
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, MAX_POWER_W, QWH_PER_WH, Int64Array
 
 # From either of these on, the power of a short span is no estimate at all.
-MIN_COARSE_RESOLUTION_WH: Final = 100
+MIN_COARSE_RESOLUTION_WH: Final = 10
 MIN_COARSE_AGE_MS: Final = 4_000
 # Keeps an energy times HOUR_MS within int64.
 _MAX_STEP_WH: Final = 1 << 40
@@ -52,8 +52,8 @@ class MeterPowers(NamedTuple):
         return np.asarray(energy_qwh - energy_qwh.clip(-errors_qwh, errors_qwh))
 
 
-def bound_powers(table: Int64Array, meters: Int64Array) -> MeterPowers:
-    """`table` has the columns of `metering/meter_table.py`."""
+def bound_powers(table: Int64Array, meters: Int64Array, rows_w: Int64Array | int = 0) -> MeterPowers:
+    """`table` has the columns of `metering/meter_table.py`, and `rows_w` the meters' scheduled powers."""
     spans = list_last_spans(table, meters)
     resolutions_wh, ages_ms, signed_w = (
         table[meters, column : column + REGISTER_COUNT].reshape(-1, MARKET_COUNT, 2)
@@ -77,7 +77,11 @@ def bound_powers(table: Int64Array, meters: Int64Array) -> MeterPowers:
     )
     is_signed = (signed_lower_w <= signed_upper_w) & (spans[:, [END_MS]] > 0)
     lower_w, upper_w = np.where(is_signed, (signed_lower_w, signed_upper_w), (lower_w, upper_w))
-    age_errors_qwh = np.abs(measured_w.clip(lower_w, upper_w)).clip(max=MAX_POWER_W) * ages_ms // INTERVAL_MS
+    # A slow register shows no power between its updates.
+    hidden_w = np.maximum(
+        np.abs(measured_w.clip(lower_w, upper_w)), np.abs(np.clip(rows_w, lower_w, upper_w))
+    )
+    age_errors_qwh = hidden_w.clip(max=MAX_POWER_W) * ages_ms // INTERVAL_MS
     # A gateway can bound the power in a span shorter than the age only if its samples are newer than that.
     is_newer = is_signed & (lengths_ms <= ages_ms) & (-max_w < lower_w) & (upper_w < max_w)
     spread_qwh = (upper_w - lower_w).clip(max=MAX_POWER_W) * np.minimum(lengths_ms, ages_ms) // INTERVAL_MS

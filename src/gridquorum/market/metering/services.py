@@ -89,4 +89,6 @@ def find_start_ms(metering: Metering, index: int, service: MeterService, open_ti
     else:
         is_bound = not isinstance(service, MeteredService)
     base_ms = int(metering.table[index, BASE + TIME_MS])
-    return max(service.time_ms, base_ms * is_bound, open_times_ms.start)
+    return max(
+        base_ms + 1 if is_bound and base_ms > service.time_ms else service.time_ms, open_times_ms.start
+    )
