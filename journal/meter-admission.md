@@ -42,10 +42,18 @@ minutes at the rating. No rule flagged any glitch.
 Offsets change no flag, and save every reading. The history for each register gains the flags. Most of the smallest
 rollbacks are below a minute's load, so the register never falls. `market/metering` has 1,250 lines fewer.
 
-On real processes with default cards and a sample each second, no reading of an honest meter stays rejected, and the
-totals are right. The solves are those of a site that follows its row, with a threshold of 1 kW:
+On real processes with default cards and a sample each second, the status of none of these meters shows a
+rejection, and the totals are right. The solves are those of a site that follows its row, with a threshold of 1 kW:
 
-SOLVES
+| Register | Minutes | Solves in 0.3.0 | With error bounds | Also with the row as the hidden power, and 10 Wh as coarse |
+| --- | --- | --- | --- | --- |
+| Heat, updated every 5 minutes | 68 | 41 | 48 | 6 |
+| Heat, updated hourly | 188 | | 96 | 14 |
+| A float with steps of 62.5 Wh, declared | 53 | 24 | 16 | 9 |
+| The same with the default card | 53 | 75 | 56 | 54, and a warning |
+
+A default of 100 Wh for electricity would cover that float too. It was not taken, since an exact meter with that card
+would need over a minute to prove a step of 5 kW, and a missed solve costs more than a needless one.
 
 A day with a code at the start, four glitches, four kills of the service, one loss of its state and a clock that was
 an hour behind for 25 minutes was billed 2,880.000 kWh of 2,880 in its final run, with no flag.

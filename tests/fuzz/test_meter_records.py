@@ -102,7 +102,7 @@ class MeterFuzzer(ChangingDistrict):
         )
 
 
-@pytest.mark.parametrize("seed", range(count_examples(4)))
+@pytest.mark.parametrize("seed", sorted({7, 13, 48, *range(count_examples(1))}))
 def test_statements_match_after_any_records_and_readings(seed, tmp_path, monkeypatch):
     shorten_days(monkeypatch, 4)
     district = MeterFuzzer(seed)

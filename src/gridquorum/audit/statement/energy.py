@@ -48,10 +48,10 @@ class EnergyMeter:
     def __init__(self, members: Members, site: int, records: Records) -> None:
         self._records, self._is_grid = records, members.sites[site].is_grid_connection
         self._readings = sorted(records.readings, key=_get_time_ms)
-        # By key and time of each service record: the block in which it has taken effect.
+        # By the time in each service record: the block in which it has taken effect.
         self._service_heights = {
-            (change.card.key, change.time_ms): change.service_height
-            for applied in reversed(members.changes)
+            change.time_ms: change.service_height
+            for applied in members.changes
             if isinstance(change := applied.change, TimedMeterExchange)
             and members.get_meter_index(change.meter) == site
         }
@@ -107,6 +107,9 @@ class EnergyMeter:
         anchors = record_adjustments(
             installations, measured.anchors, window, changes_wh * ~is_added, changes_wh * is_added
         )
+        # An estimated interval can have both kinds of change, which the bill does not tell apart.
+        is_ambiguous = ((changes_wh * is_added).any(2) & (changes_wh * ~is_added).any(2)).any()
+        known_anchors = zip((meter.installation for meter in bill.meters), list_anchors(anchors), strict=True)
         weights_wh = (gross_wh - np.abs(own_wh) + np.abs(energy.net_wh)).sum(0)
         # Of two installations with equal magnitudes, the later one sets the price.
         greatest = len(bill.meters) - 1 - np.abs(measured.late_wh[::-1]).argmax(0)
@@ -115,7 +118,7 @@ class EnergyMeter:
             measured.late_wh.sum(0),
             measured.late_prices[greatest, range(MARKET_COUNT)],
             np.maximum(weights_wh, qualities.any(0)),
-            dict(zip((meter.installation for meter in bill.meters), list_anchors(anchors), strict=True)),
+            {} if is_ambiguous else dict(known_anchors),
         )
 
     def _measure(
@@ -159,14 +162,16 @@ class EnergyMeter:
         return bisect_left(self._readings, time_ms, key=_get_time_ms)
 
     def _find_meter(self, meters: Sequence[BilledMeter], item: AcceptedReading) -> int | None:
-        """A reading at a rebase's time belongs to the new installation only if it follows that record."""
+        """A record does not move the readings that have arrived before it, even if they follow its time."""
         time_ms = item.reading.time_ms
         indexes = [
             index
             for index, meter in enumerate(meters)
-            if meter.key == item.key and meter.start_ms <= time_ms <= meter.end_ms
+            if meter.key == item.key
+            and meter.start_ms <= time_ms
+            and (time_ms <= meter.end_ms or item.height < self._service_heights.get(meter.end_ms, 0))
         ]
-        choose = min if item.height < self._service_heights.get((item.key, time_ms), 0) else max
+        choose = min if item.height < self._service_heights.get(time_ms, 0) else max
         return choose(indexes, default=None)
 
     def _find_own_values(
