@@ -135,9 +135,7 @@ def test_members_change_while_solves_go_on(tmp_path):
         wait_for_replicas(root)
 
         assert "belongs to no member" in run_command("site", "init", bakery.config, exit_code=2)
-        opening = ("--time", format_time(time.time()), "--opening-wh", 4, 0, 0, 0)
-        apply_change(root, "join", "--card", root / "bakery/bakery.site.card", *opening)
-        assert "electricity_drawn_wh = 4," in run_member(root, "list")
+        apply_change(root, "join", "--card", root / "bakery/bakery.site.card")
         run_command("site", "init", bakery.config)
         bakery.start()
         assert set(wait_for_bakery(root, lambda row: row.round)[0]) == {70_000}
@@ -161,7 +159,6 @@ def test_members_change_while_solves_go_on(tmp_path):
         card, now = founders.create_meter(root, "M-new"), format_time(time.time())
         for key_name in ("bakery/owner.key", "feeder/owner.key"):
             options = ("--serial", "M-bakery", "--meter-card", card, "--time", now)
-            options += ("--closing-wh", 6, 0, 0, 0, "--opening-wh", 1, 0, 0, 0)
             run_member(root, "exchange-meter", *options, key_name=key_name)
         wait_until(lambda: "meter M-new" in run_member(root, "list"))
         wait_for_replicas(root)

@@ -1,5 +1,7 @@
 """A meter's card states its registers' resolutions and ages, and its gateway finds that card."""
 
+import base64
+
 import pytest
 
 from gridquorum.config.cards import read_meter_card
@@ -8,9 +10,12 @@ from gridquorum.config.key_files import KeyRole, read_key_file
 from gridquorum.meter.card_check import CardCheck
 from gridquorum.meter.config import MeterConfig
 from gridquorum.protocol.encoding import decode, encode
+from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.payloads import get_offsets_wh
 from gridquorum.protocol.units import MAX_POWER_W
+from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.market.district import District, create_key
 
@@ -107,3 +112,13 @@ def test_gateway_warns_once_of_a_register_that_its_card_does_not_describe(
             value_wh = int(energy_wh // resolution_wh) * resolution_wh
         check.add_sample(1000 * second, (value_wh, 0, 0, 0))
     assert len(caplog.records) == warning_count
+
+
+def test_sign_command_continues_its_offsets_and_warns_of_a_jump(tmp_path):
+    founders.create_cards(tmp_path)
+    founders.create_genesis(tmp_path)
+    outputs = [founders.sign_reading(tmp_path, "M-grid", drawn_wh) for drawn_wh in (900_000, 1_000, 1_001)]
+    lines = [next(line for line in output.splitlines() if " " not in line) for output in outputs]
+    readings = [parse_entry(base64.b64decode(line)).payload for line in lines]
+    assert [get_offsets_wh(reading)[0] for reading in readings] == [0, -899_000, -899_000]
+    assert ["went from 900,000 to 1,000" in output for output in outputs] == [False, True, False]
