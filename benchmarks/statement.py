@@ -7,6 +7,7 @@ The first run writes the ledger, which takes about half a minute for each day.
 import asyncio
 import time
 from pathlib import Path
+from unittest import mock
 
 import typer
 
@@ -17,6 +18,7 @@ from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file,
 from gridquorum.config.key_files import KeyRole, read_key_file, write_key_file
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.votes import Committee
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.audit.ledgers import PLANT, seal_run, write_copy
 from tests.scenario.builders import START, build_document, build_load, build_rows, build_scenario
@@ -43,7 +45,9 @@ def write_ledger(directory, day_count):
     )
     run.run_until(day_count * 24 * 60 + 150)
     (directory / "data").mkdir()
-    write_copy(directory / "data", seal_run(run, inputs))
+    # The run has executed all its blocks in one term.
+    with mock.patch.object(Committee, "get_term", lambda *_: 0):
+        write_copy(directory / "data", seal_run(run, inputs))
     write_genesis_file(directory / GENESIS_FILE_NAME, run.district.genesis)
     write_key_file(directory / "owner.key", run.district.keys.sites[PLANT].owner, KeyRole.OWNER)
 

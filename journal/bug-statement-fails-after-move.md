@@ -11,6 +11,8 @@ had moved their oldest segment, `statement` failed even for the last interval.
 earlier readings are proved, and only their trades are recomputed. That ends after an exact bill, or after two
 consecutive bills with timely readings.
 
+**Since then.** A [final bill](statements.md) states its opening readings, so each day that begins after the moved heights is recomputed.
+
 **Cost.** None without moved heights.
 
-**Test.** `test_estimated_bills_have_a_statement_after_a_move` in `tests/audit/test_statement_faulty_meters.py`.
+**Test.** `test_statement_after_a_move_has_no_difference` in `tests/audit/test_statement_faulty_meters.py`.

@@ -8,6 +8,8 @@
 
 **Fix.** It runs the ledger's functions (`advances.py`, `held_spans.py`) on the site's readings, including the refused ones, and imposes the ledger's verdicts. If a bill differs, it reads all readings of that interval and its neighbours before it reports the difference.
 
+**Since then.** The [statement of final bills](statements.md) runs the ledger's measurement on pages of the accepted readings, and needs no replay of verdicts.
+
 **Cost.** Such an interval is read twice.
 
 **Test.** `tests/audit/test_statement_faulty_meters.py`.

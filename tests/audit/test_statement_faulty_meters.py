@@ -173,3 +173,9 @@ def test_statement_after_a_move_has_no_difference(readings, tmp_path, monkeypatc
             reader.moved_height = moved.height
             _, statement = read_site_statement(reader, SITE, period)
             assert (statement.differing_row_count, statement.total_micros) == (0, whole.total_micros)
+            # Each day that begins after the move is recomputed.
+            rows = [
+                row for row in statement.rows if row["line"] == "deviation" and "recomputed_amount" in row
+            ]
+            later_days = [item for item in records.days if item.day.intervals.start > first.bill.interval - 2]
+            assert {item.height for item in later_days} <= {int(row["height"]) for row in rows}

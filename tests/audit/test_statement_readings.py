@@ -3,10 +3,13 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import ReadError, Verifier
+from gridquorum.market.settlement.uncertified_trades import MAX_PROVISIONAL_INTERVAL_COUNT
+from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.changes import FeederLimits, SiteJoin
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import Reading
@@ -48,6 +51,23 @@ def test_site_that_joins_a_congested_feeder_has_its_price_without_a_row(tmp_path
     district.install_meter(3)
     district.run_intervals(1)
     assert district.bills[-1][3].feeder_prices and district.bills[-1][3].metered_wh[0]
+    assert_statements_match(district, tmp_path, [3])
+
+
+def test_site_that_joins_among_provisional_plans_has_their_deadline(tmp_path, monkeypatch):
+    """Trades become final after a number of provisional plans, which here began before the join."""
+    get_result = Solve.get_result
+
+    def get_provisional_result(solve):
+        plan, warm_start = get_result(solve)
+        return replace(plan, is_certified=False), warm_start
+
+    monkeypatch.setattr(Solve, "get_result", get_provisional_result)
+    district = start_district()
+    apply_change(district, SiteJoin(create_site_card(3)))
+    district.sites.append(3)
+    district.install_meter(3)
+    district.run_intervals(MAX_PROVISIONAL_INTERVAL_COUNT)
     assert_statements_match(district, tmp_path, [3])
 
 

@@ -201,6 +201,8 @@ def test_case_blocks_payouts_and_is_no_debt(incident_api):
 def test_solves_show_their_certificates_and_revisions(site_api):
     def change_solves(answer):
         answer["solves"][1].update(is_certified=False, revisions=["margins", "drift"])
+        shortage = {"market": "heat", "imbalance_kw": 12, "start": "2027-01-11T00:00:00Z", "feeder": "north"}
+        answer["solves"][2].update(revisions=["relief"], shortage=shortage)
 
     solves = site_api.get_json("v1/solves")["solves"]
     assert (solves[0]["is_certified"], solves[0]["revisions"]) == (True, [])
@@ -210,6 +212,7 @@ def test_solves_show_their_certificates_and_revisions(site_api):
         assert [row[-1] for row in read_table(page, "#solve tbody")[:2]] == ["Certified", "Provisional"]
         note = f"Solve {solves[1]['solve']} revised its terms: smaller margins and new drift."
         assert note in page.inner_text("#solve")
+        assert "partial relief. Feeder north would have drawn 12 kW of heat" in page.inner_text("#solve")
         page.tap("#solve summary")
         assert "keeps less of a limit free" in page.inner_text("#solve dl")
         assert list_overflowing_texts(page) == []

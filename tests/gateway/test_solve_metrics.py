@@ -7,7 +7,7 @@ from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.metrics import Metrics
 from gridquorum.gateway.solve_views import describe_solves
 from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.outcome import Revision
+from gridquorum.protocol.outcome import Revision, SolveFailure
 from tests.audit.ledgers import get_ledger
 from tests.gateway.support import PrunedReader
 
@@ -24,7 +24,11 @@ def test_provisional_plan_and_revisions_are_reported(ledger_directory):
     ):
         outcome = replace(
             header.outcome,
-            solve_end=replace(header.outcome.solve_end, revisions=revisions),
+            solve_end=replace(
+                header.outcome.solve_end,
+                revisions=revisions,
+                shortage=None if is_certified else SolveFailure(0, 0, 12_000),
+            ),
             schedule=replace(header.outcome.schedule, is_certified=is_certified),
         )
         changed = replace(header, outcome_bytes=encode(outcome))
@@ -40,3 +44,4 @@ def test_provisional_plan_and_revisions_are_reported(ledger_directory):
         (False, ["ramps", "limit"]),
         (True, []),
     ]
+    assert (solves[0].shortage.imbalance_kw, solves[1].shortage) == (12, None)

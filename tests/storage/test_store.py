@@ -11,6 +11,7 @@ from msgspec import structs
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import SafetyError
+from gridquorum.protocol.final_bills import FinalDayReference
 from gridquorum.protocol.outcome import ScheduleReference
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import VoteKind
@@ -194,7 +195,15 @@ def test_moved_segments_are_absent_but_not_a_gap():
     assert_complete(store, 18)
 
 
-def test_segments_with_a_handover_or_the_schedule_in_force_are_not_moved():
+@pytest.mark.parametrize(
+    ("final_day", "expected_moved"),
+    [
+        (None, [range(5, 9), range(13, 17)]),
+        (FinalDayReference(96, 13, b"d" * 32, 13), [range(5, 9)]),
+        (FinalDayReference(96, 9, b"d" * 32, 8), [range(13, 17)]),
+    ],
+)
+def test_segments_with_a_handover_or_a_document_in_force_are_not_moved(final_day, expected_moved):
     disk, store = create_store()
     for height in range(1, 19):
         stored = make_finalized(height)
@@ -202,13 +211,13 @@ def test_segments_with_a_handover_or_the_schedule_in_force_are_not_moved():
         header = structs.replace(
             header,
             context=structs.replace(header.context, epoch=int(height > 2)),
-            outcome_bytes=encode(structs.replace(header.outcome, schedule=schedule)),
+            outcome_bytes=encode(structs.replace(header.outcome, schedule=schedule, final_day=final_day)),
         )
         store.commit(structs.replace(stored, block=structs.replace(stored.block, header=header)))
     store.save_snapshot(18, b"state")
     run_maintenance(store)
     moved = move_segments(disk, SimulatedDisk(random.Random(0)), DISTRICT, 100)
-    assert moved == [range(5, 9), range(13, 17)]
+    assert moved == expected_moved
 
 
 def test_a_damaged_segment_is_not_moved():

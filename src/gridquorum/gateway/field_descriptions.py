@@ -100,6 +100,7 @@ FIELDS_BY_MODEL: Final = {
         "imbalances_kw": "The largest imbalance after each of `rounds`.",
         "failure": "Null unless it ended without a schedule.",
         "is_certified": "False if its plan is provisional; null unless it has published one since 0.4.0.",
+        "shortage": "What a published correction has left of its limit's excess; otherwise null.",
         "revisions": "The constraints that it gave up, and the triggers that it took in. Empty while open.",
     },
     "Failure": {

@@ -186,6 +186,7 @@ class Solve(Struct):
     failure: Failure | None
     is_certified: bool | None
     revisions: list[str]
+    shortage: Failure | None
 
 
 class OpenPrices(Struct):

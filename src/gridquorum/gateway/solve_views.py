@@ -41,7 +41,7 @@ def describe_failures(members: Members, timeline: Timeline) -> models.FailuresAn
 
 
 def _describe_solve(members: Members, record: SolveRecord) -> models.Solve:
-    failure = record.end.failure if record.end else None
+    failure, shortage = (record.end.failure, record.end.shortage) if record.end else (None, None)
     return models.Solve(
         record.solve,
         record.trigger.name.lower(),
@@ -54,6 +54,7 @@ def _describe_solve(members: Members, record: SolveRecord) -> models.Solve:
         _describe_failure(members, failure) if failure else None,
         record.is_certified,
         [revision.name.lower() for revision in record.end.revisions] if record.end else [],
+        _describe_failure(members, shortage) if shortage else None,
     )
 
 

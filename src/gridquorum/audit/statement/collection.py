@@ -9,12 +9,14 @@ from gridquorum.audit.statement.concurrency import gather_results, split_range
 from gridquorum.audit.statement.flags import FlagReader
 from gridquorum.audit.statement.readings import ReadingScanner, ReadingSpan
 from gridquorum.audit.statement.records import BilledDay, BilledInterval, Records, Trade
+from gridquorum.audit.statement.trades import create_empty_row
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.window import Window
 from gridquorum.market.settlement.provisional_run import get_window
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
@@ -157,7 +159,7 @@ class Collector:
         height, trades = heights.stop, list[Trade]()
         while height > heights.start:
             try:
-                result = await self._reader.read_own_row(height)
+                plan = await self._read_plan(height)
             except ReadError:
                 if not trades or await self._has_schedule(height):
                     raise
@@ -165,11 +167,9 @@ class Collector:
                 end_interval = trades[-1].summary.first_interval + HORIZON + 1
                 records.first_readable_interval = max(records.first_readable_interval, end_interval)
                 break
-            if result.value is None or (reference := result.proof.header.outcome.schedule) is None:
+            if plan is None or plan[0].height < heights.start:
                 break
-            if reference.height < heights.start:
-                break
-            summary, row = result.value
+            reference, summary, row = plan
             # The plan before a correction ends one interval later.
             if (
                 summary.first_interval + HORIZON + (reference.corrected_interval is not None)
@@ -184,6 +184,17 @@ class Collector:
                 trades.append(Trade(reference.height, reference.binding_interval, summary, row, result_ms))
             height = reference.height - 1
         return trades[::-1]
+
+    async def _read_plan(self, height: int) -> tuple[ScheduleReference, ScheduleSummary, ScheduleRow] | None:
+        """Read the schedule in force. One from before the site's join still affects how later ones trade."""
+        result = await self._reader.read_own_row(height)
+        if (reference := result.proof.header.outcome.schedule) is None:
+            return None
+        if result.value is not None:
+            return reference, *result.value
+        if (summary := (await self._reader.read_schedule_summary(height)).value) is None:
+            return None
+        return reference, summary, create_empty_row(self._members, self._site, reference, summary)
 
     async def _has_schedule(self, height: int) -> bool:
         """Whether a validator still serves the block that published the schedule in force at `height`."""

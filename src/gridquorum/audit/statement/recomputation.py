@@ -125,6 +125,8 @@ class _Recomputer:
                 energy.anchors.get(meter.installation, meter.anchors) == meter.anchors
                 for following in records.days[index + 1 : index + 2]
                 for meter in following.bill.meters
+                # A later one may yet get its opening registers.
+                if meter.start_ms < following.bill.first_interval * INTERVAL_MS
             )
             if not is_continued:
                 self._result.inconsistencies.append(

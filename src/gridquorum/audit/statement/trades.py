@@ -15,9 +15,10 @@ from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
-from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
+from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, decode_vector64
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import RestPower, ScheduleReference, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.stored_parameters import replace_parameters, store_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
@@ -37,6 +38,8 @@ def iterate_positions(
             trade = trades.pop()
             caps = _fix_caps(fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
             positions = _replay_trade(isolated, positions, trade, caps)
+            if not members.has_leaf(site, trade.height):
+                positions = {key: structs.replace(item, row_count=0) for key, item in positions.items()}
         position = positions.pop(bill.interval, None)
         fixed_caps.pop(bill.interval, None)
         # A grid connection's successor has taken over its trades.
@@ -44,6 +47,18 @@ def iterate_positions(
             position = None
         prices = (bill.feeder_prices or summary).prices_micros_per_kwh
         yield position or create_empty_position(1, prices)
+
+
+def create_empty_row(
+    members: Members, site: int, reference: ScheduleReference, summary: ScheduleSummary
+) -> ScheduleRow:
+    """Return a row of 0, at the prices of the site's feeder, for a schedule that precedes its join."""
+    feeders: dict[str | None, int] = {card.feeder: index for index, card in enumerate(members.feeders)}
+    premiums = dict(summary.premiums).get(feeders.get(members.sites[site].feeder, -1))
+    rest = None
+    if reference.corrected_interval is not None:
+        rest = RestPower(reference.corrected_interval * INTERVAL_MS, (0, 0), (0, 0))
+    return ScheduleRow(site, summary.first_interval, 0, bytes(VECTOR32_SIZE), premiums, rest=rest)
 
 
 def _isolate_site(members: Members, site: int) -> Topology:

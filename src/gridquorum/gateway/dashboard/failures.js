@@ -11,7 +11,7 @@ import {
 import { formatCount, formatDayTime, formatInterval, formatList, formatPower } from "./format.js";
 import { FAILURE_CAUSES, TRIGGERS, findTerm } from "./terms.js";
 
-function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder }) {
+export function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder }) {
   const kind = imbalanceKw > 0 ? "shortage" : "surplus";
   const amount = `${formatPower(Math.abs(imbalanceKw))} of ${market}`;
   if (feeder) {

@@ -10,6 +10,7 @@ import {
   createPlaceholder,
   createTable,
 } from "./dom.js";
+import { describeImbalance } from "./failures.js";
 import { formatList, formatName, formatNumber, formatPower, formatTime } from "./format.js";
 import { REVISIONS, TRIGGERS, findTerm } from "./terms.js";
 
@@ -62,9 +63,9 @@ function describeOutcome({ outcome, is_certified: isCertified }) {
   return isCertified ? ["Certified", "good"] : ["Provisional", "warning"];
 }
 
-function createRevisionNote({ solve, revisions }) {
+function createRevisionNote({ solve, revisions, shortage }) {
   const names = revisions.map((revision) => findTerm(REVISIONS, revision).name.toLowerCase());
-  return createNote(`Solve ${solve} revised its terms: ${formatList(names)}.`);
+  return createNote(`Solve ${solve} revised its terms: ${formatList(names)}.`, shortage && ` ${describeImbalance(shortage)}`);
 }
 
 export function renderSolves(solves, toleranceKw) {
