@@ -11,6 +11,7 @@ from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.promises.checker import corrections, schedules, wire
 from tests.promises.checker.bills import decode_document
+from tests.promises.checker.final_days import decode_day
 from tests.promises.checker.ledger import Block, Ledger
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.verdict import Verdict, check_accounts
@@ -30,16 +31,20 @@ class RecordedDistrict(InProcessDistrict):
     def __init__(self, scenario, parameters=None, reading_period_ms=60_000):
         self.delayed_keys, self.lost_keys = set(), set()
         self._reads, self.documents, self._delayed_entries = [], [], []
+        # Each day's height, its leaf and its bills' leaves, and the last of these so far.
+        self._day_leaves, self._part_leaves = [], []
         super().__init__(scenario, parameters, reading_period_ms, self._record_block)
 
-    def judge_accounts(self, plant_defect=lambda ledger, documents: None):
+    def judge_accounts(self, plant_defect=lambda ledger, documents: None, change_days=lambda days: None):
         district, verdict = wire.District(decode(encode(self.district.genesis))), Verdict()
         ledger, documents = UncertifiedLedger(district, self._reads, verdict), deepcopy(self.documents)
         plant_defect(ledger, documents)
+        days = [decode_day(*item, documents) for item in self._day_leaves]
+        change_days(days)
         attacks = [event for event in self._scenario.events if isinstance(event, SiteAttack)]
         liars = {self._site_indexes[site] for attack in attacks for site in attack.sites}
         timeline = SimpleNamespace(faults=attacks, find_liars=lambda _: (liars, set()))
-        check_accounts(district, ledger, SignedEntries(district, ledger), documents, timeline, verdict)
+        check_accounts(district, ledger, SignedEntries(district, ledger), documents, days, timeline, verdict)
         return verdict
 
     def judge_schedules(self, plant_defect=lambda ledger: None):
@@ -85,3 +90,7 @@ class RecordedDistrict(InProcessDistrict):
         )
         if bill_leaves := leaves_by_kind.get(DocumentKind.BILLS):
             self.documents.append(decode_document(outcome.bills.interval, block.height, bill_leaves))
+        self._part_leaves += leaves_by_kind.get(DocumentKind.FINAL_BILLS, ())
+        if day_leaves := leaves_by_kind.get(DocumentKind.FINAL_DAY):
+            self._day_leaves.append((block.height, *day_leaves, self._part_leaves))
+            self._part_leaves = []

@@ -1,4 +1,4 @@
-"""The checker recomputes penalties, holds and late drift, and catches an error of one micro in a bill."""
+"""The checker recomputes penalties, payout blocks and late drift, and catches a small error in each."""
 
 import pytest
 
@@ -41,7 +41,7 @@ def district(tmp_path_factory):
 def test_true_amounts_pass(district):
     verdict = district.judge_accounts()
     assert verdict.violations == {}
-    assert verdict.counts["exact penalties"] and verdict.counts["holds"]
+    assert verdict.counts["exact penalties"] and verdict.counts["payout blocks"]
 
 
 @pytest.mark.parametrize("error_micros", [-1, 1])
@@ -56,16 +56,14 @@ def test_false_penalty(district, site, error_micros):
 
 @pytest.mark.parametrize("error_micros", [-1, 1])
 @pytest.mark.parametrize("site", [PLANT, GENERATOR, THIEF])
-def test_false_hold(district, site, error_micros):
+def test_false_payout_block(district, site, error_micros):
+    blocked_micros = district.documents[-1].bills[site].account.blocked + error_micros
+
     def plant_defect(_, documents):
         bills = documents[-1].bills
-        bills[site] = bills[site]._replace(held=bills[site].held + error_micros)
-        bills[site].lines.append([lines.HELD, None, error_micros])
-        documents[-1].account_payments_micros[-1] -= error_micros
+        bills[site] = bills[site]._replace(account=bills[site].account._replace(blocked=blocked_micros))
 
-    check_violation(
-        district, plant_defect, f" holds {district.documents[-1].bills[site].held + error_micros}"
-    )
+    check_violation(district, plant_defect, f" blocks {blocked_micros}")
 
 
 def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path):
@@ -84,7 +82,7 @@ def test_late_readings_of_an_unplanned_interval_add_no_drift(tmp_path):
     district.run_until(65)
     first, second, *_, last = district.documents
     assert first.summary.is_unplanned and not second.summary.is_unplanned
-    assert first.bills[PLANT].is_estimated and last.bills[PLANT].correction_wh[0]
+    assert first.bills[PLANT].is_estimated and not last.bills[PLANT].is_estimated
     assert district.judge_accounts().violations == {}
 
     def plant_defect(ledger, _):

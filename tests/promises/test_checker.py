@@ -1,28 +1,23 @@
 """The checker passes a real history, and catches each defect that is planted in it."""
 
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from msgspec.msgpack import decode, encode
-from msgspec.structs import replace
 
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
-from tests.market.records import replace_nested
-from tests.market.test_late_readings import GRID, ExactDistrict
 from tests.promises import campaigns
-from tests.promises.checker import bills, lines, schedules, tampering, wire
+from tests.promises.checker import schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
-from tests.promises.checker.positions import Trade
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
-from tests.promises.checker.verdict import Verdict, check_metered_lines, judge_history
+from tests.promises.checker.verdict import judge_history
 from tests.promises.floods import FloodingListener
 
 pytestmark = pytest.mark.district
@@ -287,6 +282,7 @@ def advance_sequence(reading):
 
 
 def turn_register_back(reading):
+    reading[1], reading[2] = reading[1] + 1, reading[2] + 1
     reading[3][0] -= 1
 
 
@@ -420,59 +416,6 @@ def test_stall_is_excused_only_until_10_seconds_after_a_quorum_returns(history):
 def test_progress_without_a_quorum(history):
     add_fault(history, "split", [0, 1], 0, get_round_time_ms(history))
     assert len(judge_history(history).violations["halt"]) == 2
-
-
-class RecordingDistrict(ExactDistrict):
-    """Keeps its entries and bills in the checker's forms. All of its entries are accepted."""
-
-    def __init__(self, is_cut=False):
-        self.blocks, self.documents = {}, []
-        super().__init__(0)
-        cut_sites = (tuple(range(GRID)) * is_cut,) * 2
-        positions = {
-            key: replace(item, cut_sites=cut_sites) for key, item in self.state.settlement.positions.items()
-        }
-        self.state = replace_nested(self.state, "settlement.positions", positions)
-        self.positions = {
-            interval: SimpleNamespace(
-                trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w, None)],
-                is_cut=np.full(item.power_w.shape, is_cut),
-            )
-            for interval, item in self.state.settlement.positions.items()
-        }
-
-    def commit(self, entries=(), time_ms=None):
-        reasons, data = super().commit(entries, time_ms), [entry.data for entry in entries]
-        self.blocks[self.height] = SimpleNamespace(
-            header=SimpleNamespace(time_ms=self.time_ms), list_accepted_entries=lambda: data
-        )
-        if len(self.bills) > len(self.documents):
-            summary = self.summaries[-1]
-            leaves = list(map(encode, (summary, *self.bills[-1])))
-            self.documents.append(bills.decode_document(summary.interval, self.height, leaves))
-        return reasons
-
-    def list_violations(self):
-        district, verdict = wire.District(decode(encode(self.genesis))), Verdict()
-        signed = SignedEntries(district, self)
-        check_metered_lines(district, signed, self.positions, self.documents, False, verdict)
-        return verdict.violations.get("billed", [])
-
-
-@pytest.mark.parametrize(("site", "kind"), [(0, lines.DEVIATION_ADDER), (GRID, lines.RENT)])
-@pytest.mark.parametrize("error_micros", [-1, 1])
-@pytest.mark.parametrize("is_cut", [False, True])
-def test_wrong_fee_or_rent_in_a_bill_with_a_correction(site, kind, error_micros, is_cut):
-    district = RecordingDistrict(is_cut)
-    # The last reading that arrives is 5 minutes into the second interval.
-    for count in (0, 0, 0, 3, 0):
-        district.run_interval({site: count})
-    assert district.list_violations() == []
-    bill = district.documents[3].bills[site]
-    assert bill.correction_wh[0]
-    bill.lines.append([kind, 0, error_micros])
-    (violation,) = district.list_violations()
-    assert f"in line {kind} of market 0" in violation
 
 
 def test_second_finalized_block_of_one_height(history, recorded_run):

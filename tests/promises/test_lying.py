@@ -1,17 +1,15 @@
 """A short campaign with lying sites and Byzantine validators passes, and its false bills are caught."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
-from tests.promises.checker import bills, lines, wire
+from tests.promises.checker import accounts, bills, lines, wire
 from tests.promises.checker.caps import compute_cap_w
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import read_history
-from tests.promises.checker.verdict import judge_history
+from tests.promises.checker.verdict import Verdict, judge_history
 
 pytestmark = pytest.mark.district
 
@@ -81,15 +79,6 @@ def add_lines(kind, *amounts_micros):
     return change_document
 
 
-def pay_negative_rent(document):
-    document.bills[-1].lines[:] = [line for line in document.bills[-1].lines if line[:2] != [lines.RENT, 0]]
-    document.bills[-1].lines.append([lines.RENT, 0, -1])
-    document.account_payments_micros.append(
-        -sum(line[2] for bill in document.bills for line in bill.lines)
-        - sum(document.account_payments_micros)
-    )
-
-
 def increment_field(name):
     def change_document(document):
         getattr(document.bills[HONEST_SITE], name)[0] += 1
@@ -106,8 +95,8 @@ def increment_field(name):
         (add_lines(lines.DEVIATION_ADDER, 1, -1), "in line 2"),
         (add_lines(lines.PENALTY, 1, -1), "the site is honest"),
         (add_lines(lines.MISSED_ROW, 1, -1), "in line 13"),
-        (add_lines(lines.RENT, 1, -1), "congestion rent"),
-        (pay_negative_rent, "has -1 in line 10"),
+        (add_lines(lines.RENT, 1, -1), "may not have line 10"),
+        (add_lines(lines.DENIAL, 1, -1), "in line 20"),
         (lambda document: document.summary.caps.__setitem__(0, 10**9), "the caps"),
         # Within the range of the caps, but no declared tariff.
         (
@@ -131,22 +120,26 @@ def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, 
 
 
 @pytest.mark.parametrize(
-    ("deposit", "account", "text"),
+    ("deposit", "changes", "text"),
     [
-        (100, [7, [], 100, 0, 0, 0], None),
-        (100, [8, [], 100, 0, 0, 0], "does not follow"),
-        (101, [8, [], 100, 0, 0, 0], "exceed what was paid in"),
-        (101, [7, [], 100, 0, 1, 0], "without any record"),
-        (100, [7, [], 100, 0, 0, 101], "more payable"),
+        (100, {}, None),
+        (100, {"uninvoiced": 8}, "does not follow"),
+        (101, {"uninvoiced": 8}, "exceed what was paid in"),
+        (101, {"payment": 1}, "without any record"),
+        (100, {"payable": 101}, "more payable"),
+        (100, {"payable": 100, "blocked": 1}, "more payable"),
+        (100, {"provisional": 8}, "another provisional sum"),
+        (100, {"resettlement": 1}, "another resettlement"),
     ],
 )
-def test_false_deposit(deposit, account, text):
-    summary, failures = bills.Summary([], [], [], False, 0, [], []), []
-    old = bills.Bill(0, 0, [], [], [], False, [], 0, 100, b"", [0, [], 100, 0, 0, 0])
+def test_false_account(deposit, changes, text):
+    summary, verdict = bills.Summary([], [], [], False, 0, [], []), Verdict()
+    old = bills.Bill(0, 0, [], [], [], False, [], 0, 100, b"", bills.Account(0, [], 100, 0, 0, 0))
+    account = old.account._replace(**{"uninvoiced": 7, "provisional": 7} | changes)
     new = bills.Bill(0, 1, [], [], [], False, [[lines.TRADE, 0, 7]], 0, deposit, b"", account)
     documents = [bills.BillsDocument(bill.interval, 1, [], [bill], summary) for bill in (old, new)]
-    bills.check_deposits(documents, SimpleNamespace(fail=lambda _, message: failures.append(message)))
-    assert [text in message for message in failures] == [True] * (text is not None)
+    accounts.check_accounts(documents, [], verdict)
+    assert [text in message for message in verdict.violations["billed"]] == [True] * (text is not None)
 
 
 @pytest.mark.parametrize(

@@ -105,6 +105,10 @@ class BillRead(Observation, frozen=True):
     leaves: tuple[bytes, ...]
 
 
+class FinalBillRead(BillRead, frozen=True):
+    """From every running validator. The leaves are the day's and the site's final bill."""
+
+
 class History:
     """Records nothing until `start`."""
 

@@ -1,48 +1,57 @@
-"""Every replica serves the same bills, which follow from the ledger's schedules and readings."""
+"""Every replica serves the same provisional bills, which follow from the ledger's schedules and readings."""
 
-from collections import Counter, defaultdict, namedtuple
+from collections import defaultdict, namedtuple
 from itertools import pairwise
 
 import numpy as np
 from msgspec.msgpack import decode
 
-from tests.promises.checker import wire
-from tests.promises.checker.lines import (
-    CORRECTION,
-    DEFAULT,
-    DEVIATION,
-    DEVIATION_ADDER,
-    MISSED_ROW,
-    PEAK_CHARGE,
-    PENALTY,
-    RENT,
-    RESTITUTION,
-    TRADE,
-    check_lines,
-    compute_premiums,
-    get_amount,
-)
-from tests.promises.checker.positions import Position
-from tests.promises.checker.wire import QWH_PER_KWH
+from tests.promises.checker import lines, wire
+from tests.promises.checker.readings import ROUNDING_WH
 
-Bill = namedtuple(
-    "Bill",
-    "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account "
-    "feeder_prices released_weight_qwh",
-    defaults=(0, 0, b"", None, None, 0),
-)
+# A blackout needs this many sites below half of their rows.
+MIN_BLACKOUT_SITE_COUNT = 3
+# An interval is estimated if no reading lies this close to one of its boundaries.
+MAX_BOUNDARY_DISTANCE_MS = 180_000
+# Of the other meters' energy: the feeders' losses in an estimate of the grid connection's.
+MAX_LOSS_FRACTION = 0.05
+
 Account = namedtuple(
-    "Account", "uninvoiced invoices required arrears payment payable called due_ms", defaults=(0, 0)
+    "Account",
+    "uninvoiced invoices required arrears payment payable called due_ms provisional resettlement blocked",
+    defaults=(0,) * 5,
 )
 Summary = namedtuple(
     "Summary",
     "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps is_fee_waived "
-    "loss_rates balancing_rate rent_rate",
-    defaults=(False, (), 0, 0),
+    "is_provisional",
+    defaults=(False, True),
 )
-BillsDocument = namedtuple(
-    "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)
-)
+
+
+class Bill(
+    namedtuple(
+        "Bill",
+        "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account "
+        "feeder_prices released_weight_qwh has_row cut_markets is_blackout",
+        defaults=(0, 0, b"", None, None, 0, False, (), False),
+    )
+):
+    @property
+    def name(self):
+        return f"site {self.site}'s bill for interval {self.interval}"
+
+    @property
+    def has_supplied(self):
+        return min(self.metered_wh) < 0
+
+
+class BillsDocument(
+    namedtuple("BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,))
+):
+    @property
+    def name(self):
+        return f"interval {self.interval}"
 
 
 def collect_bills(district, history, ledger, verdict):
@@ -68,8 +77,9 @@ def collect_bills(district, history, ledger, verdict):
 
 def decode_document(interval, height, leaves):
     fields = decode(leaves[0])
-    summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19, 9, 10, 14)))
+    summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18, 19, 20)))
     bills = [Bill(*decode(leaf)[: len(Bill._fields)]) for leaf in leaves[1:]]
+    bills = [bill._replace(account=Account(*bill.account)) for bill in bills]
     return BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary)
 
 
@@ -89,65 +99,99 @@ def check_waivers(ledger, documents, verdict):
 
 
 def check_bills(district, signed, positions, documents, timeline, verdict):
-    for document in documents:
+    for previous, document in pairwise((None, *documents)):
         verdict.count("billed")
-        amounts_micros = [amount for bill in document.bills for *_, amount in bill.lines]
-        if total_micros := sum(amounts_micros + document.account_payments_micros):
-            verdict.fail("billed", f"the payments of interval {document.interval} sum to {total_micros}")
+        summary, position = document.summary, positions[document.interval]
+        if total_micros := sum(map(lines.sum_lines, document.bills)) + sum(document.account_payments_micros):
+            verdict.fail("billed", f"the payments of {document.name} sum to {total_micros}")
         lying_sites, _ = timeline.find_liars(document.height)
-        position = positions.get(document.interval)
         import_prices = signed.list_import_prices(document.interval, document.height)
-        for error in _list_price_errors(district, position, document.summary, import_prices):
-            verdict.fail("billed", f"interval {document.interval} has {error}")
-        if position is None:
-            zeros = np.zeros((len(document.bills), 2), np.int64)
-            position = Position(
-                zeros, zeros, document.summary.prices, None, None, zeros + document.summary.prices
-            )
+        for error in _list_price_errors(district, positions.get(document.interval), summary, import_prices):
+            verdict.fail("billed", f"{document.name} has {error}")
+        # A blackout also covers the interval after it.
+        is_blackout = any(
+            has_blackout(item, [bill.metered_wh[0] for bill in item.bills])
+            for item in (previous, document)
+            if item
+        )
         for site, bill in enumerate(document.bills):
-            errors = _list_errors(district, signed, position, document.summary, bill)
-            if bill[:2] != (site, document.interval):
-                errors.append("another site or interval")
-            if site not in lying_sites and any(line[0] in (RESTITUTION, PENALTY) for line in bill.lines):
-                errors.append("a penalty or restitution, although the site is honest")
-            for error in errors:
-                verdict.fail("billed", f"site {site}'s bill for interval {document.interval} has {error}")
-
-
-def check_reading_lines(documents, charges, verdict):
-    """Fees, rents and corrections are those of the readings up to each bill, less what was charged before."""
-    for document, document_charges in zip(documents, charges, strict=True):
-        missed_micros = sum(get_amount(bill, MISSED_ROW, 0) for bill in document.bills)
-        for bill, item in zip(document.bills, document_charges, strict=True):
-            # Only the premiums on missed rows cover a negative rent, as a fraction of 31 bits.
-            deficit_micros = max(-item.rent_micros, 0)
-            fraction = min((missed_micros << 31) // max(deficit_micros, 1), 1 << 31)
-            rent_micros = max(item.rent_micros, 0) - (deficit_micros * fraction >> 31)
-            expected = {(DEVIATION_ADDER, market): fee for market, fee in enumerate(item.fees_micros)}
-            expected |= {(CORRECTION, market): value for market, value in enumerate(item.corrections_micros)}
-            check_lines(bill, expected | {(RENT, 0): rent_micros + item.corrected_rent_micros}, verdict)
-
-
-def check_deposits(documents, verdict):
-    """A balance changes only by its bill and its payments, and no site holds money that was not paid in."""
-    paid_in_micros = None
-    for previous, document in pairwise(documents):
-        paid_in_micros = paid_in_micros or sum(bill.deposit for bill in previous.bills)
-        for old, new in zip(previous.bills, document.bills, strict=False):
-            account = Account(*new.account[: len(Account._fields)])
-            paid_in_micros += account.payment
             errors = {
-                "a balance that does not follow from its lines": previous.interval + 1 == document.interval
-                and _compute_debt(new) - _compute_debt(old)
-                != sum(line[2] for line in new.lines) - account.payment,
-                "more payable than deposited": not 0 <= account.payable <= new.deposit,
-                "a payment or default without any record": not document.summary.batch_number
-                and (account.payment or any(line[0] == DEFAULT for line in new.lines)),
+                "another site or interval": bill[:2] != (site, document.interval),
+                "a penalty, although the site is honest": site not in lying_sites
+                and lines.sum_lines(bill, lines.PENALTY),
+                "another power than its last binding row": bill.scheduled_w
+                != position.power_w[site].tolist(),
+                "another energy than its meter's readings": not _is_energy_valid(
+                    district, signed.meters, previous or document, document, site, verdict
+                ),
+                "other prices than its feeder's": (
+                    lines.get_prices(summary, bill) != position.site_prices[site]
+                ).any(),
+                "other terms than its row": (bill.has_row, list(bill.cut_markets))
+                != (lines.has_row(district, summary, site), np.flatnonzero(position.is_cut[site]).tolist()),
+                "a blackout that the meters do not show": bill.is_blackout and not is_blackout,
+                "the marks of a final bill": not summary.is_provisional or any(bill.correction_wh),
             }
             for error in filter(errors.get, errors):
-                verdict.fail("billed", f"site {new.site}'s bill for interval {new.interval} has {error}")
-        if sum(bill.deposit for bill in document.bills) > paid_in_micros:
-            verdict.fail("billed", f"the deposits after interval {document.interval} exceed what was paid in")
+                verdict.fail("billed", f"{bill.name} has {error}")
+            expected_micros = lines.compute_own_lines(
+                district, summary, position, bill, bill.metered_wh, bill.is_blackout
+            )
+            expected_micros.update(
+                {(lines.TRADE, item): position.traded_micros[site, item] for item in lines.MARKETS}
+            )
+            lines.check_lines(bill, expected_micros, verdict)
+            lines.check_kinds(bill, lines.PROVISIONAL_KEYS, verdict)
+
+
+def has_blackout(document, energies_wh):
+    """`energies_wh` is each site's electricity in the interval of `document`."""
+    pairs = zip(document.bills, energies_wh, strict=True)
+    return (
+        sum(8 * abs(item_wh) < abs(bill.scheduled_w[0]) for bill, item_wh in pairs) >= MIN_BLACKOUT_SITE_COUNT
+    )
+
+
+def _is_energy_valid(district, meters, previous, document, site, verdict):
+    """A provisional bill uses the readings so far of its own interval and the two beside it."""
+    card, bill, interval = district.sites[site], document.bills[site], document.interval
+    if not meters.is_regular(card.meter_key, document.height):
+        return True
+    readings = meters[card.meter_key].select(
+        document.height, (interval - 1) * wire.INTERVAL_MS, (interval + 2) * wire.INTERVAL_MS
+    )
+    if (metered_wh := readings.measure_interval_wh(interval)) is not None:
+        return bill.metered_wh == metered_wh.tolist() and not bill.is_estimated
+    verdict.count("estimated bills")
+    is_estimated = any(
+        all(abs(item.time_ms - index * wire.INTERVAL_MS) > MAX_BOUNDARY_DISTANCE_MS for item in readings)
+        for index in (interval, interval + 1)
+    )
+    (earlier_w, _), (prior_w, error_wh) = (
+        _get_prior_w(district, meters, item, site) for item in (previous, document)
+    )
+    expected_wh = readings.estimate_interval_wh(
+        interval, lambda item: earlier_w if item < interval else prior_w
+    )
+    return bill.is_estimated == is_estimated and (abs(bill.metered_wh - expected_wh) <= error_wh).all()
+
+
+def _get_prior_w(district, meters, document, site):
+    """Return the power that stands in for a site's readings, and the error of an estimate from it.
+
+    That is its row, but the grid connection's electricity is what the other meters show.
+    """
+    row_w = document.bills[site].scheduled_w
+    if not district.sites[site].is_grid_connection:
+        return row_w, ROUNDING_WH
+    flows_wh = []
+    for feeder, key in (*enumerate(district.check_meter_keys), (None, None)):
+        checked_wh = key and meters[key].select(document.height).measure_interval_wh(document.interval)
+        sites_wh = [
+            document.bills[item].metered_wh[0] for item in district.list_feeder_sites(feeder) if item != site
+        ]
+        flows_wh += sites_wh if checked_wh is None else [checked_wh[0]]
+    return (-4 * sum(flows_wh), row_w[1]), ROUNDING_WH + MAX_LOSS_FRACTION * sum(map(abs, flows_wh))
 
 
 def check_settlement_order(district, ledger, verdict):
@@ -156,11 +200,6 @@ def check_settlement_order(district, ledger, verdict):
     intervals = [interval for interval, *_ in dict.fromkeys(map(tuple, filter(None, references)))]
     if intervals != list(range(district.first_interval, district.first_interval + len(intervals))):
         verdict.fail("billed", f"the billed intervals are {intervals}")
-
-
-def _compute_debt(bill):
-    account = Account(*bill.account[: len(Account._fields)])
-    return account.uninvoiced + sum(invoice[-1] for invoice in account.invoices) - bill.deposit
 
 
 def _list_price_errors(district, position, summary, import_prices):
@@ -182,38 +221,3 @@ def _list_price_errors(district, position, summary, import_prices):
         yield "a scarce price without a schedule"
     elif position and summary[:2] != (position.prices_micros_per_kwh, position.shadow_prices):
         yield "other prices than its last schedule"
-
-
-def _list_errors(district, signed, position, summary, bill):
-    errors, amounts_micros = [], Counter()
-    if bill.scheduled_w != position.power_w[bill.site].tolist():
-        errors.append("another power than its last binding row")
-    if not bill.is_estimated and bill.metered_wh != signed.compute_metered_wh(bill.site, bill.interval):
-        errors.append("another energy than its meter's readings")
-    for kind, market, amount_micros in bill.lines:
-        amounts_micros[kind, market] += amount_micros
-    is_grid = district.sites[bill.site].is_grid_connection
-    has_row = not (is_grid or summary.is_unplanned or summary.is_fee_waived)
-    premiums = (has_row * compute_premiums(district, summary, bill)).tolist()
-    if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
-        errors.append("congestion rent that does not go from the grid connection to the members")
-    if amounts_micros[PEAK_CHARGE, None] and not is_grid:
-        errors.append("a peak charge that is not paid to the grid connection")
-    prices = position.site_prices[bill.site].tolist()
-    if prices != (bill.feeder_prices or summary)[0]:
-        errors.append("other prices than its feeder's")
-    for market, price in enumerate(prices):
-        deviation_qwh = 4 * bill.metered_wh[market] - bill.scheduled_w[market]
-        row_w = bill.scheduled_w[market]
-        missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
-        expected_micros = {
-            MISSED_ROW: max(missed_qwh * premiums[market] // QWH_PER_KWH, 0),
-            TRADE: position.traded_micros[bill.site, market],
-            DEVIATION: deviation_qwh * price // QWH_PER_KWH,
-        }
-        errors += [
-            f"{amounts_micros[kind, market]} in line {kind} of market {market}, expected {amount_micros}"
-            for kind, amount_micros in expected_micros.items()
-            if amounts_micros[kind, market] != amount_micros
-        ]
-    return errors

@@ -29,7 +29,7 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict)
             _check_shift_size(district, solve, rows, signed, shifts_w, rows_w, verdict)
             if solve.first_height == solve.deadline_height:
-                _check_threat(district, solve, signed, verdict)
+                _check_threat(district, ledger, solve, signed, verdict)
             if solve.is_published:
                 _check_relief(district, ledger, solve, signed, timeline, verdict)
             # A liar may be held within its metered range instead.
@@ -127,10 +127,18 @@ def _list_limits(district, solve, signed):
     return limits
 
 
-def _check_threat(district, solve, signed, verdict):
-    """Some limit's own meter must project a mean beyond it."""
+def _check_threat(district, ledger, solve, signed, verdict):
+    """A limit's own meter must project a mean beyond it, or be inexact and have sized an earlier relief."""
+    has_relief = any(
+        other.is_correction and other.is_published and other.first_interval == solve.first_interval
+        for other in ledger.solves.values()
+        if other.number < solve.number
+    )
     for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
-        mean_w = signed.project_mean_w(key, solve)
+        mean_w, card = signed.project_mean_w(key, solve), district.meter_cards[key]
+        registers = slice(2 * market, 2 * market + 2)
+        if has_relief and (max(card.resolutions_wh[registers]) > 1 or any(card.ages_ms[registers])):
+            return
         if mean_w is None or not -max_supply_w <= mean_w[market] <= max_draw_w:
             return
     verdict.fail("corrected", f"solve {solve.number} began although no limit's meter showed a threat")
@@ -148,7 +156,7 @@ def _check_relief(district, ledger, solve, signed, timeline, verdict):
         for other in ledger.solves.values()
     )
     for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
-        means_w = signed.project_mean_w(key, solve), measure_mean_w(ledger, key, solve.first_interval)
+        means_w = signed.project_mean_w(key, solve), measure_mean_w(signed, key, solve.first_interval)
         if any(mean_w is None for mean_w in means_w):
             continue
         old_w, new_w = (
@@ -165,20 +173,10 @@ def _check_relief(district, ledger, solve, signed, timeline, verdict):
             )
 
 
-def measure_mean_w(ledger, key, interval):
+def measure_mean_w(signed, key, interval):
     """Return a meter's mean by market, or None without a reading at each end of `interval`."""
-    payloads = (
-        decode(entry[96:])
-        for block in ledger.blocks.values()
-        for entry in block.list_accepted_entries()
-        if entry[:32] == key
-    )
-    registers_wh = {item[2]: np.array(item[3]) for item in payloads if item[0] == wire.READING_TAG}
-    start_wh, end_wh = (registers_wh.get(index * wire.INTERVAL_MS) for index in (interval, interval + 1))
-    if start_wh is None or end_wh is None:
-        return None
-    steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
-    return 4 * (steps_wh[::2] - steps_wh[1::2])
+    energy_wh = signed.meters[key].measure_interval_wh(interval)
+    return None if energy_wh is None else 4 * energy_wh
 
 
 def _is_disturbed(ledger, solve, timeline):

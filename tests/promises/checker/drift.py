@@ -3,10 +3,9 @@
 import numpy as np
 
 from tests.promises.checker import wire
+from tests.promises.checker.readings import ROUNDING_WH
 
 SHIFTED_INTERVAL_COUNT = 8
-# By site and interval: of an estimate, and of a corrected row's parts.
-ROUNDING_QWH = 16
 
 
 def check_shifts(ledger, verdict):
@@ -33,32 +32,63 @@ def check_accounts(ledger, positions, verdict):
                 verdict.fail("repaid", f"height {height} has repaid {parts_qwh[0]}, expected {expected_qwh}")
 
 
-def check_metered_drift(district, ledger, signed, documents, charges, verdict):
-    """Between two bills, the drift changes by the members' deviations and corrections in the later one."""
+def check_metered_drift(district, ledger, meters, positions, documents, verdict):
+    """With each bill, the drift is the members' metered less their scheduled energy in the planned intervals.
+
+    It counts all readings so far, also those that have missed their interval's bill.
+    """
     corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
-    members = [index for index, site in enumerate(district.sites) if not site.is_grid_connection]
-    old_qwh = old_tolerance_qwh = 0
-    for document, document_charges in zip(documents, charges, strict=True):
-        bills = [document.bills[site] for site in members]
-        billed_qwh = sum(4 * np.array(bill.metered_wh) - bill.scheduled_w for bill in bills)
-        billed_qwh *= not document.summary.is_unplanned
-        billed_qwh += sum(4 * np.array(bill.correction_wh) for bill in bills)
-        billed_qwh -= sum(document_charges[site].unplanned_correction_qwh for site in members)
-        tolerance_qwh = sum(_bound_unbilled_qwh(district, signed, site, document) for site in members)
+    members = {
+        index: _SiteDrift(meters[site.meter_key], district.meter_cards[site.meter_key], positions, index)
+        for index, site in enumerate(district.sites)
+        if not site.is_grid_connection
+    }
+    old_error_qwh = old_tolerance_qwh = 0
+    for document in documents:
+        results = [item.measure(document, corrected_intervals) for item in members.values()]
+        metered_qwh, tolerance_qwh, interval_counts = map(sum, zip(*results, strict=True))
         drift_qwh = np.array([account[0] for account in ledger.get_header(document.height).drift_accounts])
-        # An estimate has a corrected row's mean power, but drift counts against its power at each time.
-        if document.interval not in corrected_intervals or not any(bill.is_estimated for bill in bills):
-            verdict.count("metered drifts")
-            if (abs(drift_qwh - old_qwh - billed_qwh) > tolerance_qwh + old_tolerance_qwh).any():
-                text = f"interval {document.interval} adds a drift of {drift_qwh - old_qwh}"
-                verdict.fail("repaid", f"{text}, but its meters show {billed_qwh}")
-        old_qwh, old_tolerance_qwh = drift_qwh, tolerance_qwh
+        rounding_qwh = 4 * ROUNDING_WH * interval_counts
+        error_qwh = drift_qwh - metered_qwh
+        verdict.count("metered drifts")
+        if (abs(error_qwh - old_error_qwh) > tolerance_qwh + old_tolerance_qwh + rounding_qwh).any():
+            text = f"the drift after {document.name} is {drift_qwh}"
+            verdict.fail("repaid", f"{text}, but its meters show {metered_qwh + old_error_qwh}")
+        old_error_qwh, old_tolerance_qwh = error_qwh, tolerance_qwh
 
 
-def _bound_unbilled_qwh(district, signed, site, document):
-    """Return by market the most drift that can come from the readings which `document` does not bill yet."""
-    key = district.sites[site].meter_key
-    times_ms, spans = signed.list_reading_times_ms(key, document.height), signed.list_spans(key, document)
-    billed_ms = spans[-1].end_ms if spans else min(times_ms, default=0)
-    unbilled_ms = max(times_ms, default=0) - min(billed_ms, (document.interval + 1) * wire.INTERVAL_MS)
-    return 2 * np.array(district.meter_ratings_w[key]) * unbilled_ms // wire.INTERVAL_MS + ROUNDING_QWH
+class _SiteDrift:
+    """Sums one site's deviations from its published rows."""
+
+    def __init__(self, readings, card, positions, site):
+        self._readings, self._ratings_w = readings, np.array(card.ratings_w)
+        self._rows_w = {interval: item.published_w[site] for interval, item in positions.items()}
+        # The sum of the intervals before `_next_interval`, which the readings have covered.
+        self._next_interval, self._sum_qwh = None, np.zeros(2)
+
+    def measure(self, document, corrected_intervals):
+        """Return the drift by market, its tolerance, and the number of intervals that it has rounded anew."""
+        if not (readings := self._readings.select(document.height)):
+            return self._sum_qwh, 0, 0
+        last_ms, end_ms = readings[-1].time_ms, (document.interval + 1) * wire.INTERVAL_MS
+        first_interval = self._next_interval or readings[0].time_ms // wire.INTERVAL_MS
+        self._next_interval = max(min(last_ms, end_ms) // wire.INTERVAL_MS, first_interval)
+        intervals = range(first_interval, self._next_interval)
+        self._sum_qwh = self._sum_qwh + sum(self._measure_interval(readings, item) for item in intervals)
+        # The rows after the bill's interval may still change.
+        unknown_ms, part_qwh = max(last_ms - end_ms, 0), 0
+        if last_ms < end_ms:
+            part_qwh = self._measure_interval(readings, self._next_interval)
+            # Within a corrected interval, drift counts against the row's power at each time, not its mean.
+            unknown_ms = last_ms % wire.INTERVAL_MS * (self._next_interval in corrected_intervals)
+        return (
+            self._sum_qwh + part_qwh,
+            2 * self._ratings_w * unknown_ms // wire.INTERVAL_MS,
+            max(len(intervals), 1),
+        )
+
+    def _measure_interval(self, readings, interval):
+        """The time outside the readings follows the row, and so has no drift."""
+        if interval not in self._rows_w:
+            return 0
+        return 4 * readings.estimate_interval_wh(interval, self._rows_w.get) - self._rows_w[interval]

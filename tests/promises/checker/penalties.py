@@ -6,10 +6,12 @@ import numpy as np
 
 from tests.promises.checker.lines import (
     FAILED_SOLVE,
+    FEEDER_LOSS,
     FEEDER_SHORTFALL,
     PENALTY,
     RESTITUTION,
     WITHDRAWN_SUPPLY,
+    get_amount,
     sum_lines,
 )
 from tests.promises.checker.wire import HORIZON, INFEASIBLE, QWH_PER_KWH, UNCONVERGED
@@ -47,53 +49,64 @@ def check_fees(district, ledger, documents, verdict):
                     verdict.fail("billed", f"{text} in line {kind}, which is less than {count:d} fees")
 
 
-def check_feeder_shortfalls(district, documents, verdict):
-    """Only the sites of a limited feeder pay one, and only the grid connection receives one."""
+def check_feeder_shortfalls(district, ledger, days, verdict):
+    """Without a market, only a limited feeder's sites pay one. With one, the grid connection receives it."""
     limited_feeders = {feeder for feeder, _ in district.feeder_limits_w}
-    for document in documents:
-        for bill, site in zip(document.bills, district.sites, strict=True):
-            amount_micros = sum_lines(bill, FEEDER_SHORTFALL)
-            is_allowed = site.feeder in limited_feeders if amount_micros > 0 else site.is_grid_connection
-            if amount_micros and not is_allowed:
-                text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
-                verdict.fail("billed", f"{text} in line {FEEDER_SHORTFALL} without a cause")
+    corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
+    for day in days:
+        has_relief = not corrected_intervals.isdisjoint(day.intervals)
+        has_relief &= not sum(get_amount(bill, FEEDER_SHORTFALL, 0) for bill in day.bills)
+        for bill, site in zip(day.bills, district.sites, strict=True):
+            deficit_micros, relief_micros = (get_amount(bill, FEEDER_SHORTFALL, item) for item in (None, 0))
+            if deficit_micros < 0 or (deficit_micros and site.feeder not in limited_feeders):
+                _report_line(bill, FEEDER_SHORTFALL, verdict)
+            if relief_micros and not (has_relief and site.is_grid_connection == (relief_micros < 0)):
+                _report_line(bill, FEEDER_SHORTFALL, verdict)
 
 
-def check_penalties(ledger, documents, verdict):
-    """`documents` must precede every ruling, which can charge any site."""
+def _report_line(bill, kind, verdict):
+    verdict.fail("billed", f"{bill.name} has {sum_lines(bill, kind)} in line {kind} without a cause")
+
+
+def _list_documents(period):
+    """`period` is an interval's document or a final day."""
+    return getattr(period, "documents", [period])
+
+
+def check_penalties(ledger, periods, verdict):
+    """`periods` must precede every ruling, which can charge any site."""
     flags = [(height, flag) for height, block in ledger.blocks.items() for flag in block.header.flags]
     failed = [solve for solve in ledger.solves.values() if solve.failure_cause in (INFEASIBLE, UNCONVERGED)]
     failed_intervals = {
         solve.first_interval + offset for solve in failed if not solve.is_retried for offset in range(HORIZON)
     }
-    for document in documents:
-        flagged_sites = {flag.site for height, flag in flags if height <= document.height}
-        for bill in document.bills:
-            has_cause = {
-                PENALTY: bill.site in flagged_sites,
-                RESTITUTION: False,
-                FAILED_SOLVE: document.interval in failed_intervals,
-            }
+    for period in periods:
+        flagged_sites = {flag.site for height, flag in flags if height <= period.height}
+        has_failed = any(document.interval in failed_intervals for document in _list_documents(period))
+        for bill in period.bills:
+            has_cause = {PENALTY: bill.site in flagged_sites, RESTITUTION: False, FAILED_SOLVE: has_failed}
             for kind, is_allowed in has_cause.items():
                 if (amount_micros := sum_lines(bill, kind)) < 0 or (amount_micros and not is_allowed):
-                    text = f"site {bill.site}'s bill for interval {document.interval} has {amount_micros}"
-                    verdict.fail("billed", f"{text} in line {kind} without a cause")
+                    _report_line(bill, kind, verdict)
+            # Only a ruling dismisses a gap.
+            if get_amount(bill, FEEDER_LOSS, None):
+                _report_line(bill, FEEDER_LOSS, verdict)
 
 
-def check_withdrawn_supply(district, positions, documents, verdict):
+def check_withdrawn_supply(district, positions, periods, verdict):
     """Sites that bought back supply at a scarce price pay at most the buyers' gain, and suppliers get it."""
-    for document in documents:
-        amounts_micros = np.array([sum_lines(bill, WITHDRAWN_SUPPLY) for bill in document.bills])
+    for period in periods:
+        amounts_micros = np.array([sum_lines(bill, WITHDRAWN_SUPPLY) for bill in period.bills])
         has_withdrawn, gain_micros = np.zeros(len(amounts_micros), bool), 0
-        if position := positions.get(document.interval):
+        for position in (positions[document.interval] for document in _list_documents(period)):
             old_w = np.zeros_like(position.power_w)
             for trade in position.trades:
                 is_scarce = trade.site_prices >= district.scarcity_cap_micros_per_kwh
                 has_withdrawn |= (is_scarce & (old_w < 0) & (trade.power_w > old_w)).any(1)
                 old_w = trade.power_w
             values_micros = position.power_w * position.site_prices // QWH_PER_KWH
-            gain_micros = (values_micros - position.traded_micros).clip(0).sum()
-        has_supplied = np.array([min(bill.metered_wh) < 0 for bill in document.bills])
+            gain_micros += (values_micros - position.traded_micros).clip(0).sum()
+        has_supplied = np.array([bill.has_supplied for bill in period.bills])
         errors = {
             "charges a site that withdrew no supply": (amounts_micros[~has_withdrawn] > 0).any(),
             "compensates a site that supplied nothing": (amounts_micros[~has_supplied] < 0).any(),
@@ -101,4 +114,4 @@ def check_withdrawn_supply(district, positions, documents, verdict):
             "compensates more than it charges": amounts_micros.sum() < 0,
         }
         for error in filter(errors.get, errors):
-            verdict.fail("billed", f"line {WITHDRAWN_SUPPLY} of interval {document.interval} {error}")
+            verdict.fail("billed", f"line {WITHDRAWN_SUPPLY} of {period.name} {error}")

@@ -1,6 +1,7 @@
 """What the published schedules have traded for each interval."""
 
-from collections import namedtuple
+import math
+from collections import Counter, namedtuple
 
 import numpy as np
 from msgspec.msgpack import decode
@@ -9,14 +10,19 @@ from tests.promises.checker import wire
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
 MAX_PROVISIONAL_INTERVAL_COUNT = 8
-# `power_w`, `traded_micros`, `site_prices` and `is_cut` are by site and market, the others by market.
+# The first five are by site and market, and the next three by market. `published_w` is the last row, and
+# `power_w` is that less a late correction's cancelled part. While the last trade is provisional, `certified`
+# is the position before it, if any. A price `is_exact` unless it is scarce and no bill states its cap.
 Position = namedtuple(
     "Position",
-    "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices trades is_cut",
-    defaults=((), None),
+    "power_w published_w traded_micros site_prices is_cut prices_micros_per_kwh shift_w shadow_prices "
+    "trades certified deniers is_exact",
+    defaults=((), None, (), True),
 )
-# `height` published the schedule, and `price` is the district's for electricity.
-Trade = namedtuple("Trade", "solve height price power_w site_prices")
+# `height` published the schedule. `prices` are the district's, and the others are by site and market.
+Trade = namedtuple("Trade", "solve height prices power_w site_prices")
+# `height` has traded the plan that fixes it.
+Surcharge = namedtuple("Surcharge", "height site min_micros max_micros")
 
 
 def list_traded_intervals(ledger, solve):
@@ -53,52 +59,92 @@ class FinalValues(dict):
         return old
 
 
-def compute_positions(district, ledger, documents):
-    """Each schedule trades within the cap that the interval's bills state, which `check_bills` checks."""
-    positions, caps = (
-        FinalValues(),
-        {document.interval: np.array(document.summary.caps) for document in documents},
-    )
-    feeder_caps = {document.interval: dict(document.summary.feeder_caps) for document in documents}
-    for solve in ledger.solves.values():
-        if not (intervals := list_traded_intervals(ledger, solve)):
-            continue
-        leaves = ledger.get_schedule_leaves(solve.last_height) or []
-        if len(leaves) != 1 + len(district.sites):
-            continue  # `balanced` reports this.
-        summary = decode(leaves[0])
-        prices = wire.convert_prices(summary[2])
+class Positions(FinalValues):
+    """By interval. A schedule trades within the cap that the interval's bills state; see `check_bills`."""
+
+    def __init__(self, district, ledger, documents):
+        super().__init__()
+        self._district, self.surcharges = district, []
+        self._summaries = {document.interval: document.summary for document in documents}
+        for solve in ledger.solves.values():
+            leaves = ledger.get_schedule_leaves(solve.last_height) if solve.is_published else None
+            # `balanced` reports a missing row.
+            if list_traded_intervals(ledger, solve) and len(leaves or ()) == 1 + len(district.sites):
+                self._add_schedule(ledger, solve, decode(leaves[0]), wire.decode_rows(leaves))
+
+    def __missing__(self, interval):
+        """An interval without a schedule has no row, and the prices that its bills state."""
+        zeros, prices = np.zeros((len(self._district.sites), 2), np.int64), self._summaries[interval].prices
+        return Position(zeros, zeros, zeros, zeros + prices, zeros > 0, prices, None, None)
+
+    def _add_schedule(self, ledger, solve, summary, rows):
+        district, prices = self._district, wire.convert_prices(summary[2])
         feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
-        rows = wire.decode_rows(leaves)
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
-        shift_w = wire.decode_vector(summary[3])
-        for column in range(wire.HORIZON):
-            if (interval := summary[1] + column) in intervals:
-                old = positions.begin_trade(solve, summary, interval, Position(0, 0, None, None, None, None))
-                cap = caps.get(interval, district.price_cap_micros_per_kwh)
-                site_caps = np.array(
-                    [feeder_caps.get(interval, {}).get(site.feeder, (0, 0)) for site in district.sites]
-                )
-                billed_prices = _apply_caps(
-                    district, site_prices[..., column], site_caps, prices[:, column], cap
-                )
-                trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
-                district_prices = prices[:, column].clip(-cap, cap).tolist()
-                trade = Trade(
-                    solve.number, solve.last_height, district_prices[0], power_w[..., column], billed_prices
-                )
-                positions[interval] = Position(
-                    power_w[..., column],
-                    old.traded_micros + trade_micros,
-                    district_prices,
-                    shift_w[:, column],
-                    prices[:, column].tolist(),
-                    billed_prices,
-                    (*old.trades, trade),
-                    is_cut[..., column],
-                )
-    return positions
+        shift_w, gains_micros, inexact_sites = wire.decode_vector(summary[3]), Counter(), set()
+        for interval in list_traded_intervals(ledger, solve):
+            column, replaced = interval - summary[1], self.get(interval)
+            is_begun = solve.is_correction and interval == solve.first_interval
+            old = self.begin_trade(solve, summary, interval, None)
+            billed_prices = self._cap_prices(interval, prices[:, column], site_prices[..., column])
+            trade = Trade(
+                solve.number, solve.last_height, billed_prices[0], power_w[..., column], billed_prices[1]
+            )
+            is_provisional = interval in self._provisional
+            self[interval] = Position(
+                trade.power_w,
+                trade.power_w,
+                _add_trade(old, trade),
+                trade.site_prices,
+                is_cut[..., column],
+                trade.prices.tolist(),
+                shift_w[:, column],
+                prices[:, column].tolist(),
+                (*(old.trades if old else ()), trade),
+                old if is_provisional else None,
+                summary[9] if is_provisional else (),
+                interval in self._summaries
+                or abs(trade.site_prices).max() <= district.scarcity_cap_micros_per_kwh,
+            )
+            if replaced and replaced.certified:
+                other, billed = (replaced.certified, replaced) if is_begun else (replaced, self[interval])
+                change_w = replaced.published_w - replaced.certified.power_w
+                values_micros = change_w * (other.site_prices - billed.site_prices) // wire.QWH_PER_KWH
+                gains_micros.update({site: int(values_micros[site].sum()) for site in replaced.deniers})
+                inexact_sites.update(() if other.is_exact and billed.is_exact else replaced.deniers)
+            if is_begun:
+                self._cancel_late_trade(interval, rows, ledger.get_header(solve.last_height + 2))
+        for site, gain_micros in gains_micros.items():
+            limits_micros = (0, math.inf) if site in inexact_sites else (max(gain_micros, 0),) * 2
+            self.surcharges.append(Surcharge(solve.last_height + 1, site, *limits_micros))
+
+    def _cap_prices(self, interval, prices, site_prices):
+        """Return the billed prices of the district and of the sites."""
+        district, summary = self._district, self._summaries.get(interval)
+        caps = np.array(summary.caps) if summary else district.price_cap_micros_per_kwh
+        feeder_caps = dict(summary.feeder_caps) if summary else {}
+        site_caps = np.array([feeder_caps.get(site.feeder, (0, 0)) for site in district.sites])
+        return prices.clip(-caps, caps), _apply_caps(district, site_prices, site_caps, prices, caps)
+
+    def _cancel_late_trade(self, interval, rows, header):
+        """The time of `header` is that by which the correction's result was final."""
+        position, start_ms = self[interval], rows[0].rest[0]
+        rest_ms = (interval + 1) * wire.INTERVAL_MS - start_ms
+        if header and (delay_ms := min(header.time_ms - start_ms, rest_ms)) > 0:
+            change_w = (np.array([row.rest[2] for row in rows]) - position.power_w) * delay_ms // rest_ms
+            trade = position.trades[-1]._replace(power_w=position.power_w + change_w)
+            self[interval] = position._replace(
+                power_w=trade.power_w,
+                traded_micros=_add_trade(position, trade),
+                trades=(*position.trades, trade),
+            )
+
+
+def _add_trade(old, trade):
+    """Return the traded amounts of the position `old`, which may be None, after `trade`."""
+    old_w, old_micros = (old.power_w, old.traded_micros) if old else (0, 0)
+    return old_micros + (trade.power_w - old_w) * trade.site_prices // wire.QWH_PER_KWH
 
 
 def _apply_caps(district, site_prices, site_caps, district_prices, district_caps):

@@ -15,6 +15,7 @@ _FIELDS = {
     "RowAccepted": "site height header_digest row",
     "ReadEnded": "sent_ms validator query height reply accepted_digest is_final",
     "BillRead": "validator site height leaves",
+    "FinalBillRead": "validator site height leaves",
 }
 RECORD_TYPES = {name: namedtuple(name, f"time_ms {fields}") for name, fields in _FIELDS.items()}
 

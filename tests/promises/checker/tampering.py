@@ -2,14 +2,19 @@
 
 import math
 from bisect import bisect_right
+from itertools import pairwise
 
+import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.readings import decode_reading
 from tests.promises.checker.timeline import HONEST_SITE_MODES, METER_MODES
 
 MINUTE_MS, HOUR_MS = 60_000, 3_600_000
 ROUNDING_ALLOWANCE_WH = 2
+# Modbus' value for a register that is not available.
+UNAVAILABLE_WH = 0xFFFFFFFF
 # The attacks that a site's own entries prove, and the block time within which each gets its flag.
 RULE_AND_MINUTES_BY_MODE = {
     "out_of_bounds": ("out_of_bounds", 20),
@@ -52,37 +57,41 @@ def check_accepted_readings(district, history, ledger, verdict):
     # The simulated meters signed these, which saves most signature checks.
     sent_digests = {record.entry_digest for record in history["EntrySent"]}
     chains = {}
-    for height in ledger.blocks:
-        for entry, (sequence, time_ms, registers_wh, _) in _list_accepted(ledger, height, wire.READING_TAG):
+    for height, block in ledger.blocks.items():
+        for entry in block.list_accepted_entries():
+            if (reading := decode_reading(entry, height)) is None:
+                continue
             verdict.count("admitted")
-            key, location = entry[:32], f"reading {sequence}, accepted at height {height},"
+            key, location = entry[:32], f"reading {reading.sequence}, accepted at height {height},"
             is_authentic = wire.hash_leaf(entry) in sent_digests or district.is_entry_signed_by(entry, key)
-            if key not in district.meter_ratings_w or not is_authentic:
+            if key not in district.meter_cards or not is_authentic:
                 verdict.fail("admitted", f"{location} is not signed by a meter")
                 continue
             chain = chains.setdefault(key, [])
-            index = bisect_right(chain, sequence, key=lambda item: item[0])
-            base_sequence, base_ms, base_registers_wh = (
-                chain[index - 1] if index else (-1, time_ms, registers_wh)
-            )
-            # One that was overtaken must lie between two others of one interval, and so changes no bill.
-            for _, next_ms, next_registers_wh in chain[index : index + 1]:
-                end_ms = (base_ms // wire.INTERVAL_MS + 1) * wire.INTERVAL_MS
-                steps_wh = (
-                    ((new_wh - old_wh) % wire.REGISTER_MODULUS, (next_wh - old_wh) % wire.REGISTER_MODULUS)
-                    for old_wh, new_wh, next_wh in zip(
-                        base_registers_wh, registers_wh, next_registers_wh, strict=True
-                    )
-                )
-                if not (index and time_ms <= next_ms <= end_ms and all(a <= b for a, b in steps_wh)):
-                    verdict.fail("admitted", f"{location} is a replay")
-            if sequence <= base_sequence or time_ms < base_ms:
+            index = bisect_right(chain, reading.sequence, key=lambda item: item.sequence)
+            chain.insert(index, reading)
+            # One that was overtaken must lie between two others.
+            pairs = list(pairwise(chain[max(index - 1, 0) : index + 2]))
+            if (pairs and not index) or any(
+                old.sequence == new.sequence or old.time_ms > new.time_ms for old, new in pairs
+            ):
                 verdict.fail("admitted", f"{location} is a replay")
-            for register, (old_wh, new_wh) in enumerate(zip(base_registers_wh, registers_wh, strict=True)):
-                max_step_wh = district.meter_ratings_w[key][register // 2] * (time_ms - base_ms) // HOUR_MS
-                if (new_wh - old_wh) % wire.REGISTER_MODULUS > max_step_wh + ROUNDING_ALLOWANCE_WH:
-                    verdict.fail("admitted", f"{location} moves a register from {old_wh} to {new_wh} Wh")
-            chain.insert(index, (sequence, time_ms, registers_wh))
+            for old, new in pairs:
+                if not _can_follow(district.meter_cards[key], old, new):
+                    text = f"{location} moves a register from {old.registers_wh} to {new.registers_wh} Wh"
+                    verdict.fail("admitted", text)
+
+
+def _can_follow(card, old, new):
+    """Each register, less its offset or by itself, advances within the card. No read may have failed."""
+    elapsed_ms = new.time_ms - old.time_ms + np.array(card.ages_ms)
+    max_wh = (
+        np.repeat(card.ratings_w, 2) * elapsed_ms // HOUR_MS + card.resolutions_wh + ROUNDING_ALLOWANCE_WH
+    )
+    raw_wh = new.registers_wh - old.registers_wh
+    steps_wh = np.array((raw_wh, raw_wh - new.offsets_wh + old.offsets_wh)) % wire.REGISTER_MODULUS
+    has_failed = (raw_wh != 0) & np.isin(new.registers_wh, (0, UNAVAILABLE_WH))
+    return ((steps_wh <= max_wh).any(0) & ~has_failed).all()
 
 
 def check_flagged_members(ledger, timeline, verdict):

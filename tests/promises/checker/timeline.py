@@ -41,7 +41,7 @@ class Timeline:
             record.time_ms
             for name, records in history.items()
             for record in records
-            if name != "BillRead" and not getattr(record, "is_final", False)
+            if name not in ("BillRead", "FinalBillRead") and not getattr(record, "is_final", False)
         )
 
     def is_honest(self, validator, start_ms, end_ms):

@@ -3,25 +3,28 @@
 from collections import Counter, defaultdict
 
 from tests.promises.checker import (
+    accounts,
     bills,
     corrections,
     cuts,
+    denials,
     drift,
     entries,
-    holds,
+    final_days,
+    final_energy,
+    payout_blocks,
     peaks,
     penalties,
     penalty_amounts,
+    pools,
     progress,
     reads,
     schedules,
-    shares,
     tampering,
     wire,
 )
-from tests.promises.checker.late_readings import compute_charges
 from tests.promises.checker.ledger import Ledger
-from tests.promises.checker.positions import compute_positions
+from tests.promises.checker.positions import Positions
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import METER_MODES, Timeline
 
@@ -35,7 +38,7 @@ PROMISES = {
     "in_force": "only a successful solve replaces the schedule",
     "corrected": "a correction trades only its interval's rest, and removes the excess that the meters show",
     "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",
-    "billed": "bills follow from the schedules and readings, and each interval's payments sum to zero",
+    "billed": "bills follow from schedules and readings, each day is final once, and payments sum to zero",
     "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
     "caught": "tampering that a site's own entries prove is flagged in time",
     "blameless": "no flag names an honest site or validator",
@@ -94,35 +97,35 @@ class Verdict:
                 yield f"    {text[:MAX_PRINTED_VIOLATION_LENGTH]}"
 
 
-def check_metered_lines(district, signed, positions, documents, has_false_meter, verdict):
-    """Return the `Charges` by document and site."""
-    charges = compute_charges(district, signed, positions, documents)
-    bills.check_reading_lines(documents, charges, verdict)
-    shares.check_shares(district, documents, charges, verdict)
-    shares.check_silent_premiums(district, documents, charges, verdict)
-    shares.check_feeder_gaps(district, signed, signed.select_unruled(documents), charges, verdict)
-    peaks.check_peak_charges(district, signed, documents, charges, has_false_meter, verdict)
-    return charges
-
-
-def check_accounts(district, ledger, signed, documents, timeline, verdict):
-    positions = compute_positions(district, ledger, documents)
+def check_accounts(district, ledger, signed, documents, days, timeline, verdict):
+    """`documents` are the provisional bills, and `days` the final ones."""
+    positions, meters = Positions(district, ledger, documents), signed.meters
+    unruled_documents, unruled_days = signed.select_unruled(documents), signed.select_unruled(days)
     bills.check_waivers(ledger, documents, verdict)
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
-    has_false_meter = any(fault.mode in METER_MODES for fault in timeline.faults)
-    charges = check_metered_lines(district, signed, positions, documents, has_false_meter, verdict)
-    penalties.check_penalties(ledger, signed.select_unruled(documents), verdict)
-    penalties.check_fees(district, ledger, documents, verdict)
-    penalty_amounts.check_penalty_amounts(district, ledger, signed.select_unruled(documents), verdict)
-    holds.check_holds(district, ledger, documents, verdict)
-    penalties.check_feeder_shortfalls(district, documents, verdict)
-    penalties.check_withdrawn_supply(district, positions, documents, verdict)
-    cuts.check_cuts(district, ledger, signed, documents, verdict)
-    bills.check_deposits(documents, verdict)
     bills.check_settlement_order(district, ledger, verdict)
+    denials.check_surcharges(district, positions, documents, verdict)
+    penalties.check_penalties(ledger, unruled_documents + unruled_days, verdict)
+    penalties.check_fees(district, ledger, documents, verdict)
+    penalties.check_withdrawn_supply(district, positions, documents + days, verdict)
+    penalty_amounts.check_penalty_amounts(district, ledger, unruled_documents, verdict)
+    payout_blocks.check_payout_blocks(district, ledger, signed, unruled_documents, days, verdict)
+    cuts.check_cuts(district, ledger, signed, documents, verdict)
+    accounts.check_accounts(documents, days, verdict)
+
+    has_false_meter = any(fault.mode in METER_MODES for fault in timeline.faults)
+    final_days.check_day_order(district, ledger, meters, documents, days, verdict)
+    final_days.check_final_lines(district, positions, days, verdict)
+    final_energy.check_final_energy(district, meters, documents, days, has_false_meter, verdict)
+    pools.check_shares(district, days, verdict)
+    pools.check_rents(district, signed, positions, days, verdict)
+    pools.check_feeder_gaps(district, meters, unruled_days, verdict)
+    peaks.check_peak_charges(district, signed, positions, days, has_false_meter, verdict)
+    penalties.check_feeder_shortfalls(district, ledger, days, verdict)
+
     drift.check_shifts(ledger, verdict)
     drift.check_accounts(ledger, positions, verdict)
-    drift.check_metered_drift(district, ledger, signed, documents, charges, verdict)
+    drift.check_metered_drift(district, ledger, meters, positions, documents, verdict)
 
 
 def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_intervals=()):
@@ -145,7 +148,8 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_inter
     signed = SignedEntries(district, ledger)
     documents = bills.collect_bills(district, history, ledger, verdict)
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
-    check_accounts(district, ledger, signed, documents, timeline, verdict)
+    days = final_days.collect_days(district, history, ledger, documents, verdict)
+    check_accounts(district, ledger, signed, documents, days, timeline, verdict)
     corrections.check_corrections(district, ledger, signed, timeline, verdict)
     tampering.check_accepted_bids(district, history, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)

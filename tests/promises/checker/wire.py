@@ -13,11 +13,12 @@ from msgspec.msgpack import decode, encode
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
 READ_FAILURE_TAG, BLOCK_TAG = 4, 3
 BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG, RESTRICTION_TAG = 1, 2, 3, 5, 8
-RULING_TAG, TARIFF_TAG = 22, 31
+RULING_TAG, SAMPLED_READING_TAG, TARIFF_TAG = 22, 26, 31
+READING_TAGS = (READING_TAG, SAMPLED_READING_TAG)
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED, WITHDRAWN, SUPERSEDED = range(6)
 CORRECTION = 3
-HORIZON = 96
+HORIZON = DAY_INTERVAL_COUNT = 96
 INTERVAL_MS = 900_000
 REGISTER_MODULUS = 1 << 32
 QWH_PER_KWH = 4000
@@ -25,7 +26,10 @@ PRICE_BITS = 24
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
-Row = namedtuple("Row", "site first_interval round power_w is_cut", defaults=(None,))
+# `rest` is a correction's: the start of its set-points, their power, and the row without their change.
+Row = namedtuple("Row", "site first_interval round power_w is_cut rest", defaults=(None, None))
+# The ratings are by market, and the others by register.
+MeterCard = namedtuple("MeterCard", "ratings_w resolutions_wh ages_ms")
 Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator feeder case", defaults=(None, 0))
 
@@ -56,7 +60,7 @@ def convert_prices(*vectors):
 
 def decode_rows(schedule_leaves):
     return [
-        Row(*fields[:3], decode_vector(fields[3]), _decode_cells(*fields[5:6]))
+        Row(*fields[:3], decode_vector(fields[3]), _decode_cells(*fields[5:6]), *fields[6:7])
         for fields in map(decode, schedule_leaves[1:])
     ]
 
@@ -122,6 +126,11 @@ class Header:
         return self.outcome[8]
 
     @property
+    def final_day(self):
+        """The end interval, height and root of the latest final day; or None."""
+        return next(iter(self.outcome[21:22]), None)
+
+    @property
     def drift_accounts(self):
         """By market: the drift, and how much of it is repaid, scheduled, carried and written off."""
         return [account[:5] for account in self.outcome[7]]
@@ -167,8 +176,12 @@ class District:
             Site(card[0], card[2], card[3][1], feeders.get(card[4]), *card[5:7]) for card in genesis[3]
         ]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
-        self.meter_ratings_w = {key: specification[:2] for _, key, specification in meters}
+        self.meter_cards = {
+            key: MeterCard(values[:2], values[2:6] or [1] * 4, values[6:] or [1000] * 4)
+            for _, key, values in meters
+        }
         self.tolerance_w = genesis[6][0]
+        self.feeder_loss_ppm = genesis[6][11][2]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
         self.deposit_micros_per_kw = genesis[6][11][9]
         # The parameters of later releases follow those of the first, by name.
@@ -177,6 +190,7 @@ class District:
         scarcity_cap_ppm = named.get("billing.scarcity_cap_ppm", 250_000)
         self.scarcity_cap_micros_per_kwh = self.price_cap_micros_per_kwh * scarcity_cap_ppm // 1_000_000
         self.peak_micros_per_kw = named.get("billing.peak_charge_micros_per_kw", 0)
+        self.final_run_delay_day_count = named.get("billing.final_run_delay_day_count", 7)
         # By feeder and market: the draw and the supply limit.
         self.feeder_limits_w = {
             (feeder, market): named[key]
@@ -186,6 +200,9 @@ class District:
         }
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
+
+    def list_feeder_sites(self, feeder):
+        return [index for index, site in enumerate(self.sites) if site.feeder == feeder]
 
     def is_proof_valid(self, result):
         """Whether a quorum of different validators voted to finalize the header or a descendant."""

@@ -22,6 +22,7 @@ from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import (
     HISTORY_FILE_NAME,
     BillRead,
+    FinalBillRead,
     HeaderAccepted,
     History,
     ReadEnded,
@@ -79,9 +80,9 @@ class _RecordingReader(Reader):
 
 
 class _BillReader(Reader):
-    async def read_leaves(self, validator: int, height: int) -> tuple[bytes, ...]:
+    async def read_leaves(self, validator: int, query: Query, height: int) -> tuple[bytes, ...]:
         """Unverified, since a certificate check per site and interval would take a minute at 400 sites."""
-        result = await self._request(validator, Query.OWN_BILL, height)
+        result = await self._request(validator, query, height)
         return tuple(inclusion.leaf for inclusion in result.own_leaves)
 
 
@@ -119,19 +120,21 @@ class HistoryRecorder:
         statuses = await self._fleet.get_node_statuses()
         slots = self._fleet.validators
         heights = {i: item.height for i, item in statuses.items() if item.is_serving and not slots[i].faults}
-        holders_by_bills_height = {}
+        holders_by_read: dict[tuple[Query, int], list[int]] = {}
         with closing(_RecordingReader(self._genesis, self._key, self._history, is_final=True)) as reader:
             for height in range(1, max(heights.values(), default=0) + 1):
                 holders = [index for index in heights if heights[index] >= height]
                 for index in self._rotate_validators(holders, height):
                     if header := await _read_height(reader, index, height):
-                        if header.outcome.bills and header.outcome.bills.height == height:
-                            holders_by_bills_height[height] = holders
+                        bills, day = header.outcome.bills, header.outcome.final_day
+                        for query, reference in ((Query.OWN_BILL, bills), (Query.OWN_FINAL_BILL, day)):
+                            if reference and reference.height == height:
+                                holders_by_read[query, height] = holders
                         break
         sites = range(len(self._site_keys))
         for first in sites[:: len(slots)]:
             group = sites[first : first + len(slots)]
-            await asyncio.gather(*(self._record_bills(site, holders_by_bills_height) for site in group))
+            await asyncio.gather(*(self._record_bills(site, holders_by_read) for site in group))
 
     def close(self) -> None:
         for task in self._tasks:
@@ -143,15 +146,18 @@ class HistoryRecorder:
     def _rotate_validators(self, validators: list[int], first: int) -> list[int]:
         return sorted(validators, key=lambda index: (index - first) % len(self._genesis.validators))
 
-    async def _record_bills(self, site: int, holders_by_height: dict[int, list[int]]) -> None:
+    async def _record_bills(self, site: int, holders_by_read: dict[tuple[Query, int], list[int]]) -> None:
+        """Read a provisional bill from one validator, and a final one from all."""
         key, history = self._site_keys[site].owner, self._history
         with closing(_BillReader(Verifier(self._genesis), key, FINAL_READ_TIMEOUT_S)) as reader:
-            for height, holders in holders_by_height.items():
+            for (query, height), holders in holders_by_read.items():
+                record_type = BillRead if query is Query.OWN_BILL else FinalBillRead
                 for validator in self._rotate_validators(holders, site):
                     with suppress(ReadError, HandshakeError, OSError):
-                        leaves = await reader.read_leaves(validator, height)
-                        history.add(BillRead(history.get_time_ms(), validator, site, height, leaves))
-                        break
+                        leaves = await reader.read_leaves(validator, query, height)
+                        history.add(record_type(history.get_time_ms(), validator, site, height, leaves))
+                        if query is Query.OWN_BILL:
+                            break
 
     async def _probe(self, validator: int) -> None:
         reader = _RecordingReader(self._genesis, self._key, self._history, is_final=False)
