@@ -102,7 +102,10 @@ def _merge_readings(
 
 def _select_least(installations: Int64Array, keys: Int64Array, readings: Int64Array) -> Int64Array:
     """Return each installation's reading with the least key. The other columns break a tie."""
-    order = np.lexsort((*readings.T, keys, installations))
+    # Ties are rare, and sorting by all columns takes five times as long.
+    order = np.lexsort((keys, installations))
+    if not (np.diff(installations[order]) | np.diff(keys[order])).all():
+        order = np.lexsort((*readings.T, keys, installations))
     return np.asarray(readings[order[np.diff(installations[order], prepend=-1) > 0]])
 
 
