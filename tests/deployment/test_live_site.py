@@ -282,7 +282,7 @@ def test_readings_are_chained_checked_and_queued_once(root, setup):
         for line, expected in ((sign_reading(root, "M-grid", 1), "this site's meter"), ("1,2", "not a line")):
             with pytest.raises(InputError, match=f"line 2: .*{expected}"):
                 site.accept_input(
-                    InputKind.READING, "test", (sign_reading(root, "M-cold-store", 9) + line).encode()
+                    InputKind.READING, "test", (sign_reading(root, "M-cold-store", 2**32 + 7) + line).encode()
                 )
 
     run_with_site(setup, check)

@@ -114,7 +114,8 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.NO_FORECAST: (
         "the forecast lacks a column that a device uses",
-        "send a forecast with every column, by a gateway that the config has: [files], [http] or [mqtt]",
+        "send a forecast with every column, by a gateway that the config has: [files], [http] or [mqtt]; "
+        "a load is also predicted once a bill has its meter's readings",
     ),
     ProblemCode.NO_BROKER: (
         "the MQTT broker is unreachable, or refuses this service",
