@@ -59,6 +59,9 @@ and extreme parameters. It found three bugs, and none in the energy.
 The first version also accepted any energy that a bill marked as substituted. A bill could thus have replaced a
 measured value unnoticed. That is now a difference, unless the site's own readings leave the interval unmeasured.
 
+A provisional `failed_solve` first kept its row in a final day, beside a day's row that took it back. A period that
+had only one of the two was wrong, so the lines that the final run charges again are now dropped from the intervals.
+
 ## Limits
 - A repaired glitch, a substituted value and the pools' totals are taken from the bill. Only an audit checks them.
 - A grid connection's energy is recomputed only between two readings on boundaries, since its members' flow

@@ -10,6 +10,7 @@ import pytest
 from gridquorum.audit.statement.collection import Collector
 from gridquorum.audit.statement.summary import summarize_statement
 from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement
+from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import HORIZON
 from tests.audit.ledgers import alter
@@ -161,6 +162,19 @@ def test_wrong_final_bill_is_a_difference(directory, path, expected_lines, incon
         expected_lines,
         inconsistency_count,
     )
+
+
+@pytest.mark.parametrize("kind", [LineKind.FAILED_SOLVE, LineKind.WITHDRAWN_SUPPLY])
+def test_provisional_penalty_that_the_final_run_drops_has_no_row(directory, kind):
+    members, records = collect_records(directory, TIMELY_SITE)
+    expected_rows, item = (
+        create_statement(members, TIMELY_SITE, records, ALL_INTERVALS).rows,
+        records.intervals[5],
+    )
+    records.intervals[5] = item._replace(
+        bill=alter(item.bill, ["lines"], lambda lines: (*lines, Line(kind, None, 7)))
+    )
+    assert create_statement(members, TIMELY_SITE, records, ALL_INTERVALS).rows == expected_rows
 
 
 def test_substitution_of_a_measured_value_is_a_difference(directory):

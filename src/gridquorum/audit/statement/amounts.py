@@ -1,6 +1,7 @@
 """Recomputes the amounts of a site's own lines and of its shares, by the market's own rules."""
 
 from collections.abc import Sequence
+from itertools import product
 from typing import Final
 
 import numpy as np
@@ -23,6 +24,14 @@ LineKey = tuple[LineKind, int | None]
 Amounts = dict[LineKey, int]
 
 TRADE_KEYS: Final = tuple((LineKind.TRADE, market) for market in range(MARKET_COUNT))
+# The provisional lines that depend on the energy. The final run charges them again, and keeps all others.
+_REPLACED_KEYS: Final = frozenset(
+    (
+        *product(OWN_KINDS, range(MARKET_COUNT)),
+        (LineKind.FAILED_SOLVE, None),
+        (LineKind.WITHDRAWN_SUPPLY, None),
+    )
+)
 
 
 def sum_lines(lines: Sequence[Line]) -> Amounts:
@@ -74,7 +83,7 @@ def finalize_interval(members: Members, interval: BilledInterval, day: BilledDay
     amounts = compute_own_amounts(
         interval, create_billed_position(interval), bill.has_row, adder, net_wh, is_blackout
     )
-    lines = [line for line in bill.lines if line.kind not in OWN_KINDS or line.market is None]
+    lines = [line for line in bill.lines if (line.kind, line.market) not in _REPLACED_KEYS]
     lines += (Line(*key, amount_micros) for key, amount_micros in amounts.items() if amount_micros)
     bill = replace(
         bill,
