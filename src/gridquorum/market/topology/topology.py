@@ -5,7 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
-from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_feeder
+from gridquorum.market.topology.feeder_tree import FeederTree, get_feeder
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MeteringParameters
@@ -33,15 +33,6 @@ class Topology:
         # The sites whose deviations are their own; the grid connection only absorbs them.
         self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
         self.is_member_meter = np.isin(np.arange(len(self.meter_cards)), self.member_sites)
-        # The meters that the grid connection's is compared with.
-        self.district_meters = [
-            *(self.site_count + child - 1 for child in self.tree.list_children(ROOT)),
-            *(
-                site
-                for site in self.tree.list_attached_sites(ROOT, ELECTRICITY)
-                if self.is_member_meter[site]
-            ),
-        ]
         self.site_by_key = {
             key: index for index, site in enumerate(sites) for key in (site.owner_key, site.bidding_key)
         }
