@@ -26,7 +26,7 @@ A plant steps up behind a limit of 1,000 kW, beside a battery of 500 kW. Each ce
 | At most twice the proved excess | 1,000; 7.7, 14.9 | 1,007; 1.8, 8.1 | 1,008; none | 1,009; none |
 | The middle, and a surplus is returned | 999; 4.2, 17.5 | 1,004; 2.3, 8.1 | 1,008; none | 1,000; 0.7, 1.7 |
 | The same, with half of the energy's error as a guard | 998; 3.7, 17.5 | 1,000; 2.6, 10.1 | 1,008; 0.7, 2.3 | 1,002; 0.3, 1.4 |
-| **The same, and later corrections need not prove that error** | 998; 3.7, 17.5 | 994; 3.8, 10.1 | 995; 3.3, 6.4 | 1,007; none |
+| **The same, and later corrections need not prove that error** | 998; 4.3, 17.5 | 995; 3.7, 10.1 | 995; 3.3, 6.5 | 1,002; 0.7, 1.4 |
 
 Twice the proved excess needs no further rule, but each small relief makes the gateway measure again, and the limit loses. The last column needs 97% of the battery from the first second, so any delay decides it.
 A surplus is returned only after a rough estimate. For exact meters that rule would only add a way to move money with a false reading.
@@ -37,6 +37,7 @@ A surplus is returned only after a rough estimate. For exact meters that rule wo
 - With the declared age of 1 s, a step of 2% takes a minute to prove, although most samples are far newer than that. The gateway therefore detects steps with the jitter that it observes, and uses the declared age only for the bounds.
 - A card's default allows a heat meter an hour between updates, and no heat step was ever planned. The gateway now lowers the age to twice the time between changes that it has seen.
 - Widening the sites' cap by their samples' age would let a limit's false meter alone invent a third of the flow for a minute after each boundary. Only coarse meters widen it.
+- On real processes, one return of a surplus followed another, since nobody needed the room and each return counted as a rough estimate. Allowing only one left up to 28 kWh of needless relief, so returns now end with the first that changes nothing.
 - Sites in 10 kWh started 26 solves in half an hour with constant loads. Only the energy beyond a coarse meter's error now counts towards a solve, which leaves the three rolls.
 
 ## Cost

@@ -12,6 +12,7 @@ from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.limited_district import (
     BATTERY,
+    FLEXIBLE_SITE,
     GRID,
     LIMIT_KINDS,
     LIMIT_KW,
@@ -30,6 +31,15 @@ def start_random_district(seed, generator, resolutions_wh=RESOLUTIONS_WH, **keys
     keys["meter_resolution_wh"] = resolutions_wh[resolution_index]
     keys["meter_sample_age_ms"] = AGES_MS[age_index % len(AGES_MS)]
     return start_district(str(generator.choice(LIMIT_KINDS)), (BATTERY,), seed=seed, **keys)
+
+
+def set_cards(monkeypatch, resolutions_wh, ages_ms):
+    """A simulated meter's samples have only the least of `ages_ms`."""
+
+    def create_card(scenario, key, rating_w):
+        return MeterCard.create("M", key.public_key, map(int, rating_w), resolutions_wh, ages_ms)
+
+    monkeypatch.setattr(founding, "_create_meter_card", create_card)
 
 
 def measure_flow_kw(district, first_minute):
@@ -69,6 +79,17 @@ def test_step_that_the_sites_can_cover_keeps_the_limit_with_little_needless_reli
     assert min(unrelieved_kw, LIMIT_KW) - 40 < flow_kw <= LIMIT_KW + compute_error_kw(district)
 
 
+@pytest.mark.parametrize(("plant_kw", "step_kw", "minute"), [(990, 25, 16), (985, 60, 26), (700, 600, 17)])
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_step_keeps_the_limit_if_samples_are_newer_than_declared(
+    monkeypatch, kind, plant_kw, step_kw, minute
+):
+    set_cards(monkeypatch, (1, 1, 1, 1), (1000, 1000, 0, 0))
+    district = start_district(kind, (BATTERY,), plant_kw=plant_kw, events=(create_step(step_kw, minute),))
+    assert LIMIT_KW - 10 < measure_flow_kw(district, 15) <= LIMIT_KW + compute_error_kw(district)
+    assert len(list_corrections(district)) <= 3
+
+
 @pytest.mark.parametrize("bounds_w", [(5_000_000, 6_000_000), (-(2**40), 2**40), (2**40, -(2**40))])
 def test_signed_bounds_cannot_leave_what_the_registers_show(monkeypatch, bounds_w):
     sign_reading = SimulatedMeter.sign_reading
@@ -86,13 +107,19 @@ def test_signed_bounds_cannot_leave_what_the_registers_show(monkeypatch, bounds_
 @pytest.mark.parametrize("delta_kw", [0, 300])
 def test_heat_step_is_planned_within_a_minute_with_the_default_card(monkeypatch, delta_kw):
     """That card allows whole kWh and an hour between updates. These meters update each second."""
-
-    def create_default_card(scenario, key, rating_w):
-        errors = (1, 1, 1000, 1000), (1000, 1000, HOUR_MS, HOUR_MS)
-        return MeterCard.create("M", key.public_key, map(int, rating_w), *errors)
-
-    monkeypatch.setattr(founding, "_create_meter_card", create_default_card)
+    set_cards(monkeypatch, (1, 1, 1000, 1000), (1000, 1000, HOUR_MS, HOUR_MS))
     step = LoadStep(sites=("homes",), market="heat", delta_kw=-delta_kw, at_minute=20)
     district = InProcessDistrict(add_heat_sites(create_limited_scenario("grid", events=(step,)), "west"))
     run_until(run_until(district, 19.9, spacing_s=30), 21)
     assert (district.state.schedule.plan.shift_w[HEAT, 0] > 5_000) == (delta_kw > 0)
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_returns_of_a_surplus_end_once_nobody_uses_them(monkeypatch, kind):
+    """The samples are exact, so their bounds stay as wide as the declared age makes them."""
+    set_cards(monkeypatch, (1, 1, 1, 1), (1000, 1000, 0, 0))
+    district = start_district(kind, (BATTERY,), events=(create_step(700, 16, 17),))
+    old_count = len(list_corrections(run_until(run_until(district, 15.9, spacing_s=30), 17)))
+    assert district.physics.compute_power_w()[FLEXIBLE_SITE, ELECTRICITY] < -200_000
+    assert 0 < len(list_corrections(run_until(district, 22))) - old_count <= 2
+    assert district.physics.compute_power_w()[FLEXIBLE_SITE, ELECTRICITY] > -5_000

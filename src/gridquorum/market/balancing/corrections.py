@@ -22,7 +22,8 @@
 6. A slow correction takes in new drift and newly threatened limits. It then trades the latest deviations
    behind all of its limits, and plans the other drift as a shift of the later intervals.
 7. If wide bounds have sized a limit's relief, and its meter's upper bound and the sites' meters later show a
-   surplus, the limit counts as threatened again. That correction returns the surplus.
+   surplus, the limit counts as threatened again. That correction returns the surplus. If nobody
+   uses it, no further one follows.
 """
 
 from typing import Final, NamedTuple
@@ -97,23 +98,27 @@ def find_due_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask 
     is_threatened = own.is_known[:, None, None] & (own_w - own.errors_w > limits_w)
     if is_threatened.any():
         is_threatened &= project_interval(inputs, interval, time_ms).proved_w > limits_w
-    is_threatened |= _find_surplus_relief(inputs, own, limits_w, time_ms)
     return CorrectionTask(is_threatened) if is_threatened.any() else None
 
 
-def _find_surplus_relief(
-    inputs: BalancingInput, own: LimitMeters, limits_w: Int64Array, time_ms: int
-) -> Mask:
+def find_surplus_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask | None:
     """Apply rule 7."""
-    is_surplus, interval = np.zeros(limits_w.shape, np.bool_), time_ms // INTERVAL_MS
-    for key in inputs.balancing.estimated_limits:
+    balancing, interval = inputs.balancing, time_ms // INTERVAL_MS
+    if not (balancing.estimated_limits and balancing.drift.corrected_rows.changes):
+        return None
+    if (watched := _project_open_limits(inputs, time_ms)) is None:
+        return None
+    own, limits_w = watched
+    highest_w, is_surplus = limits_w - _get_min_surplus_w(limits_w), np.zeros(limits_w.shape, np.bool_)
+    for key in balancing.estimated_limits:
         is_surplus[key] = own.is_known[key[0]] and limits_w[key] < UNLIMITED_W
-    highest_w = limits_w - _get_min_surplus_w(limits_w)
     is_surplus &= own.unchanged_w + own.upper_errors_w < highest_w
-    if not (is_surplus.any() and inputs.balancing.drift.corrected_rows.changes):
-        return np.zeros_like(is_surplus)
-    site_w = inputs.positions[interval].power_w + project_interval(inputs, interval, time_ms).deviations_w
-    return is_surplus & (split_directions(sum_by_limit(inputs.topology, site_w)) < highest_w)
+    changes_w = sum_by_limit(inputs.topology, balancing.drift.corrected_rows.changes[-1].power_w)
+    is_surplus &= np.abs(changes_w)[..., None] > MIN_SURPLUS_W
+    if is_surplus.any():
+        site_w = inputs.positions[interval].power_w + project_interval(inputs, interval, time_ms).deviations_w
+        is_surplus &= split_directions(sum_by_limit(inputs.topology, site_w)) < highest_w
+    return CorrectionTask(is_surplus) if is_surplus.any() else None
 
 
 def _get_min_surplus_w(limits_w: Int64Array) -> Int64Array:

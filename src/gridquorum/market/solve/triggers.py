@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gridquorum.market.balancing.corrections import (
     extend_correction,
     find_due_correction,
+    find_surplus_correction,
     get_reading_deadline_ms,
     has_new_drift,
     is_correction_expected,
@@ -83,7 +84,8 @@ def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:
 
 def start_due_solve(state: State, block: BlockInput) -> State:
     inputs = state.balancing_input
-    if correction := find_due_correction(inputs, block.time_ms):
+    correction = find_due_correction(inputs, block.time_ms) or find_surplus_correction(inputs, block.time_ms)
+    if correction is not None:
         balancing, task = open_correction(inputs, correction, state.schedule, block.time_ms)
         return start_solve(replace(state, balancing=balancing), block, task)
     start_ms, trigger = get_next_solve(state, block.time_ms)
