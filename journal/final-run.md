@@ -113,8 +113,8 @@ before then.
 | **The provisional prices, and the worse of both for deniers** | Chosen. |
 
 Whoever denies a certificate could have had the same plan with one, by bidding its row as a fixed one. Denial adds
-only an option on a second price, and the surcharge removes that, also for deviations. This is reasoned, and
-tested only as a formula. An honest site on a slow link pays the surcharge on its change too.
+only an option on a second price, and the surcharge removes that, also for deviations. [provisional-trades.md](provisional-trades.md)
+has the runs. An honest site on a slow link pays the surcharge on its change too.
 
 ## What failed
 | First version | Result | Now |

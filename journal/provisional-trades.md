@@ -44,6 +44,9 @@ its surcharge.
 
 - The surcharge is summed over a plan's intervals before it is limited to 0, since a denial cannot choose among them.
   By interval, an honest store would pay for the noise in each price.
+- It was first charged whenever a plan replaced a provisional one. Provisional prices of 0.2, 5 and 0.2 before a certified
+  0.6 then cost an honest slow seller 5,032 instead of 974. A model that wrote the checker of the promises found that. The
+  gains are now summed with their signs until trades are final.
 - An interval's first trade has none. Otherwise a slow site in a district's first solve would pay on its whole day.
 - The surcharge first went to the balancing pool, which returned 31% of it to that plant. The other members now get it.
 - Failing the certificate's tests does not make a denier. When slow rounds end a search, that is the grid connection,

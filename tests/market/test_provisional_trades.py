@@ -1,5 +1,7 @@
 """The next plan replaces the trades of a provisional one."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -135,8 +137,20 @@ def test_denier_pays_at_least_as_much_as_with_the_certificates_and_as_without_th
     skipped = book_plans(state, *(plan for plan in plans if plan.is_certified))
     worse_cost = max(sum_costs(certified, BUYER), sum_costs(skipped, BUYER))
     assert sum_costs(denied, BUYER) >= worse_cost - 0.01
-    assert marks.count(False) > 1 or sum_costs(denied, BUYER) <= worse_cost + 0.01
+    chain_count = sum(old and not new for old, new in pairwise(marks))
+    assert chain_count > 1 or sum_costs(denied, BUYER) <= worse_cost + 0.01
     assert sum_costs(denied, SELLER) == sum_costs(skipped, SELLER)
+
+
+@pytest.mark.parametrize("denial_count", [1, 2, 3])
+def test_denier_pays_nothing_for_a_price_between_its_denial_and_the_certificate(denial_count):
+    state = District().state
+    plans = [
+        create_plan(state, 400_000, price, False, deniers=(SELLER,) * (index < denial_count))
+        for index, price in enumerate((0.25, 40, 0.25))
+    ]
+    state = book_plans(state, create_plan(state, 0, 0.25), *plans, create_plan(state, 400_000, 0.5))
+    assert sum_costs(state, SELLER) == -96 * 100 * 0.25
 
 
 @pytest.mark.parametrize("is_corrected", [False, True])

@@ -41,6 +41,8 @@ class Penalties(Record, frozen=True):
     clean_feeder_prices: dict[int, Int64Array] = field(default_factory=dict)
     # By denier: the surcharges that the next bills charge; see `uncertified_trades.py`.
     surcharges_micros: dict[int, int] = field(default_factory=dict)
+    # By site that has been a denier since trades were last final: what it has gained, which may be negative.
+    denial_gains_micros: dict[int, int] = field(default_factory=dict)
 
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
@@ -60,10 +62,11 @@ def post_penalties(topology: Topology, penalties: Penalties, resolutions: Sequen
     return Posting(LineKind.PENALTY, None, amounts_micros)
 
 
-def add_surcharges(penalties: Penalties, amounts_micros: Mapping[int, int]) -> Penalties:
-    return replace(
-        penalties, surcharges_micros=dict(Counter(penalties.surcharges_micros) + Counter(amounts_micros))
-    )
+def charge_denial_gains(penalties: Penalties, deadline_micros: Mapping[int, int]) -> Penalties:
+    """Trades have become final, so the positive `denial_gains_micros` are due, with `deadline_micros`."""
+    gains_micros = +Counter(penalties.denial_gains_micros)
+    due_micros = Counter(penalties.surcharges_micros) + gains_micros + Counter(deadline_micros)
+    return replace(penalties, surcharges_micros=dict(due_micros), denial_gains_micros={})
 
 
 def post_surcharges(topology: Topology, penalties: Penalties, position: Position) -> Posting:
@@ -118,4 +121,10 @@ def charge_plan(
         discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[nodes], markets]
         due_micros[site] += max(sum_amounts(compute_values(site_change_w, discounts)), 0)
         due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
-    return Penalties(dict(due_micros), (), clean_prices, clean_feeder_prices, penalties.surcharges_micros)
+    return replace(
+        penalties,
+        due_micros=dict(due_micros),
+        flagged_sites=(),
+        clean_prices=clean_prices,
+        clean_feeder_prices=clean_feeder_prices,
+    )

@@ -29,7 +29,7 @@ from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import OpenDays, create_open_days
 from gridquorum.market.settlement.peak_charges import MonthPeak
-from gridquorum.market.settlement.penalties import Penalties, add_surcharges, charge_plan
+from gridquorum.market.settlement.penalties import Penalties, charge_denial_gains, charge_plan
 from gridquorum.market.settlement.positions import (
     Position,
     compute_billed_prices,
@@ -43,8 +43,8 @@ from gridquorum.market.settlement.positions import (
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps, get_usual_prices
 from gridquorum.market.settlement.rent import apply_tariff
 from gridquorum.market.settlement.uncertified_trades import (
+    add_denial_gains,
     compute_deadline_surcharges,
-    compute_surcharges,
     mark_trades,
     release_caps,
     revert_trades,
@@ -147,14 +147,16 @@ def book_plan(
     penalties = charge_plan(
         topology, settlement.penalties, quarantined_sites, old_positions, plan, prices, is_traded
     )
-    surcharges_micros = compute_surcharges(
-        topology.tree, settlement.positions, positions, intervals, is_begun
+    gains_micros = add_denial_gains(
+        topology.tree, penalties.denial_gains_micros, settlement.positions, positions, intervals, is_begun
     )
-    penalties = add_surcharges(penalties, surcharges_micros)
-    get_prices = partial(get_usual_prices, topology.members.parameters, price_history)
-    penalties = add_surcharges(
-        penalties, compute_deadline_surcharges(topology.tree, plan, old_positions, positions, get_prices)
-    )
+    penalties = replace(penalties, denial_gains_micros=gains_micros)
+    if any(positions[interval].provisional is None for interval in intervals):
+        get_prices = partial(get_usual_prices, topology.members.parameters, price_history)
+        deadline_micros = compute_deadline_surcharges(
+            topology.tree, plan, old_positions, positions, get_prices
+        )
+        penalties = charge_denial_gains(penalties, deadline_micros)
     return replace(
         settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
     ), update_collateral(replace(credit, corrected_w=corrected_w), clearing, resale_micros)

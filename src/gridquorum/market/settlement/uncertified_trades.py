@@ -101,31 +101,32 @@ def mark_trades(
     return marked
 
 
-def compute_surcharges(
+def add_denial_gains(
     tree: FeederTree,
+    gains_micros: Mapping[int, int],
     old: Mapping[int, Position],
     new: Mapping[int, Position],
     intervals: range,
     is_begun: bool,
 ) -> dict[int, int]:
-    """Return by denier of the provisional trades in `old` what it owes, once a plan has traded `intervals`.
+    """Add by site what it gains as a plan replaces the provisional trades in `old`, within `intervals`.
 
-    A denial affects all intervals at once, so their gains and losses offset each other. If the first of
+    A site counts from its first denial until trades are final, so the prices in between cancel out. A denial
+    affects all intervals at once, so their gains and losses offset each other too. If the first of
     `intervals` `is_begun`, its provisional trade stands. An interval's first trade has no other price.
     """
-    gains_micros = Counter[int]()
+    sums_micros = Counter(gains_micros)
     for interval in intervals:
         trade = (position := old.get(interval)) and position.provisional
-        if position is None or not trade or trade.final is None or not trade.deniers:
+        if position is None or not trade or trade.final is None:
             continue
-        sites = list(trade.deniers)
-        other, billed = (
-            (trade.final, position) if is_begun and interval == intervals[0] else (position, new[interval])
-        )
+        sites, other, billed = sorted({*trade.deniers, *gains_micros}), position, new[interval]
+        if is_begun and interval == intervals[0]:
+            sites, other, billed = list(trade.deniers), trade.final, position
         discounts = _get_prices(tree, other, sites) - _get_prices(tree, billed, sites)
         values_micros = compute_values(position.power_w[sites] - trade.final.power_w[sites], discounts)
-        gains_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
-    return dict(+gains_micros)
+        sums_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
+    return dict(sums_micros)
 
 
 def compute_deadline_surcharges(
