@@ -93,6 +93,10 @@ No rule both certifies four fifths and misses nothing. A site without any bid ma
 **Discarding a bid discarded the evidence.** A solve replaces a stale bid by the held row if it blocks the balance or the certificate. The site then counted as one without a bid, which is content at the last plan's prices, although its bid had shown otherwise.
 The next solves started from those prices, and certified them again. With the first fix alone, 7 of 132 warm solves were wrong and certified (`--fault stalling`, seeds 300001 to 300012). Such a site now denies the certificate until it bids again, and none was.
 
+## A shortage beyond the maximum price
+One of 200 fresh districts had a cost 0.6% to 0.8% *below* the optimum, under the earlier rules too. Its last 2.3 kW cost more than 256 per kWh to remove, so the plan left them, within the tolerance and at that price.
+The optimum balanced exactly at any price, which is another problem. It now leaves the same imbalance where a price is at its maximum. The checks of the prices and of the lost opportunity still show that nobody was cheaper.
+
 ## Open
 - At 60 sites and more, a shortage of 200 W is close to the rounding of the bids, and its price was up to 22% off.
 - Test 1 bounds a change of the costs, not of the prices. A small price that is the difference of large ones can be further off.

@@ -54,11 +54,13 @@ That is not needed: the bids show when power is scarce, because no site with roo
 | Rule | Mean rounds | Unjustified releases |
 | --- | --- | --- |
 | After the search | 36.8 | 0 |
-| **At that proof, in the intervals beyond the threshold** | 29.2 | 0 |
+| At the first such proof, in all intervals beyond the threshold | 29.2 | 0 |
 | ... and the search continues instead of beginning again | 28.0 | 0 |
 | ... at twice the threshold | 30.4 | 0 |
 | ... in the whole market | 22.5 | 13 |
 
 Continuing has left a held grid connection's price wrong before, and gains little. The proof also replaces the rule for paced solves, which dropped a market's shift at the price alone.
-That rule had dropped feasible shifts in 3 of 240 solves in which the grid connection missed rounds, since the price overshot meanwhile. The proof takes the other intervals' bids as they are, so it is exact only without stores.
+That rule had dropped feasible shifts in 3 of 240 solves in which the grid connection missed rounds, since the price overshot meanwhile.
+The proof takes the other intervals' bids as they are, so it is exact only without stores. In 1 of 2,400 fresh solves, a shortage of 5 MW kept the stores' values high for ten rounds, and a shift was dropped whose price would have been 0.6.
+**So each interval that is dropped must have the proof, and a shortage of at most its shift.** On the 59 solves of both sets that drop a shift, that took 34.7 rounds instead of 32.4, against 48.0 after the search. The shortage must also exceed a quarter of the tolerance, since the same district then passed with a price that was still falling.
 Ranges, margins and ramps still wait for the search's result. Together they were 2 of these 45 solves.

@@ -38,9 +38,15 @@ def is_feasible(driver, imbalance_kw=0.0):
 
 
 def measure_schedule(driver):
-    """Raises InfeasibleError if no plan balances exactly."""
+    """Raises InfeasibleError if no plan balances exactly.
+
+    Nobody pays more than `infeasible_price`, so the optimum leaves the plan's imbalance at that price too.
+    The lost opportunity and the price errors show whether any site could have removed it for less.
+    """
     scenario, plan = driver.scenario, driver.state.schedule.plan
     inputs, prices = _describe_inputs(driver), _get_prices(driver)
+    is_at_max_price = np.abs(plan.prices) == driver.genesis.parameters.infeasible_price
+    inputs.target_kw = np.where(is_at_max_price, plan.power_w.sum(0) / 1000, inputs.target_kw)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
     cost = sum(
         fit_site(site, scenario.forecast, inputs, row_w / 1000, np.abs(prices).max()).cost

@@ -118,6 +118,14 @@ def test_small_shortage_that_is_costly_to_remove_is_not_left_as_free_energy():
     assert [verdict for verdict in run_district(61264, 10, 40) if verdict.list_violations()] == []
 
 
+def test_shortage_within_the_tolerance_that_costs_more_than_the_maximum_price_stays():
+    assert [verdict for verdict in run_district(160151, 2, 40) if verdict.list_violations()] == []
+
+
+def test_large_shortage_drops_no_shift_in_the_intervals_beside_it():
+    assert [verdict for verdict in run_district(160073, 9, 40) if verdict.list_violations()] == []
+
+
 def test_cold_solve_leaves_no_gain_beyond_the_bound():
     assert [verdict for verdict in run_district(81041, 1, 40) if verdict.list_violations()] == []
 

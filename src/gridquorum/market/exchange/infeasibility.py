@@ -55,5 +55,5 @@ def find_proven_scarcity(
     """
     room_w = np.where(signs > 0, limits_w[..., :1] + answers.power_w, limits_w[..., 1:] - answers.power_w)
     cheap_room_w = room_w.clip(0).sum(0, where=-answers.gradient * signs < prices)
-    is_short = (signs != 0) & (imbalance_w * signs >= -tolerance_w)
+    is_short = EXEMPT_ROOM_DIVISOR * imbalance_w * signs > tolerance_w
     return np.asarray(is_short & (EXEMPT_ROOM_DIVISOR * cheap_room_w <= tolerance_w))

@@ -160,8 +160,10 @@ def _drop_scarce_shifts(state: State, solve: Solve) -> Task | None:
     full, is_free = solve.include_all_rows(), ~find_held_sites(solve) | solve.is_at_offer
     bids = full.bids.answers.select(is_free), full.search.limits_w[is_free], full.imbalance_w
     is_proven = find_proven_scarcity(*bids, signs, thresholds, full.search.balance_tolerance_w)
+    # A larger shortage keeps the stores' marginal values high until the search has found its own price.
+    is_proven &= (full.imbalance_w + full.task.shift_w) * signs <= full.search.balance_tolerance_w
     # A wider range has priority, and only the search's result shows whether it is needed.
-    if not (is_proven & is_scarce).any() or _extend_ranges(state, full):
+    if not is_proven[is_scarce].all() or _extend_ranges(state, full):
         return None
     return release_shift(solve.task, solve.task.shift_w * ~is_scarce)
 
