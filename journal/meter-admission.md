@@ -56,7 +56,9 @@ A default of 100 Wh for electricity would cover that float too. It was not taken
 would need over a minute to prove a step of 5 kW, and a missed solve costs more than a needless one.
 
 A day with a code at the start, four glitches, four kills of the service, one loss of its state and a clock that was
-an hour behind for 25 minutes was billed 2,880.000 kWh of 2,880 in its final run, with no flag.
+an hour behind for 25 minutes was billed 2,880.000 kWh of 2,880 in its final run, with no flag. No interval was off by
+over 0.22 kWh. The first try had moved 7.7 kWh: zeros left their energy in the offset, and the loss of the state then
+looked like the end of a glitch. A failed read now gets no offset.
 
 ## What failed
 | First version | Result | Now |
