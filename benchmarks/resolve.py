@@ -6,6 +6,7 @@ Run it from the repository's root: python -m benchmarks.resolve --help
 import bisect
 import statistics
 import tempfile
+from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Annotated
 
@@ -22,14 +23,17 @@ from benchmarks.faults import (
     create_site_events,
     get_min_round_count,
 )
+from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.progress import PrintingListener
+from gridquorum.simulation.run_audit import load_run
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from tests.oracle.checker import check_run
@@ -126,6 +130,21 @@ def print_solves(report, healthy_count):
     print("Re-solve:", format_distribution(durations_s[healthy_count:], " s"))
 
 
+def describe_terms(directory, report):
+    """Return a line with the rounds of each leader of the slowest solve, by the times in their blocks."""
+    genesis, _, directories = load_run(directory)
+    ledger = LedgerCopy(next(iter(directories.values())), genesis.fingerprint)
+    solve = max(report.solves[1:] or report.solves, key=lambda item: item.duration_seconds)
+    heights = range(max(solve.height - solve.round_count, 1), solve.height + 1)
+    contexts = [ledger.read_block(height).block.header.context for height in heights]
+    committee, terms = Epochs.from_genesis(genesis).committee, []
+    for leader, pairs in groupby(pairwise(contexts), lambda pair: committee.get_leader(pair[1].view)):
+        durations_ms = [context.time_ms - parent.time_ms for parent, context in pairs]
+        median_ms, total_s = statistics.median(durations_ms), sum(durations_ms) / 1000
+        terms.append(f"{leader}: {len(durations_ms)} in {total_s:.1f} s, median {median_ms:.0f} ms")
+    return f"Blocks of solve {solve.solve} by leader: {'; '.join(terms)}"
+
+
 def check_schedules(scenario_directory, output_directory):
     """Return the problems and a summary."""
     check = check_run(scenario_directory, output_directory, count_cores())
@@ -156,6 +175,9 @@ def run_benchmark(
     sample_spacing: Annotated[
         int, typer.Option("--check-every", min=1, help="Write and check one of this many schedules.")
     ] = 1,
+    replica_spacing: Annotated[
+        int | None, typer.Option("--compare-every", min=1, help="Compare one of this many blocks.")
+    ] = None,
     output_directory: Annotated[Path | None, typer.Option(help="Keep the run's files here.")] = None,
     is_checked: Annotated[
         bool, typer.Option("--check/--no-check", help="Without the check, run python -m tests.oracle later.")
@@ -193,11 +215,13 @@ def run_benchmark(
                 and not min_round_count
                 and site_count >= ACTIVE_SET_SITE_COUNT,
                 sample_spacing=sample_spacing,
+                replica_spacing=replica_spacing,
             )
             report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
         except InputError as error:
             raise typer.BadParameter(str(error)) from error
         problems, summary = [], f"Not checked: run python -m tests.oracle {scenario_directory} {directory}"
+        terms = "" if workers else describe_terms(directory, report)
         if is_checked:
             problems, summary = check_schedules(scenario_directory, directory)
     problems += [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
@@ -205,6 +229,8 @@ def run_benchmark(
     print(f"\n{site_count} sites, {validator_count} validators, faults: {faults}, {season}, seed {seed}")
     print_usage(report)
     print(f"Wall time: {report.wall_seconds:.0f} s. {summary}")
+    if terms:
+        print(terms)
     print_solves(report, healthy_count)
     if problems:
         simulate.exit_with_failure("\n".join(problems))

@@ -39,6 +39,8 @@ class RunOptions:
     max_step_ms: int = READING_PERIOD_MS
     # For long runs: the last two of this many solves get files, and one of this many heights is compared.
     sample_spacing: int = 1
+    # Of the heights at which the replicas are compared, if that is not `sample_spacing`.
+    replica_spacing: int | None = None
     # It costs two local solves per site and day after the run, which benchmarks do not need.
     reports_savings: bool = False
     # It costs a final run of each open day after the run.

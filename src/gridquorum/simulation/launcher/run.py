@@ -247,9 +247,11 @@ class _Run:
         fleet, recorder, time_ms = self._fleet, self._recorder, self._clock.get_time_ms()
         validator_usage, site_host_usage = await self._measure_usage()
         spacing = self._options.sample_spacing
-        self._listener.handle_message(f"comparing the replicas at {-(-recorder.height // spacing):,} heights")
+        height_spacing = self._options.replica_spacing or spacing
+        height_count = -(-recorder.height // height_spacing)
+        self._listener.handle_message(f"comparing the replicas at {height_count:,} heights")
         validators, are_identical = await compare_replicas(
-            fleet, recorder.header, halt is not None, spacing, len(self._scenario.sites)
+            fleet, recorder.header, halt is not None, height_spacing, len(self._scenario.sites)
         )
         self._meters.energy.close_intervals(time_ms // INTERVAL_MS, self._output)
         savings = (

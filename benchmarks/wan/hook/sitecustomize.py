@@ -1,0 +1,38 @@
+"""Gives each validator of a simulation its own address behind the router. Every interpreter imports this.
+
+A validator's host number is its port. All clients share one host, whose rate has no limit.
+"""
+
+import asyncio
+
+from gridquorum.config.process_settings import prepare_environment
+
+prepare_environment()
+
+from gridquorum.network import listener, tcp  # noqa: E402
+
+LOCAL_PREFIX, REMOTE_PREFIX = "10.1", "10.2"
+CLIENT_HOST = 1
+
+own_host = CLIENT_HOST
+
+
+def format_address(prefix, host):
+    return f"{prefix}.{host >> 8}.{host & 255}"
+
+
+async def start_listener(self, host, port, start=listener.Listener.start):
+    global own_host
+    own_host = port
+    await start(self, format_address(LOCAL_PREFIX, port), port)
+
+
+async def connect_address(address, port):
+    loop, source = asyncio.get_running_loop(), (format_address(LOCAL_PREFIX, own_host), 0)
+    start_s = loop.time()
+    destination = format_address(REMOTE_PREFIX, port)
+    transport, _ = await loop.create_connection(asyncio.Protocol, destination, port, local_addr=source)
+    return transport, loop.time() - start_s
+
+
+listener.Listener.start, tcp._connect_address = start_listener, connect_address
