@@ -133,7 +133,8 @@ def print_solves(report, healthy_count):
 def describe_terms(directory, report):
     """Return a line with the rounds of each leader of the slowest solve, by the times in their blocks."""
     genesis, _, directories = load_run(directory)
-    ledger = LedgerCopy(next(iter(directories.values())), genesis.fingerprint)
+    # The faults strike the first leaders, which may have yet to fetch the blocks that they missed.
+    ledger = LedgerCopy(directories[max(directories)], genesis.fingerprint)
     solve = max(report.solves[1:] or report.solves, key=lambda item: item.duration_seconds)
     heights = range(max(solve.height - solve.round_count, 1), solve.height + 1)
     contexts = [ledger.read_block(height).block.header.context for height in heights]
