@@ -6,6 +6,7 @@ Run it from the repository's root: python -m benchmarks.resolve --help
 import bisect
 import statistics
 import tempfile
+from contextlib import suppress
 from itertools import groupby, pairwise
 from pathlib import Path
 from typing import Annotated
@@ -23,6 +24,7 @@ from benchmarks.faults import (
     create_site_events,
     get_min_round_count,
 )
+from gridquorum.audit.findings import FaultError
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
@@ -133,17 +135,21 @@ def print_solves(report, healthy_count):
 def describe_terms(directory, report):
     """Return a line with the rounds of each leader of the slowest solve, by the times in their blocks."""
     genesis, _, directories = load_run(directory)
-    # The faults strike the first leaders, which may have yet to fetch the blocks that they missed.
-    ledger = LedgerCopy(directories[max(directories)], genesis.fingerprint)
     solve = max(report.solves[1:] or report.solves, key=lambda item: item.duration_seconds)
     heights = range(max(solve.height - solve.round_count, 1), solve.height + 1)
-    contexts = [ledger.read_block(height).block.header.context for height in heights]
+    contexts = []
+    for data_directory in directories.values():
+        # A validator that was down may have yet to fetch the blocks that it missed.
+        with suppress(FaultError):
+            ledger = LedgerCopy(data_directory, genesis.fingerprint)
+            contexts = [ledger.read_block(height).block.header.context for height in heights]
+            break
     committee, terms = Epochs.from_genesis(genesis).committee, []
     for leader, pairs in groupby(pairwise(contexts), lambda pair: committee.get_leader(pair[1].view)):
         durations_ms = [context.time_ms - parent.time_ms for parent, context in pairs]
         median_ms, total_s = statistics.median(durations_ms), sum(durations_ms) / 1000
-        terms.append(f"{leader}: {len(durations_ms)} in {total_s:.1f} s, median {median_ms:.0f} ms")
-    return f"Blocks of solve {solve.solve} by leader: {'; '.join(terms)}"
+        terms.append(f"{leader}: {len(durations_ms)} in {total_s:.1f} s ({median_ms:.0f} ms)")
+    return f"Blocks of solve {solve.solve} by leader, with their median: {'; '.join(terms)}"
 
 
 def check_schedules(scenario_directory, output_directory):
