@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.market.membership.membership import MAX_REJOIN_COUNT
 from gridquorum.market.membership.quotas import (
     BURST_BYTES,
     BYTES_PER_SECOND,
     METER_LIMITS,
     READING_BURST_BYTES,
     BlockCharges,
+    QuotaKind,
     compute_shared_limits,
 )
 from gridquorum.market.transition.freshness import MAX_FRESH_BID_COUNT
@@ -250,3 +252,17 @@ def test_reading_of_an_uninstalled_meter_has_one_verdict_despite_a_flood_of_unkn
     district.commit([district.sign_as(*signer, service) for signer in signers])
     district.commit([entry])
     assert verdicts + district.list_verdicts(entry) == [None]
+
+
+def test_validator_cannot_make_another_validators_rejoin_fresh_again():
+    district = FilteredDistrict()
+    honest = district.sign_as("vote", 0, Rejoin(0, bytes(32)))
+    district.commit([honest])
+    assert district.list_verdicts(honest) == [None]
+    nonces = (number.to_bytes(32) for number in range(1000))
+    district.commit([district.sign_as("vote", 1, Rejoin(1, nonce)) for nonce in nonces])
+    assert len(district.state.membership.rejoins) == 1 + MAX_REJOIN_COUNT
+    district.commit(elapsed_ms=60_000)
+    district.commit([honest])
+    assert district.list_verdicts(honest) == [Reason.DUPLICATE]
+    assert QuotaKind.SIGNER.value + honest.public_key not in district.state.membership.quotas.full_times_ms

@@ -19,8 +19,8 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import Flag, Reason
 from gridquorum.protocol.payloads import ProposalApproval, Rejoin, VoteEvidence
 
-# Older nonces are forgotten; committing one again is harmless.
-MAX_REJOIN_COUNT: Final = 256
+# Of each validator. A copy of an older Rejoin counts as fresh, and so uses its signer's quota.
+MAX_REJOIN_COUNT: Final = 64
 
 
 class Membership(Record, frozen=True):
@@ -32,7 +32,7 @@ class Membership(Record, frozen=True):
     unproven_keys: tuple[PublicKey, ...] = ()
     histories: Histories = Histories()
     flagged_validators: tuple[int, ...] = ()
-    # The validator and nonce of the latest Rejoin entries.
+    # The validator and nonce of each validator's latest Rejoin entries.
     rejoins: tuple[tuple[int, bytes], ...] = ()
     quotas: Quotas = Quotas()
 
@@ -74,7 +74,9 @@ def find_notice_error(roster: Roster, membership: Membership, notice: Rejoin | V
 
 def apply_notice(membership: Membership, notice: Rejoin | VoteEvidence, findings: Findings) -> Membership:
     if isinstance(notice, Rejoin):
-        rejoins = (*membership.rejoins, (notice.validator, notice.nonce))
-        return replace(membership, rejoins=rejoins[-MAX_REJOIN_COUNT:])
+        others = [item for item in membership.rejoins if item[0] != notice.validator]
+        own = [item for item in membership.rejoins if item[0] == notice.validator]
+        own.append((notice.validator, notice.nonce))
+        return replace(membership, rejoins=(*others, *own[-MAX_REJOIN_COUNT:]))
     findings.flags.append(Flag(None, "vote_equivocation", notice.first.signer))
     return replace(membership, flagged_validators=(*membership.flagged_validators, notice.first.signer))
