@@ -13,6 +13,7 @@ from msgspec import msgpack, structs
 from gridquorum import market
 from gridquorum.protocol.blocks import Block, Header
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.validator import execution
 from gridquorum.validator.execution import ExecutedBlock, execute_batches, execute_genesis
 
 _SIZE_BYTES = 4
@@ -39,6 +40,13 @@ def _encode_state(state: market.State) -> bytes:
     return market.encode_state(state)
 
 
+def _execute_block(parent_state: market.State, block: Block) -> ExecutedBlock:
+    """Releases before 0.4.0 have no recovery, and so no function for a block that may hold one."""
+    if hasattr(execution, "reexecute_block"):
+        return execution.reexecute_block(parent_state, block)
+    return execute_batches(parent_state, block.header.context, block.batches)
+
+
 def _serve_requests(requests: IO[bytes], responses: IO[bytes]) -> None:
     genesis = msgpack.decode(read_frame(requests), type=Genesis)
     executed = execute_genesis(genesis)
@@ -55,8 +63,7 @@ def _serve_requests(requests: IO[bytes], responses: IO[bytes]) -> None:
                 blocks[header.digest] = ExecutedBlock(Block(header, ()), state)
             case ["execute", block_bytes, min_height]:
                 block = msgpack.decode(block_bytes, type=Block)
-                context = block.header.context
-                executed = execute_batches(blocks[context.parent_digest].state, context, block.batches)
+                executed = _execute_block(blocks[block.header.context.parent_digest].state, block)
                 blocks = {
                     digest: item for digest, item in blocks.items() if item.context.height >= min_height
                 }
