@@ -8,15 +8,18 @@ from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, sign_entry
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import Reading, ResendRequest
+from gridquorum.protocol.payloads import Reading, Rejoin, ResendRequest
+from gridquorum.validator.batches.dissemination import EXPIRY_BLOCK_COUNT
 from gridquorum.validator.execution import execute_batches, execute_genesis
-from gridquorum.validator.messages import BatchMessage
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Greeting
 from tests.simulator.adversaries.base import Adversary
-from tests.simulator.adversaries.disk_filler import DiskFiller
+from tests.simulator.adversaries.disk_filler import UNKNOWN_KEY, DiskFiller
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.disk_faults import wipe_disk
 from tests.simulator.district import get_key
+from tests.simulator.losses import lose_disks
 from tests.simulator.run import run_seed
+from tests.simulator.scripting import drop_messages, heal_network, run_to_height
 from tests.simulator.timing.timed_site import TimedSite, connect_sites
 
 RELAY, BATCH_COUNT, BATCH_ENTRY_COUNT = 3, 50, 20
@@ -85,3 +88,52 @@ def test_resent_entry_gets_its_verdict_during_a_flood(create_cluster):
 @pytest.mark.parametrize("seed", range(2))
 def test_flood_is_survived_beside_other_faults(seed):
     assert run_seed(seed, 4, adversaries={seed: [DiskFiller]}).coverage["schedules"] >= 1
+
+
+@pytest.mark.parametrize("is_reconnected", [False, True])
+def test_relay_that_fetches_a_filtered_block_drops_its_batch_and_accuses_nobody(
+    create_cluster, is_reconnected
+):
+    """The fetched block does not name the relay's batch. It expires, or a new connection repeats it once."""
+    cluster = create_cluster(min_round_count=60)
+    run_to_height(cluster, 5)
+    relay, committee = cluster.hosts[RELAY], cluster.committee
+    drop_messages(cluster, lambda _, receiver, message: receiver is relay and type(message) is BlockProposal)
+    entries = [sign_entry(Dispute(1, ""), key, committee.district) for key in (relay.key, UNKNOWN_KEY)]
+    for entry in entries:
+        relay.node._intake.submit_own_entry(entry)
+
+    def count_copies():
+        return sum(block.entries.count(entries[0]) for block in list_stored_blocks(relay))
+
+    def is_pooled():
+        return any(
+            entries[1] in item.batch.entries for item in relay.node.dissemination.pool.batches.values()
+        )
+
+    wait_until(cluster, "the relay has fetched the block", 5000, count_copies)
+    assert is_pooled()
+    heal_network(cluster) if is_reconnected else cluster.network.conditions.clear()
+    run_to_height(cluster, cluster.ledger.height + EXPIRY_BLOCK_COUNT + 2)
+    assert not is_pooled() and not relay.node.relay._list_other_weights()
+    assert count_copies() == 1 + is_reconnected
+    assert {committee.get_term(view) for view in cluster.votes.views} == {0}
+
+
+def test_rejoin_that_a_snapshot_has_skipped_is_signed_anew(create_cluster):
+    """A flood leaves no room for a copy of the first Rejoin."""
+    cluster = create_cluster(validator_count=7, checkpoint_block_count=4, adversaries={6: [DiskFiller]})
+    cluster.scheduler.run_for(10_000)
+    host = cluster.hosts[RELAY]
+    drop_messages(cluster, lambda _, receiver, message: receiver is host and type(message) is not Greeting)
+    lose_disks(cluster, [host])
+
+    def list_rejoins():
+        entries = (entry for block in list_stored_blocks(cluster.hosts[0]) for entry in block.entries)
+        return list({entry.payload: None for entry in entries if isinstance(entry.payload, Rejoin)})
+
+    wait_until(cluster, "the first Rejoin is finalized", 20_000, list_rejoins)
+    run_to_height(cluster, cluster.ledger.height + 80)
+    heal_network(cluster)
+    wait_until(cluster, "the validator has rejoined", 20_000, lambda: not host.node.recovery.has_lost_votes)
+    assert cluster.coverage["install_snapshot_calls"] and len(list_rejoins()) == 2
