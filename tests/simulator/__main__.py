@@ -58,6 +58,7 @@ def main():
         action="store_true",
         help="roll back a quorum, and restart one, beside hostile witnesses",
     )
+    parser.add_argument("--byzantine", action="store_true", help="with --witnesses: also beside adversaries")
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
     parser.add_argument(
         "--adversary", choices=ADVERSARIES_BY_NAME, help="of the last f validators in every seed"
@@ -66,6 +67,10 @@ def main():
     if bool(arguments.adversary) + arguments.handover + arguments.witnesses > 1:
         parser.error("--adversary, --handover and --witnesses exclude each other")
     run = run_handover_seed if arguments.handover else run_witness_seed if arguments.witnesses else run_seed
+    if arguments.byzantine:
+        if not arguments.witnesses:
+            parser.error("--byzantine needs --witnesses")
+        run = partial(run, has_adversaries=True)
     if arguments.adversary:
         indexes = range(arguments.validators - (arguments.validators - 1) // 3, arguments.validators)
         run = partial(run, adversaries=dict.fromkeys(indexes, ADVERSARIES_BY_NAME[arguments.adversary]))
@@ -80,6 +85,7 @@ def main():
                 command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
                 command += " --handover" if arguments.handover else ""
                 command += " --witnesses" if arguments.witnesses else ""
+                command += " --byzantine" if arguments.byzantine else ""
                 command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
                 command += f" --adversary {arguments.adversary}" if arguments.adversary else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)

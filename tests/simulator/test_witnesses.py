@@ -216,6 +216,11 @@ def test_seed_passes(validator_count, seed):
     assert run_witness_seed(seed, validator_count).coverage["bare_quorum_starts"] == 1
 
 
+@pytest.mark.parametrize("seed", [53001, 53034])
+def test_seed_with_a_rollback_beside_a_byzantine_validator_passes(seed):
+    assert run_witness_seed(seed, 4, has_adversaries=True).coverage["rollbacks_beside_adversaries"] == 1
+
+
 def test_seeds_catch_witnesses_that_show_no_proof():
     def answer_request(_, request):
         return WitnessAnswer(request.nonce, request.epoch, None)

@@ -7,6 +7,10 @@ from msgspec import structs
 
 from gridquorum.protocol.client_messages import WitnessAnswer
 from gridquorum.protocol.proofs import Proof
+from tests.simulator.adversaries.base import Adversary
+from tests.simulator.adversaries.gate_opener import GateOpener
+from tests.simulator.adversaries.mac_splitter import MacSplitter
+from tests.simulator.adversaries.twin import Twin
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import (
     RECOVERY_TIMEOUT_MS,
@@ -24,6 +28,8 @@ from tests.simulator.scripting import FOREVER_MS, drop_messages, run_to_height
 
 # The promise for a quorum's return.
 RESUME_TIMEOUT_MS = 10_000.0
+# One has a timer that would outlast its repair, and the other two machines for one seat.
+IRREPARABLE_KINDS = (MacSplitter, Twin)
 
 
 def make_witness_hostile(cluster, site):
@@ -82,12 +88,13 @@ def roll_back_quorum(cluster, faults):
     """The honest witnesses hold a proof that every backup lacks, and can reach the validators."""
     random, scheduler, committee = cluster.random, cluster.scheduler, cluster.committee
     seats = random.sample(range(committee.size), random.randint(committee.quorum, committee.size))
+    has_adversaries = bool(cluster.settings.adversaries)
     backups = {}
     for seat in seats:
         run_to_height(cluster, cluster.ledger.height + random.randrange(3))
         backups[cluster.hosts[seat]] = cluster.hosts[seat].disk.device.copy()
     backup_view = max(cluster.votes.views)
-    for _ in range(random.choice([0, 0, 1, committee.max_faulty + 1])):
+    for _ in range(0 if has_adversaries else random.choice([0, 0, 1, committee.max_faulty + 1])):
         _replace_seat(cluster, random.randrange(committee.size))
     witnesses = [site.witness for site in cluster.sites if site.key.public_key not in cluster.dishonest_keys]
 
@@ -99,6 +106,9 @@ def roll_back_quorum(cluster, faults):
 
     wait_until(cluster, "the witnesses hold later proofs", 10 * SOLVE_TIMEOUT_MS, are_witnesses_ahead)
     scheduler.run_for(100 * random.random())
+    lost_height = cluster.ledger.height
+    # A joint recovery may then end a term with a finalized view, and only the witnesses prevent a fork.
+    cluster.votes.may_end_any_term = has_adversaries
     restored = [cluster.hosts[seat] for seat in seats]
     lose_disks(cluster, restored, {host: disk for host, disk in backups.items() if random.random() < 0.9})
     drop_messages(cluster, lambda sender, receiver, _: (sender in restored) != (receiver in restored))
@@ -107,11 +117,29 @@ def roll_back_quorum(cluster, faults):
     _run_faults(cluster, faults, random.choice([0, 3000, 12_000]))
     cluster.network.conditions.remove(partition)
     cluster.network.reset_damaged_links()
+    if has_adversaries:
+        _run_faults(cluster, faults, random.choice([0, 12_000]))
+        _reinstall_adversaries(cluster)
     accept_loss(cluster)
     _run_faults(cluster, faults, random.choice([0, 3000]))
     # Progress then counts from the surviving height, and not from a discarded one.
-    wait_until(cluster, "the recovery", RECOVERY_TIMEOUT_MS, lambda: cluster.ledger.recoveries)
-    cluster.coverage["quorum_rollbacks"] += 1
+    wait_until(
+        cluster,
+        "the recovery",
+        RECOVERY_TIMEOUT_MS,
+        lambda: cluster.ledger.recoveries or (has_adversaries and cluster.ledger.height > lost_height + 1),
+    )
+    cluster.coverage.update(quorum_rollbacks=1, rollbacks_beside_adversaries=int(has_adversaries))
+
+
+def _reinstall_adversaries(cluster):
+    """A recovery needs every validator, so a Byzantine one can prevent it until its owner repairs it."""
+    for index in cluster.settings.adversaries:
+        host = cluster.hosts[index]
+        host.crash()
+        host.disk.wipe()
+        # The base class deviates in nothing.
+        host.__class__ = Adversary
 
 
 def _replace_seat(cluster, seat):
@@ -135,12 +163,16 @@ def _run_faults(cluster, faults, duration_ms):
     cluster.network.reset_damaged_links()
 
 
-def run_witness_seed(seed, validator_count):
+def run_witness_seed(seed, validator_count, has_adversaries=False):
+    """With `has_adversaries`, there is a rollback in every seed, and Byzantine validators beside it."""
     random = Random(f"witnesses {validator_count} {seed}")
     settings = draw_settings(random, validator_count)
-    # A recovery needs every validator, so one that is Byzantine can prevent it.
-    if has_rollback := random.random() < 0.7:
-        settings = replace(settings, adversaries={})
+    if has_rollback := has_adversaries or random.random() < 0.7:
+        adversaries = {
+            index: [random.choice([GateOpener, GateOpener if kinds[0] in IRREPARABLE_KINDS else kinds[0]])]
+            for index, kinds in (settings.adversaries if has_adversaries else {}).items()
+        }
+        settings = replace(settings, adversaries=adversaries)
     with start_cluster(settings, random) as cluster:
         for site in cluster.sites[: random.randint(0, settings.site_count // 2)]:
             make_witness_hostile(cluster, site)

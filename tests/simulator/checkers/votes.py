@@ -19,6 +19,8 @@ class VoteChecker:
         self.statements = defaultdict(dict)
         # Validators whose disk may have been rolled back, until they next consider it current.
         self.suspected_indexes = set()
+        # Set once the validators that have lost votes and the Byzantine ones are a quorum together.
+        self.may_end_any_term = False
         self._cluster = cluster
         self._committee = cluster.committee
         # Not the committee's own figure, which is under test.
@@ -150,7 +152,7 @@ class VoteChecker:
             for index in range(self._committee.size)
             if index not in self._cluster.byzantine_indexes and self._forgotten_terms.get(index, -1) < term
         )
-        return self._committee.size - nullifier_count < self._quorum
+        return self.may_end_any_term or self._committee.size - nullifier_count < self._quorum
 
     def _find_block_violation(self, host, statement, block):
         context = block.header.context
