@@ -13,7 +13,7 @@ from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
 from gridquorum.protocol.authenticators import TAG_SIZE, VOTE_TAG_SIZE, MacKey, find_attesters
 from gridquorum.protocol.client_messages import EarlyRequest, Update
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
-from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest, TaggedVote
 from gridquorum.validator.peers import STATUS_INTERVAL_MS
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
@@ -104,20 +104,38 @@ def test_healthy_round_sends_a_site_one_early_request_with_tags_instead_of_signa
     assert len(requests) > 0.75 * len(updates)
     tag_counts = [list(map(len, request.attestations)).count(VOTE_TAG_SIZE) for request in requests]
     assert sum(tag_counts) >= len(requests) * (cluster.committee.quorum - 1)
+    # Only a site's default relay gets its tags, and a standby acts for a relay that is late.
+    relayed_counts = [
+        count for count, item in zip(tag_counts, requests, strict=True) if not item.is_acting_relay
+    ]
+    assert min(relayed_counts) >= cluster.committee.quorum - 1
     assert not any(site.client._signed_voters for site in cluster.sites)
 
 
-def test_update_with_a_row_has_a_valid_tag_for_most_votes(timed_cluster):
+def test_update_with_a_row_has_a_valid_tag_for_every_tagged_vote(timed_cluster):
+    """A late voter syncs both of its votes at once, and sends them without tags."""
     cluster, updates = timed_cluster, record_updates(timed_cluster, [Update])
+    tagged_votes = set()
+    for host in cluster.hosts:
+
+        def record_vote(peer, message, send=host.send):
+            if type(message) is TaggedVote:
+                tagged_votes.add((message.signer, message.statement))
+            send(peer, message)
+
+        host.send = record_vote
     count_missed_rounds(cluster)
     committee, counts = cluster.committee, []
     for site_index, site in enumerate(cluster.sites):
         mac_keys = [MacKey(site.key, card.signing_key, committee.district) for card in committee.cards]
-        counts += [
-            len(find_attesters(mac_keys, update.proof.certificate, update.vote_tags))
-            for index, key, update in updates
-            if (index, key) == (site_index % committee.size, site.key.public_key) and not update.request
-        ]
+        for index, key, update in updates:
+            if (index, key) == (site_index % committee.size, site.key.public_key) and not update.request:
+                certificate = update.proof.certificate
+                expected = {
+                    item for item in certificate.signers if (item, certificate.statement) in tagged_votes
+                }
+                assert set(find_attesters(mac_keys, certificate, update.vote_tags)) == expected
+                counts.append(len(expected))
     assert len(counts) >= 2 * len(cluster.sites)
     assert sum(counts) >= len(counts) * (committee.quorum - 1)
 
