@@ -4,8 +4,12 @@ from functools import cache
 
 import pytest
 
+from gridquorum.consensus.pace import PACE_ROUND_COUNT
+from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND
+from gridquorum.validator.messages import BatchMessage
 from tests.simulator.adversaries.steady_slow_leader import SteadySlowLeader
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
+from tests.simulator.scripting import run_to_height
 from tests.simulator.timing.run import time_solves
 
 ROUND_COUNT = 120
@@ -53,3 +57,13 @@ def test_leader_that_postpones_bids_is_replaced(mode, settings):
 @pytest.mark.parametrize("mode", ["none", "overload"])
 def test_honest_leader_on_the_slowest_machine_stays_in_office(mode):
     assert time_long_solve(mode, max_cost_factor=3.0).leader_change_count == 0
+
+
+def test_honest_leaders_that_miss_the_pace_follow_each_other_without_a_gap(create_cluster):
+    """Slower links make f + 1 leaders miss the earlier pace, and sampled terms would lead past them."""
+    cluster = create_cluster(validator_count=13, latency_ms=1.0, min_round_count=200)
+    run_to_height(cluster, LONG_SOLVE_ROUND + PACE_ROUND_COUNT)
+    cluster.network.conditions.append(lambda _, __, message: 40.0 * (type(message) is BatchMessage))
+    wait_until(cluster, "the first schedule", SOLVE_TIMEOUT_MS, lambda: cluster.ledger.schedules)
+    terms = {cluster.committee.get_term(header.context.view) for header in cluster.ledger.headers.values()}
+    assert len(terms) > 2 and terms == set(range(len(terms)))

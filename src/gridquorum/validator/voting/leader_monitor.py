@@ -34,7 +34,7 @@ BUSY_MS_PER_SITE: Final = 0.06
 
 
 def is_term_sampled(committee: Committee, solve: int, term: int) -> bool:
-    """Whether a term is among the one in sqrt(f) that are tried once a solve has been disrupted.
+    """Whether a term is among the one in sqrt(f) that are tried of the f - 1 terms after a failed leader's.
 
     Skipping a term costs a fraction of a timeout, and no fixed set of f leaders is then tried in full.
     """
@@ -73,8 +73,8 @@ class LeaderMonitor:
         self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)
         self._term, self._leader = simplex.term, simplex.leader
         self._is_leader_failing = False
-        # The solve in which a leader that was up has been removed.
-        self._disrupted_solve: int | None = None
+        # The solve and the term in which a leader that was up has last been removed as faulty.
+        self._disruption: tuple[int, int] | None = None
         self._is_term_skipped = False
 
     def record_voting_floor(self, peer: int, view: int | None, now_ms: float) -> None:
@@ -160,8 +160,9 @@ class LeaderMonitor:
         if not self._has_complaint(faulty_term, voting_floor, timer):
             return range(0)
         terms = range(self._term, self._term + self._simplex.committee.size)
-        is_disrupted = self._is_disrupted or (self._is_leader_failing and not self._is_leader_down)
-        tried_terms = (term for term in terms[1:] if self._is_term_tried(term, is_disrupted))
+        is_disrupting = self._is_leader_failing and not self._is_leader_down
+        disrupted_term = self._term if is_disrupting else self._get_disrupted_term()
+        tried_terms = (term for term in terms[1:] if self._is_term_tried(term, disrupted_term))
         return range(self._term, next(tried_terms, terms.stop))
 
     def _has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
@@ -197,10 +198,13 @@ class LeaderMonitor:
             pace.end_term(self._leader)
         self._postponement.end_term(self._leader)
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
-        if collection and was_removed and not self._is_leader_down:
-            self._disrupted_solve = collection.round_id[0]
+        # Slow relays make f + 1 honest leaders in a row miss a long solve's pace. Skipping terms between
+        # those would only bring the lead back to the faulty validators.
+        is_at_fault = self._is_leader_failing or not (collection and collection.is_long_solve)
+        if collection and was_removed and is_at_fault and not (self._is_leader_down or self._is_term_skipped):
+            self._disruption = (collection.round_id[0], self._term)
         self._term, self._leader = simplex.term, simplex.leader
-        self._is_term_skipped = self._is_skipped(self._term, self._is_disrupted)
+        self._is_term_skipped = self._is_skipped(self._term, self._get_disrupted_term())
 
     @property
     def _is_leader_down(self) -> bool:
@@ -211,21 +215,23 @@ class LeaderMonitor:
         view = self._pacemaker.promptness.late_view
         return view > 0 and 1 + self._peers.count_late_reports(view) >= self._simplex.committee.quorum
 
-    @property
-    def _is_disrupted(self) -> bool:
-        collection = self._dissemination.collection
-        return collection is not None and collection.round_id[0] == self._disrupted_solve
+    def _get_disrupted_term(self) -> int | None:
+        collection, disruption = self._dissemination.collection, self._disruption
+        return (
+            disruption[1] if collection and disruption and disruption[0] == collection.round_id[0] else None
+        )
 
-    def _is_term_tried(self, term: int, is_disrupted: bool) -> bool:
+    def _is_term_tried(self, term: int, disrupted_term: int | None) -> bool:
         committee = self._simplex.committee
         is_down = committee.get_leader(committee.get_term_start(term)) in self._peers.down_indexes
-        return not (is_down or self._is_skipped(term, is_disrupted))
+        return not (is_down or self._is_skipped(term, disrupted_term))
 
-    def _is_skipped(self, term: int, is_disrupted: bool) -> bool:
+    def _is_skipped(self, term: int, disrupted_term: int | None) -> bool:
         committee, collection = self._simplex.committee, self._dissemination.collection
         # With f validators down, the others are honest.
         if self._pacemaker.is_quorum_bare:
             return False
+        is_disrupted = disrupted_term is not None and term - disrupted_term < committee.max_faulty
         if is_disrupted and collection and not is_term_sampled(committee, collection.round_id[0], term):
             return True
         return self._reputation.is_skipped(committee.get_leader(committee.get_term_start(term)), term)
