@@ -7,9 +7,11 @@ import pytest
 
 from tests.deployment import founders
 from tests.deployment.founders import run_command
-from tests.deployment.processes import TIMEOUT_S, Service, wait_until
+from tests.deployment.processes import TIMEOUT_S, Service, is_listening, wait_until
+from tests.deployment.test_live_health import OffsetService
 from tests.deployment.test_live_membership import PARAMETERS, apply_change, read
 from tests.deployment.test_live_successors import get_health, get_problems, lose_disk
+from tests.deployment.test_meter_service import send_request
 
 
 def get_site_status(site):
@@ -23,19 +25,26 @@ def test_site_bids_again_after_a_recovery_that_discards_its_rows(tmp_path, is_ag
     founders.create_genesis(root)
     validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
     grid = Service("site", root / "grid")
+    port = str(founders.find_free_ports(1)[0])
+    arguments = ["serve", root / "genesis.json", "--key", root / "auditor/auditor.key", "--port", port]
+    gateway = OffsetService(root / "auditor", "gateway", arguments)
     with ExitStack() as stack:
-        for service in (grid, *validators):
+        for service in (grid, gateway, *validators):
             stack.callback(service.kill)
         for validator in validators:
             run_command("validator", "init", validator.config)
             validator.start()
         run_command("site", "init", grid.config)
         grid.start()
+        gateway.start()
         wait_until(lambda: get_site_status(grid)["solve"])
         # That opens another solve.
         apply_change(root, "leave", "--site", "cold-store")
         lost_solve = wait_until(lambda: (solve := get_site_status(grid)["solve"]) > 1 and solve)
         assert "Saved at height" in founders.sign_reading(root, "M-grid", 5, "--submit")
+        wait_until(lambda: is_listening(int(port)))
+        token = (root / "gateway.token").read_text().strip()
+        wait_until(lambda: send_request(int(port), token, "v1/schedule")[0] == 200)
         if is_agent_restarted:
             grid.stop()
 
@@ -57,8 +66,9 @@ def test_site_bids_again_after_a_recovery_that_discards_its_rows(tmp_path, is_ag
         )
         if is_agent_restarted:
             grid.start()
-        assert grid.process.wait(TIMEOUT_S) == 1
-        assert "recovered from height 0" in grid.read_log()[-1]["message"]
+        for service in (grid, gateway):
+            assert service.process.wait(TIMEOUT_S) == 1
+            assert "recovered from height 0" in service.read_log()[-1]["message"]
         # As its service manager does.
         grid.start()
 

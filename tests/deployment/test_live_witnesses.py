@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from contextlib import ExitStack, contextmanager, suppress
@@ -124,4 +125,38 @@ def test_rollback_of_a_quorum_loses_nothing_beside_a_restarted_witness(tmp_path,
         wait_until(lambda: read(root, "read_schedule").summary.solve > old_solve)
         assert read_digest(root, height) == digest
         assert set(readings) <= set(asyncio.run(read_saved_readings(root, height)))
+        assert grid.process.poll() is None and meter.process.poll() is None
+
+
+@pytest.mark.district
+def test_quorum_from_file_copies_loses_nothing_beside_running_witnesses(tmp_path):
+    """The copies are taken of running validators, and nobody declares the restore."""
+    with start_district(root := tmp_path, successor_count=0) as (validators, _, grid), ExitStack() as stack:
+        intact, *restored = validators
+        stack.callback((meter := LoadedMeter(root)).kill)
+        meter.start()
+        stack.enter_context(meter.send_samples())
+        for directory in (validator.config.parent for validator in restored):
+            # A file may vanish during the copy.
+            subprocess.run(["cp", "-a", directory / "data", directory / "snapshot"], check=False)
+        old_height = max(get_health(validator).height for validator in validators)
+        open_solve(root, 3000)
+        wait_until(lambda: meter.get_status()["saved_height"] > old_height + 1)
+        # The intact validator is stopped last, so that it has every block that the others have finalized.
+        for validator in restored:
+            roll_back(validator)
+        intact.kill()
+        saved_height = meter.get_status()["saved_height"]
+        for validator in restored:
+            validator.start()
+        for validator in restored:
+            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
+        assert not any(get_health(validator).is_voting for validator in restored)
+
+        intact.start()
+        assert accept_loss(validators) >= saved_height
+        wait_until(lambda: meter.get_status()["saved_height"] > saved_height + 1)
+        readings = asyncio.run(read_saved_readings(root, meter.get_status()["saved_height"]))
+        sequences = sorted(reading.sequence for reading in readings)
+        assert sequences == list(range(sequences[0], sequences[0] + len(sequences)))
         assert grid.process.poll() is None and meter.process.poll() is None
