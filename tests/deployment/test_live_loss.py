@@ -68,7 +68,8 @@ def test_site_bids_again_after_a_recovery_that_discards_its_rows(tmp_path, is_ag
             grid.start()
         for service in (grid, gateway):
             assert service.process.wait(TIMEOUT_S) == 1
-            assert "recovered from height 0" in service.read_log()[-1]["message"]
+            last_line = (service.config.parent / "log").read_text().splitlines()[-1]
+            assert "recovered from height 0" in json.loads(last_line)["message"]
         # As its service manager does.
         grid.start()
 

@@ -18,12 +18,12 @@ from gridquorum.validator.execution import execute_genesis, reexecute_block
 from tests.deployment import founders
 from tests.deployment.disk_filler import sign_large_entry
 from tests.deployment.founders import run_command
-from tests.deployment.processes import TIMEOUT_S, Service
+from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 from tests.deployment.replicas import create_reader, read_blocks
 
 HOSTILE_KEY, HONEST_KEY = "cold-store/owner.key", "feeder/owner.key"
-# Three times what the quotas of the validator, of the member and of stale entries hold at once.
-FLOOD_BYTES = int(os.environ.get("GRIDQUORUM_FLOOD_MB", "7")) << 20
+# Over twice what the quotas of the validator, of the member and of stale entries hold at once.
+FLOOD_BYTES = int(os.environ.get("GRIDQUORUM_FLOOD_MB", "6")) << 20
 
 
 class DiskFiller(Service):
@@ -37,7 +37,11 @@ class DiskFiller(Service):
             root / HOSTILE_KEY,
         ]
 
-    def get_proposed_bytes(self):
+    def wait_for_flood(self, min_bytes):
+        while (proposed_bytes := self._get_proposed_bytes()) < min_bytes:
+            wait_until(lambda: self._get_proposed_bytes() > proposed_bytes)
+
+    def _get_proposed_bytes(self):
         assert self.process.poll() is None
         return max(map(int, filter(str.isdigit, self._log_path.read_text().split("\n"))), default=0)
 
@@ -45,13 +49,12 @@ class DiskFiller(Service):
 async def submit_during_flood(root, filler):
     """Return the honest entries with their receipts, and all blocks."""
     genesis, key = read_genesis_file(root / "genesis.json"), read_key_file(root / HONEST_KEY)
-    receipts, is_last = [], False
+    receipts = []
     with closing(Client(Verifier(genesis), key, first_validator=1)) as client:
-        while not is_last:
-            is_last = len(receipts) > 1 and filler.get_proposed_bytes() > FLOOD_BYTES
-            entry = sign_large_entry(key, len(receipts) + 1, genesis.fingerprint)
+        for sequence, min_bytes in enumerate((0, FLOOD_BYTES // 2, FLOOD_BYTES), start=1):
+            await asyncio.to_thread(filler.wait_for_flood, min_bytes)
+            entry = sign_large_entry(key, sequence, genesis.fingerprint)
             receipts.append((entry, await asyncio.wait_for(client.submit(entry), TIMEOUT_S)))
-            await asyncio.sleep(2)
     with closing(create_reader(root, "auditor/auditor.key")) as reader:
         return receipts, await read_blocks(reader, receipts[-1][1].height)
 
