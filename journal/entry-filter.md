@@ -55,3 +55,8 @@ remembered as included. If it were, part of the validators would refuse a later 
 
 **Limits.** A hostile key still adds 22 MB a day, and a hostile site a second bid in each round. While a flood lasts, a meter's conflicting reading is stale and needs a request, so its flag can be late; a discarded one has no effect.
 Discarded entries still cross the network and pass through the log. A `Rejoin` counts as fresh again once 256 later ones have displaced it, which costs its attackers more than its signer unless that has rejoined dozens of times.
+
+## Later checks
+
+- **Rejoin nonces.** The state kept the last 256 of all validators. A faulty one could push an honest one's out, and then replay those entries as fresh ones at the honest quota's cost. Each validator now has its own 64.
+- **A fetched block does not name a filtered batch.** A relay that fetches it keeps the batch for 8 blocks, or sends it once more on a new connection, where its copies use the shared quota. No leader is accused.

@@ -65,3 +65,10 @@ In the other, a validator took its own signature in a recovery for a vote, and r
 
 On real processes, `tests/deployment/test_live_witnesses.py` rolls back three of four validators under load, with only a restarted agent or only a restarted meter as the witness, and loses nothing.
 A ledger on which release 0.3.0 had accepted a loss passed the audit and the rehearsal of the upgrade; that was run by hand.
+
+## Later checks
+
+- **Beside Byzantine validators.** `--witnesses --byzantine` adds validators that ignore witnesses and vote from their old disks. 160 seeds with 4 and 7 validators, and 3 with 31, had no fork. A joint recovery may then end a term with a finalized view,
+  because lost and dishonest validators together are a quorum, so that mode leaves out this one check of the votes. A dishonest validator can block the recovery until its owner repairs it.
+- **File copies.** A quorum restored by `cp -a` of running validators reported `loss_possible` beside a running agent and meter in 8 of 8 runs, and the recovery kept every reading.
+- **A restart that once did not vote within 60 s** on oversubscribed cores left no logs. Ten more runs of that scenario, with 50 restarts at a load of about 70 on 32 cores, all passed. Its cause is unknown.

@@ -30,6 +30,9 @@ def run_command(
     round_trip_ms: float = 20.0,
     rate_mbit_s: Annotated[float, typer.Option("--mbit", help="Of each validator, each way.")] = 20.0,
     loss_percent: Annotated[float, typer.Option(help="Of the packets of every connection, each way.")] = 0.0,
+    is_old_kernel: Annotated[
+        bool, typer.Option("--old-kernel", help="Keep the 200 ms retransmission floor of Linux before 6.15.")
+    ] = False,
     is_isolated: Annotated[bool, typer.Option("--isolated", hidden=True)] = False,
 ):
     """Exit with the code of COMMAND."""
@@ -49,7 +52,8 @@ def run_command(
                 raise typer.Exit(router.wait())
             subprocess.run(["ip", "-batch", "-"], input=IP_COMMANDS, text=True, check=True)
             paths = filter(None, [str(DIRECTORY / "hook"), os.environ.get("PYTHONPATH")])
-            code = subprocess.call(command, env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)})
+            variables = {"PYTHONPATH": os.pathsep.join(paths), "WAN_OLD_KERNEL": "1" * is_old_kernel}
+            code = subprocess.call(command, env=os.environ | variables)
             print(router.communicate()[0], end="")
     raise typer.Exit(code)
 

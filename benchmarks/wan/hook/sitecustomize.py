@@ -4,6 +4,7 @@ A validator's host number is its port. All clients share one host, whose rate ha
 """
 
 import asyncio
+import os
 
 from gridquorum.config.process_settings import prepare_environment
 
@@ -36,3 +37,5 @@ async def connect_address(address, port):
 
 
 listener.Listener.start, tcp._connect_address = start_listener, connect_address
+if os.environ.get("WAN_OLD_KERNEL"):
+    tcp.MIN_RETRANSMISSION_TIMEOUT_US = 200_000
