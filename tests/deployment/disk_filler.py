@@ -21,7 +21,10 @@ from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.hosting.config import load_validator_setup
 from gridquorum.validator.hosting.service import ValidatorService
 
-ENTRY_COUNT_PER_KIND = 24
+# In each batch: the entries of the validator, the member and the stranger, and the forged ones.
+SIGNED_COUNTS, FORGED_COUNT = (40, 40, 4), 16
+# The peers drop a batch beyond the relay's budget, which takes about this long to refill.
+RETRY_MS = 2000
 
 
 def sign_large_entry(key, sequence, district):
@@ -49,17 +52,16 @@ async def fill_blocks(process, keys):
     node.chain.commit = record_blocks
     while True:
         await asyncio.sleep(0.005)
-        if any(
-            pooled.source == node.index and pooled.size > 1 << 16
-            for pooled in node.dissemination.pool.batches.values()
-        ):
+        min_arrival_ms = node.clock.get_monotonic_ms() - RETRY_MS
+        batches = node.dissemination.pool.batches.values()
+        if any(item.source == node.index and item.arrival_ms > min_arrival_ms for item in batches):
             continue
         signed = [
             sign_large_entry(key, next(sequences), district).data
-            for key in keys
-            for _ in range(ENTRY_COUNT_PER_KIND)
+            for key, count in zip(keys, SIGNED_COUNTS, strict=True)
+            for _ in range(count)
         ]
-        forged = [data[:32] + os.urandom(64) + data[96:] for data in signed[:ENTRY_COUNT_PER_KIND]]
+        forged = [data[:32] + os.urandom(64) + data[96:] for data in signed[:FORGED_COUNT]]
         entries = (*signed, *copies, *forged)
         forged_indexes = tuple(range(len(entries) - len(forged), len(entries)))
         batch = Batch(node.index, next(sequences), entries, forged_indexes)
