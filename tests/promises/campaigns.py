@@ -36,6 +36,8 @@ MIXES = (
 MAX_RETRY_COUNT = 3
 SITE_COUNT_PER_ATTACKER = 200
 METER_GAIN = 0.75
+# A day, and the two hours for which its final run waits.
+FINAL_DAY_MINUTES = 26 * 60
 
 
 @dataclass
@@ -111,6 +113,15 @@ def plan_halts(plan):
     plan.solve_count += 1  # The interrupted solve is retried under a new number.
 
 
+def plan_final_day(plan):
+    """A halt outlasts the first day. Then f validators miss its backlog, and f lose their disks."""
+    plan.add_step("forge")
+    plan.add_step("partition", count=plan.max_faulty + 1, duration_minutes=FINAL_DAY_MINUTES)
+    plan.add_step("crash", duration_solves=2)
+    plan.solve_count += 1
+    plan.add_step("wipe")
+
+
 def plan_lost_disks(plan):
     """More than f at once, up to one fewer than a quorum. No quorum is left to let them rejoin."""
     plan.add_step("wipe", count=plan.max_faulty + 1)
@@ -154,6 +165,7 @@ CAMPAIGNS = {
     "phases": plan_phases,
     "outages": plan_outages,
     "halts": plan_halts,
+    "final_day": plan_final_day,
     "lost_disks": plan_lost_disks,
     "byzantine": plan_byzantine,
     "mixed": plan_mixed,

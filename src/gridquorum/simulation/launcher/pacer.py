@@ -137,10 +137,11 @@ class Pacer:
         self._recovery_start_ms = self._recovery_start_ms or now_ms
         return is_strict or now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
 
-    async def _skip(self, limit_ms: float) -> None:
+    async def _skip(self, limit_ms: float, unchecked_ms: int = 0) -> None:
+        """Do not stop for a boundary's readings within the next `unchecked_ms`."""
         # A roll awaits the meters' readings after its boundary, and a longer skip would open it without them.
-        now_ms = self.clock.get_time_ms()
-        reading_ms = now_ms + INTERVAL_MS - (now_ms - POWER_SPAN_MS) % INTERVAL_MS
+        earliest_ms = self.clock.get_time_ms() + unchecked_ms
+        reading_ms = earliest_ms + INTERVAL_MS - (earliest_ms - POWER_SPAN_MS) % INTERVAL_MS
         time_ms = int(min([limit_ms, reading_ms, self.end_time_ms, *self.injector.list_due_times_ms()]))
         await self.before_skip(time_ms, self._is_idle())
         await self.fleet.set_time(time_ms)
@@ -160,7 +161,8 @@ class Pacer:
         if self.injector.will_fault_end_in_wall_time:
             return None
         if self.injector.will_fault_end_in_simulated_time and self.clock.get_time_ms() < self.end_time_ms:
-            await self._skip(self.end_time_ms)
+            # A halt has no rolls, so it can use a `max_step_ms` of several intervals.
+            await self._skip(self.end_time_ms, max(self.options.max_step_ms - INTERVAL_MS, 0))
             return None
         if not is_caused_by_events and stall_ms < PERMANENT_HALT_TIMEOUT_MS:
             return None
