@@ -1,13 +1,62 @@
 """A site that has kept a plan provisional pays the worse of two prices, and the other members get that."""
 
+import math
+from collections import defaultdict, namedtuple
+
 import numpy as np
 
 from tests.promises.checker.lines import DENIAL, get_amount
 from tests.promises.checker.wire import QWH_PER_KWH
 
+# `height` has traded the plan that makes it due.
+Surcharge = namedtuple("Surcharge", "height site min_micros max_micros")
+
+
+class Surcharges(list):
+    """Each amount is a range, since no bill may state the cap of a scarce price, or a usual price."""
+
+    def __init__(self, district):
+        super().__init__()
+        self._max_usual_price = district.scarcity_cap_micros_per_kwh
+        # By site that has been a denier since trades were last final.
+        self._gains_micros = defaultdict(lambda: np.zeros(2))
+
+    def add_plan(self, height, deniers, replacements, final_trades):
+        """Both lists have pairs of an interval's old and new position.
+
+        In `replacements` the old one is provisional, and the new one is None if that trade stands.
+        In `final_trades` the old one is final or None.
+        """
+        earlier_sites = set(self._gains_micros)
+        for old, new in replacements:
+            other, billed = (old, new) if new else (old.certified, old)
+            for site in {*old.deniers, *(earlier_sites if new else ())}:
+                change_w = old.published_w[site] - old.certified.power_w[site]
+                self._gains_micros[site] += self._bound_gain_micros(site, change_w, other, billed)
+        if not final_trades:
+            return
+        due_micros = [*self._gains_micros.items()]
+        for site in deniers:
+            gains_micros = (
+                self._bound_gain_micros(site, new.power_w[site] - (old.power_w[site] if old else 0), old, new)
+                for old, new in final_trades
+            )
+            due_micros.append((site, sum(gains_micros)))
+        self.extend(Surcharge(height, site, *item.clip(0)) for site, item in due_micros)
+        self._gains_micros.clear()
+
+    def _bound_gain_micros(self, site, change_w, other, billed):
+        """Return what `change_w` costs at the prices of `other`, or else the usual ones, beyond `billed`."""
+        if change_w.any() and not (billed.is_exact and (other is None or other.is_exact)):
+            return np.array((-math.inf, math.inf))
+        prices = (
+            other.site_prices[site] if other else np.outer((-1, 1), np.sign(change_w)) * self._max_usual_price
+        )
+        return (change_w * (prices - billed.site_prices[site]) // QWH_PER_KWH).sum(-1) + np.zeros(2)
+
 
 def check_surcharges(district, positions, documents, verdict):
-    """The first bill after the trade that replaces a provisional one has the surcharge."""
+    """The first bill after a surcharge has become due charges it."""
     is_member, first_height = np.array([not site.is_grid_connection for site in district.sites]), 0
     for document in documents:
         due = [item for item in positions.surcharges if first_height < item.height <= document.height]

@@ -1,12 +1,12 @@
 """What the published schedules have traded for each interval."""
 
-import math
-from collections import Counter, namedtuple
+from collections import namedtuple
 
 import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.denials import Surcharges
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
 MAX_PROVISIONAL_INTERVAL_COUNT = 8
@@ -21,8 +21,6 @@ Position = namedtuple(
 )
 # `height` published the schedule. `prices` are the district's, and the others are by site and market.
 Trade = namedtuple("Trade", "solve height prices power_w site_prices")
-# `height` has traded the plan that fixes it.
-Surcharge = namedtuple("Surcharge", "height site min_micros max_micros")
 
 
 def list_traded_intervals(ledger, solve):
@@ -64,7 +62,7 @@ class Positions(FinalValues):
 
     def __init__(self, district, ledger, documents):
         super().__init__()
-        self._district, self.surcharges = district, []
+        self._district, self.surcharges = district, Surcharges(district)
         self._summaries = {document.interval: document.summary for document in documents}
         for solve in ledger.solves.values():
             leaves = ledger.get_schedule_leaves(solve.last_height) if solve.is_published else None
@@ -82,7 +80,7 @@ class Positions(FinalValues):
         feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
-        shift_w, gains_micros, inexact_sites = wire.decode_vector(summary[3]), Counter(), set()
+        shift_w, replacements, final_trades = wire.decode_vector(summary[3]), [], []
         for interval in list_traded_intervals(ledger, solve):
             column, replaced = interval - summary[1], self.get(interval)
             is_begun = solve.is_correction and interval == solve.first_interval
@@ -108,16 +106,12 @@ class Positions(FinalValues):
                 or abs(trade.site_prices).max() <= district.scarcity_cap_micros_per_kwh,
             )
             if replaced and replaced.certified:
-                other, billed = (replaced.certified, replaced) if is_begun else (replaced, self[interval])
-                change_w = replaced.published_w - replaced.certified.power_w
-                values_micros = change_w * (other.site_prices - billed.site_prices) // wire.QWH_PER_KWH
-                gains_micros.update({site: int(values_micros[site].sum()) for site in replaced.deniers})
-                inexact_sites.update(() if other.is_exact and billed.is_exact else replaced.deniers)
+                replacements.append((replaced, None if is_begun else self[interval]))
+            if not is_provisional:
+                final_trades.append((old, self[interval]))
             if is_begun:
                 self._cancel_late_trade(interval, rows, ledger.get_header(solve.last_height + 2))
-        for site, gain_micros in gains_micros.items():
-            limits_micros = (0, math.inf) if site in inexact_sites else (max(gain_micros, 0),) * 2
-            self.surcharges.append(Surcharge(solve.last_height + 1, site, *limits_micros))
+        self.surcharges.add_plan(solve.last_height + 1, summary[9], replacements, final_trades)
 
     def _cap_prices(self, interval, prices, site_prices):
         """Return the billed prices of the district and of the sites."""
