@@ -21,7 +21,7 @@ Settling everything at the last price would end the last two, and with them ever
 3,125 was `failed_solve`. Without that line a plant with a partial outage would switch off the rest, stop the planning, and pay 74. Its meter would confirm that, so no reading separates it from a plant that has
 failed entirely. The charge is one interval of the missing energy at the cap for each failed roll, which is the district's own price for that damage.
 
-A site that bids only while a solve closes also gains, by up to 812 in [the attack table](../tests/attacks/README.md#what-attacks-gain). It looks like a late agent, and has no test of its own.
+A site that bids only while a solve closes also gains, by up to 795 in [the attack table](../tests/attacks/README.md#what-attacks-gain). It looks like a late agent. It now pays as a [denier](provisional-trades.md), which removes a lone supplier's gain, but not a group's.
 
 **What was fixed.** [Supply that no meter has shown](bug-phantom-supply-pays.md) has no such honest twin, except a plant that fails before its first run.
 

@@ -56,6 +56,36 @@ Two cases have no surcharge that matters. A site that is silent, or whose stale 
 site that answers just within each round's window looks punctual. Either can postpone its own trade, but it can do that
 with a certificate too, by bidding its last row.
 
+## Results
+**Live agents.** 20 sites and 4 validators ran as processes for seven minutes, on four cores of a loaded machine. The
+script had three forecast changes, a CHP's outage and repair, and three load steps. No day ends in that time, so the
+trades of all 96 intervals were recomputed from the published schedules, by each version's rules. A site's difference
+is against that version's healthy run, with its last rows valued at that run's prices. It omits deviations, pools and
+the shares of surcharges. The day's traded value is 13,400. The runs precede the last changes of the search's constants.
+
+| Fault | Release 0.3.0: sum over the sites | Worst site, of its traded value | Now: sum | Worst site | Provisional plans |
+| --- | --- | --- | --- | --- | --- |
+| A tenth of the agents are down, each for 2 to 20 s | 929 | 29% | 24 | 0.7% | 18 of 56 |
+| The same, again | 78 | 4.1% | 9 | 0.2% | 20 of 46 |
+| A fifth are down | 981 | 18% | 578 | 25% | 26 of 44 |
+| Half have 60 to 300 ms and 1% loss, and five of them stall for up to 6 s | 9 | 0.8% | 12 | 0.2% | 1 of 22 |
+
+The third row is a miss. No plan was certified for almost four minutes. One honest denier then paid 277, mostly for changes
+that it made at wrong prices in plans that *others* had denied, since a site counts until trades are final. Counting only its
+change in the plans that it has denied would need those rows in each position, and is not built. Another site paid 350 more
+without any surcharge, which was not traced. Charging each replacement by itself would have cost 951 instead of 308.
+
+**Attacks**, at 100 sites, for the energy centre alone and for groups of 10 and 40. All other gains are within 20 of those of
+release 0.3.0, or negative.
+
+| Mode | Release 0.3.0 | Without a surcharge at the deadline | Now |
+| --- | --- | --- | --- |
+| `replay`, which bids once in each solve | -41,875 / -1,547 / -3,347 | +211 / +169 / +226 | -203 / -193 / +19 |
+| `join_closing` | +512 / +427 / +812 | +212 / +813 / +904 | -234 / +648 / +795 |
+
+Discarding a stale bid spares an honest site a ruinous row, and so it spares this attacker too. A group of ten that joins late
+gains more than before. Its held rows are a bid that it could also sign, with a certificate.
+
 ## What was deleted
 The wait for an absent supplier within a solve, the retry of a balanced solve and its test for changed prices, the
 repeat's delay of 20 s, and the module that decided when a grid connection's offer may replace its bid.
