@@ -30,6 +30,7 @@ from tests.deployment.processes import (
     wait_until,
 )
 from tests.deployment.replicas import create_reader, read_blocks
+from tests.equipment.devices import ModbusServer, create_meter_model, create_sunspec_image
 
 
 def encode_registers(drawn_wh, time_s=None, **changes):
@@ -105,6 +106,31 @@ def test_readings_by_http_and_mqtt_survive_a_crash_and_reach_the_ledger(root):
     assert last.registers_wh[0] == 1500
 
 
+def test_service_polls_its_meter_and_signs_no_value_that_is_not_available(root):
+    meter, (port,) = Service("meter", root / "M-cold-store"), founders.find_free_ports(1)
+    server = ModbusServer(holding=create_sunspec_image(create_meter_model(2**32 - 1, 7, exponent=1)))
+    device = f'type = "sunspec"\nhost = "127.0.0.1"\nport = {server.link["port"]}\nperiod_s = 0.1\n'
+    meter.config.write_text(f"{meter.config.read_text()}[http]\nport = {port}\n[electricity]\n{device}")
+    with server, ExitStack() as stack:
+        stack.callback(meter.kill)
+        meter.start()
+        wait_until(lambda: is_listening(port))
+        token = (root / "M-cold-store/http.token").read_text().strip()
+
+        def get_status():
+            return send_request(port, token, "status")[1]
+
+        wait_until(lambda: "device_data" in get_status()["problems"])
+        assert send_request(port, token, "registers", encode_registers(1))[0] == 400
+        assert get_status()["last_sample_time"] is None
+        server.holding |= create_sunspec_image(create_meter_model(500, 7, exponent=1))
+        wait_until(lambda: get_status()["queued_reading_count"])
+        assert "device_data" not in get_status()["problems"]
+        assert meter.stop() == 0
+    readings = [parse_entry(path.read_bytes()).payload for path in (root / "M-cold-store/readings").iterdir()]
+    assert {tuple(reading.registers_wh) for reading in readings} == {(5000, 70, 0, 0)}
+
+
 class ManualClock:
     time_ms = 2_000_000 * INTERVAL_MS
 
@@ -136,7 +162,7 @@ def service(root):
 )
 def test_invalid_message_names_its_cause_and_queues_nothing(service, data, expected):
     with pytest.raises(InputError, match=expected):
-        accept_registers(service[0].add_sample, "test", data)
+        accept_registers(service[0].add_sample, "test", data, rating_w=(1, 1))
     assert service[0].get_status().queued_reading_count == 0
 
 

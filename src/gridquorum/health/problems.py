@@ -27,6 +27,9 @@ class ProblemCode(StrEnum):
     READINGS_UNSAVED = "readings_unsaved"
     NO_READINGS = "no_readings"
     REGISTER_FALL = "register_fall"
+    # Of a service that polls equipment.
+    DEVICE_UNREACHABLE = "device_unreachable"
+    DEVICE_DATA = "device_data"
     # Of one site.
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
@@ -111,6 +114,14 @@ _DESCRIPTIONS: Final = {
     ProblemCode.REGISTER_FALL: (
         "a register has fallen",
         "check what reads the meter; after a real reset, its owners must sign a service record",
+    ),
+    ProblemCode.DEVICE_UNREACHABLE: (
+        "a device does not answer",
+        "check its power and wiring, and the link's settings in the config",
+    ),
+    ProblemCode.DEVICE_DATA: (
+        "a device answers without usable values",
+        "compare the config with the device's manual, and check it with `gridquorum meter probe meter.toml`",
     ),
     ProblemCode.NO_FORECAST: (
         "the forecast lacks a column that a device uses",

@@ -8,12 +8,13 @@ from msgspec import Meta
 
 from gridquorum.config.cards import CARD_SUFFIX, read_meter_card
 from gridquorum.config.client_config import ClientConfig, Credentials, PathText, resolve_path
+from gridquorum.equipment.config import DeviceConfig, ModbusConfig
 from gridquorum.local_io.config import HttpConfig, MqttConfig, Port, TopicPrefix
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH
-from gridquorum.protocol.units import MARKET_COUNT, MAX_POWER_W
+from gridquorum.protocol.units import MARKET_COUNT, MARKETS, MAX_POWER_W
 
 DEFAULT_HTTP_PORT: Final = 7411
 
@@ -37,6 +38,13 @@ class MeterConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields
     resolution_wh: Annotated[int, Meta(ge=1, le=MAX_RESOLUTION_WH)] = 1
     http: MeterHttpConfig | None = None
     mqtt: MeterMqttConfig | None = None
+    # The devices that the service polls. With either, [http] and [mqtt] only report the status.
+    electricity: DeviceConfig | None = None
+    heat: ModbusConfig | None = None
+
+    def get_devices(self) -> dict[str, DeviceConfig]:
+        """Return them by market."""
+        return {market: device for market in MARKETS if (device := getattr(self, market))}
 
     def get_chain_base_path(self, config_path: Path) -> Path:
         """Return the path after which the chain's file is named. Its parent is the state directory."""

@@ -23,6 +23,7 @@ class SampleGate:
         self._monitor, self._handle_sample = monitor, handle_sample
         # Each with its monotonic time of arrival.
         self._delayed: deque[tuple[float, int | None, Sequence[int]]] = deque(maxlen=MAX_DELAYED_SAMPLE_COUNT)
+        self._is_refusing = False
 
     def add_sample(self, time_ms: int | None, registers_wh: Sequence[int]) -> None:
         if self._monitor.is_time_checked:
@@ -30,6 +31,16 @@ class SampleGate:
             self._handle_sample(time_ms, registers_wh)
         else:
             self._delayed.append((self._monitor.get_monotonic_ms(), time_ms, registers_wh))
+
+    def add_sample_or_warn(self, time_ms: int | None, registers_wh: Sequence[int]) -> None:
+        """For a source that cannot be told of a refusal. A lasting cause is logged once."""
+        try:
+            self.add_sample(time_ms, registers_wh)
+            self._is_refusing = False
+        except InputError as error:
+            if not self._is_refusing:
+                _logger.warning("refusing samples: %s", error)
+            self._is_refusing = True
 
     async def run(self) -> None:
         """Run until cancelled."""

@@ -1,0 +1,75 @@
+"""Turns the snapshots of a meter's devices, one for each market, into samples of its four registers."""
+
+from collections.abc import Mapping
+from typing import Final
+
+from gridquorum.equipment.config import DeviceConfig, ModbusConfig
+from gridquorum.equipment.driver import DeviceError, Snapshot
+from gridquorum.meter.sample_gate import SampleHandler
+from gridquorum.network import Clock
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.registers import NOT_AVAILABLE_WH
+from gridquorum.protocol.units import MARKETS
+
+MAX_REGISTER_WH: Final = 1 << 53
+POINT_NAMES: Final = ("drawn_wh", "supplied_wh")
+
+
+def check_devices(source: str, configs: Mapping[str, DeviceConfig], card: MeterCard | None = None) -> None:
+    """Refuse a config by which a register would be 0 only because it was forgotten."""
+    for market, config in configs.items():
+        if isinstance(config, ModbusConfig):
+            for name in sorted({*POINT_NAMES} - config.points.get_points().keys() - config.points.absent):
+                raise InputError(
+                    f'{source}: [{market}.points] needs `{name}`, or `absent = ["{name}"]` if there is none'
+                )
+    # A card without a serial stands in for an unknown one.
+    if card and card.serial:
+        for market, rating_w in zip(MARKETS, card.rating_w, strict=True):
+            if bool(rating_w) != (market in configs):
+                advice = f"add [{market}]" if rating_w else f"remove [{market}], or make the card again"
+                raise InputError(
+                    f"{source}: the meter's card rates {market} at {rating_w / 1000:,g} kW; {advice}"
+                )
+
+
+def extract_registers_wh(snapshot: Snapshot) -> list[int]:
+    registers_wh = []
+    for name in POINT_NAMES:
+        value_wh = snapshot.values[name]
+        if value_wh is None or round(value_wh) == NOT_AVAILABLE_WH:
+            raise DeviceError(f"`{name}` is not available")
+        if not 0 <= value_wh <= MAX_REGISTER_WH:
+            raise DeviceError(f"`{name}` is {value_wh:.6g}, outside 0 to 2^53")
+        registers_wh.append(round(value_wh))
+    return registers_wh
+
+
+class SampleAssembler:
+    """Each snapshot of the first device makes a sample, if the other's latest values are not stale."""
+
+    def __init__(
+        self, configs: Mapping[str, DeviceConfig], card: MeterCard, clock: Clock, add_sample: SampleHandler
+    ) -> None:
+        self._clock, self._add_sample = clock, add_sample
+        self._first_market = next(iter(configs))
+        # By market: the registers, and the monotonic time until which they may be signed.
+        self._latest = {
+            market: ([0, 0], -float("inf") if market in configs else float("inf")) for market in MARKETS
+        }
+        self._max_ages_ms: dict[str, float] = {}
+        for index, market in enumerate(MARKETS):
+            if config := configs.get(market):
+                poll_ms = 1000 * (config.timeout_s + getattr(config, "period_s", 0))
+                self._max_ages_ms[market] = max(
+                    poll_ms, min(card.max_sample_ages_ms[2 * index : 2 * index + 2])
+                )
+
+    def add_snapshot(self, market: str, snapshot: Snapshot) -> None:
+        now_ms = self._clock.get_monotonic_ms()
+        self._latest[market] = extract_registers_wh(snapshot), now_ms + self._max_ages_ms[market]
+        if market == self._first_market and all(now_ms <= end_ms for _, end_ms in self._latest.values()):
+            self._add_sample(
+                None, [value_wh for values_wh, _ in self._latest.values() for value_wh in values_wh]
+            )

@@ -1,0 +1,51 @@
+"""The polling engine with each driver."""
+
+import asyncio
+
+import pytest
+
+from gridquorum.equipment import poller as poller_module
+from gridquorum.equipment.poller import Poller
+from tests.equipment.devices import (
+    ModbusServer,
+    P1Server,
+    create_meter_model,
+    create_sunspec_image,
+    create_telegram,
+)
+from tests.equipment.support import create_driver, run_with_driver
+from tests.network.support import wait_until
+
+
+@pytest.mark.parametrize("device_type", ["modbus", "sunspec", "p1"])
+def test_outage_is_a_problem_until_the_poller_has_reconnected(device_type, monkeypatch):
+    monkeypatch.setattr(poller_module, "RETRY_DELAY_S", 0.01)
+    server = P1Server() if device_type == "p1" else ModbusServer()
+    settings = {} if device_type == "p1" else {"period_s": 0.1, "timeout_s": 0.5}
+    if device_type == "modbus":
+        settings["points"] = {"drawn_wh": {"address": 40_048, "data_type": "uint32"}}
+
+    def set_register(value_wh):
+        server.holding = create_sunspec_image(create_meter_model(value_wh, 0))
+        server.tables = {(1, 3): server.holding}
+        server.data = create_telegram(f"1-0:1.8.0({value_wh}*Wh)")
+
+    async def interrupt_device():
+        values_wh = []
+        poller = Poller({"electricity": driver}, lambda _, item: values_wh.append(item.values["drawn_wh"]))
+        task = asyncio.create_task(poller.run())
+        await wait_until(lambda: 5 in values_wh)
+        server.is_dropping = True
+        await wait_until(poller.list_problems)
+        (problem,) = poller.list_problems()
+        assert problem.code == "device_unreachable"
+        assert problem.cause.startswith(f"[electricity] at 127.0.0.1 port {server.link['port']}")
+        set_register(6)
+        server.is_dropping = False
+        await wait_until(lambda: 6 in values_wh and not poller.list_problems())
+        assert task.cancel()
+        await asyncio.wait([task])
+
+    set_register(5)
+    with server:
+        run_with_driver(driver := create_driver(server, device_type, **settings), interrupt_device)
