@@ -11,7 +11,7 @@ Only a model said that 200 forced rounds of 400 sites end within 60 s on the slo
 | --- | --- |
 | Stalls of one retransmission timeout in the link model | Not built. Its answer would be its assumption: how many losses a filler segment reveals. |
 | `netem`, or `fq` with `TCP_TX_DELAY` | The kernel at hand has neither qdisc. |
-| **A router on one TUN device, in one namespace** | Swapping two address prefixes returns each packet with valid checksums. Four threads delivered 7.7 million packets in a run, 0.3 to 0.8 ms late on average. |
+| **A router on one TUN device, in one namespace** | Swapping two address prefixes returns each packet with valid checksums. Four threads delivered 7.7 million packets in a run, 0.3 to 0.9 ms late on average. |
 
 The router replaces the link model, which was last present in the commit before "Document the slow links' measurements, and remove the link model".
 
@@ -31,6 +31,7 @@ Now only the `f - 1` terms after a failed leader are sampled, and a missed pace 
 | 44 | 54.7 and 49.5 | 43.2 |
 | 45 | 42.7 | 46.6 |
 | 46 | | 44.9 |
+| 47 | | 48.5 |
 
 The ranges overlap, so these runs do not prove a gain in the median. In both runs before it with seed 44 the lead passed all seats, and in none after it.
 
@@ -38,7 +39,7 @@ The ranges overlap, so these runs do not prove a gain in the median. In both run
 
 - **One site can cost the window.** If its relay is slow and its first standby withholds, a third of the validators lack its bid and acknowledge nothing until the window ends. That was 40% of the slowed run's rounds.
 - **The uplink.** With ten down, a validator sends 87 kB of batches and 58 kB of requests a round. Tags for acting relays would save about 2 ms a round, and requests as deltas about 4 ms (both calculated). Neither was built.
-- **A second connection for votes** was not built. With loss, ten down add 10 s to a healthy solve's 47 s, and the loss itself adds 15 s, so most of the time is lost before the votes.
+- **A second connection for votes** was not built. With loss, ten down add 10 s to a healthy solve's 47 s, and the loss itself adds 15 s, so a second connection for batches and bids may gain as much. Leaving it out was a wrong guess: the first three runs left 3 s, and the fourth timed out.
 
 ## What failed
 
