@@ -9,6 +9,8 @@ from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import MAX_ENTRY_SIZE, sign_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading, Rejoin, ResendRequest
+from gridquorum.storage.inspection import measure_disk_usage
+from gridquorum.storage.store import StoreLimits
 from gridquorum.validator.batches.dissemination import EXPIRY_BLOCK_COUNT
 from gridquorum.validator.execution import execute_batches, execute_genesis
 from gridquorum.validator.messages import BatchMessage, BlockProposal, Greeting
@@ -137,3 +139,12 @@ def test_rejoin_that_a_snapshot_has_skipped_is_signed_anew(create_cluster):
     heal_network(cluster)
     wait_until(cluster, "the validator has rejoined", 20_000, lambda: not host.node.recovery.has_lost_votes)
     assert cluster.coverage["install_snapshot_calls"] and len(list_rejoins()) == 2
+
+
+def test_log_drops_discarded_entries_before_their_archive_segment_is_full(create_cluster):
+    limits = StoreLimits(log_segment_bytes=1 << 16)
+    cluster = create_cluster(store_limits=limits, adversaries={RELAY: [DiskFiller]})
+    cluster.scheduler.run_for(60_000)
+    host = cluster.hosts[0]
+    assert host.node.store.height < limits.archive_block_count
+    assert measure_disk_usage(host.disk.device).working_bytes < cluster.hosts[RELAY].sent_bytes / 4
