@@ -222,6 +222,50 @@ def test_closing_registers_at_the_end_of_a_final_day_are_billed():
     assert ledger.sum_billed_wh()[0].tolist() == expected_wh
 
 
+@pytest.mark.parametrize("has_opening", [False, True])
+@pytest.mark.parametrize("closing_wh", [1, 10**12])
+def test_closing_registers_that_follow_no_reading_discard_none(closing_wh, has_opening):
+    district = District(0)
+    district.first_registers_wh[:] = 10**6
+    ledger = start_ledger(district, has_opening=has_opening)
+    ledger.add_readings(district.sign_all_readings())
+    ledger.days = open_days.remove_meter(ledger.days, 0, START_MS + 40 * INTERVAL_MS, [closing_wh] * 4)
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    assert (ledger.stack_energies("qualities")[0, :, :39] == Quality.MEASURED).all()
+    assert (ledger.stack_energies()[0, :, :39] == district.metered_wh[0, :, :39]).all()
+
+
+@pytest.mark.parametrize(
+    "first_silent_minute",
+    [
+        630,
+        pytest.param(
+            607,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-gap-after-exchange-untested.md"
+            ),
+        ),
+    ],
+)
+def test_false_energy_in_a_silence_after_an_exchange_opens_a_case(first_silent_minute):
+    """Both registers are recorded. The new meter is silent for hours, and counts half of that energy."""
+    district, exchange_ms = District(0), 607 * MINUTE_MS
+    ledger, readings = start_ledger(district), district.sign_all_readings(5)
+    closing_wh = district.read_registers(0, [exchange_ms])[0].tolist()
+    readings[0] = readings[0][readings[0][:, TIME_MS] <= START_MS + exchange_ms]
+    ledger.days = open_days.remove_meter(ledger.days, 0, START_MS + exchange_ms, closing_wh)
+    ledger.days = open_days.install_meter(ledger.days, district.describe_meter(0, exchange_ms, True))
+    new_readings = district.sign_readings(0, 5, [*range(607), *range(first_silent_minute + 1, 900)])
+    first_wh, last_wh = district.read_registers(0, [first_silent_minute * MINUTE_MS, 900 * MINUTE_MS])
+    is_later = new_readings[:, TIME_MS] >= START_MS + 900 * MINUTE_MS
+    new_readings[is_later, REGISTERS_WH] -= (last_wh - first_wh) // 2
+    ledger.add_readings(readings | {district.meter_count: new_readings})
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    assert ledger.findings
+
+
 def test_record_cannot_name_a_time_in_a_final_day():
     district = District(0)
     days = settle_district(district).days

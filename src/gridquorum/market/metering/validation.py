@@ -201,8 +201,8 @@ def _select_chain(channel: Int64Array, samples: Int64Array, has_opening: int) ->
     gained_count -= _extend_chains(channel, samples, has_opening, 0)
     opening_fall_wh *= gained_count > _MAX_GLITCH_SAMPLE_COUNT
     count, best_length = len(samples), _extend_chains(channel, samples, has_opening, opening_fall_wh)
-    # Closing registers that cannot follow the opening ones bind nothing.
-    is_closed = channel[HAS_CLOSING] > 0 and samples[count - 1, _FORWARD_LENGTH] > 0
+    # Closing registers bind nothing unless they can follow the opening ones or, without those, a reading.
+    is_closed = channel[HAS_CLOSING] > 0 and samples[count - 1, _FORWARD_LENGTH] > 1
     if is_closed:
         best_length = samples[count - 1, _FORWARD_LENGTH]
     for earlier in range(count - 1, -1, -1):
