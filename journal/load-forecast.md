@@ -37,6 +37,19 @@ present Sunday evening, and outweighed the weekday 8 to 1. The public profiles a
 
 A user's past forecast rows are no measurements, and may be placeholders, so measurements have their own input.
 
+## Faults that an independent test found
+
+| Input | Result | Change |
+| --- | --- | --- |
+| No measurement for 56 days, or a clock that far ahead | The history was erased, and a day later the agent crashed with a `KeyError` | A history ends with its latest measurement, not with the clock. After four weeks it moves by whole weeks, which may be an hour off across a clock change |
+| `scale_kw` edited from 240 to 1 | A learned 220 kW became 0.9 kW | The store is in kW |
+| A load that is overridden or out of service, and a residual of 10 kW | Each bill added the residual to the last prediction | Such a column is not measured |
+| A column that only a curtailable load uses | A first bill of 0 kW became its set-point, which the meter then confirms | It is learned only from `history` |
+| A first bill of -80 kW, or one while other devices had set-points | It was planned as the load, all day | A supply is no first guess, and set-points are subtracted while a column is missing too |
+| A history of 2,500 kW behind a 900 kW connection | It was planned | It is refused beyond twice what the site can carry, and predictions are clipped |
+| `1.250` among decimal commas in a history | It became a gap, or 1.25 | Its rows are checked like those of a plan |
+| A June day's irradiance, repeated in September | Every forecast was refused as light at night. After an edit of the position, the agent did not start | Only a file's own values are checked |
+
 ## Libraries
 
 pvlib brings pandas, 130 MB on disk, so it is an extra and is imported only for a configured array. A price document needs 60 lines on the standard library's XML parser,

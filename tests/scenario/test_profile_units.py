@@ -128,6 +128,10 @@ def test_name_with_a_unit_that_is_not_converted_is_refused(tmp_path, device, key
         "galley",
         "P90 % (kW)",
         "loadKW",
+        "load_percentile_90",
+        "Load 90th Percentile",
+        "Kraków",
+        "load_2w",
     ],
 )
 def test_load_whose_name_only_resembles_a_unit_is_read_as_written(tmp_path, name):
@@ -220,6 +224,14 @@ def test_grouped_number_with_three_decimals_shows_the_other_decimal_mark(tmp_pat
 def test_unit_that_contradicts_the_name_is_refused(tmp_path):
     with pytest.raises(InputError, match="contradicts the unit in the name"):
         read_column(tmp_path, FREEZER | {"ambient_c": "t_degF"}, [20], "t_degF", unit="°C")
+
+
+def test_second_row_of_labels_is_refused_with_a_logger_s_remedy(tmp_path):
+    header, *lines = format_rows(ROWS).splitlines(True)
+    with pytest.raises(InputError, match=r"line 4: .* one row of units, .* `time_marks = .end.`"):
+        build_scenario(
+            tmp_path, profiles="".join(["TOA5,CR1000\n", header, "TS,,,\n", ",Avg,Smp,Smp\n", *lines])
+        )
 
 
 @pytest.mark.parametrize("time_name", ["timestamp", "Zeit"])

@@ -12,6 +12,7 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import FloatArray
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.settings import DAY_AHEAD_COLUMN, ForecastSettings
+from gridquorum.site.inputs.profiles import Column
 
 
 def check_settings(path: Path, settings: ForecastSettings, column_names: Collection[str]) -> None:
@@ -28,6 +29,15 @@ def check_settings(path: Path, settings: ForecastSettings, column_names: Collect
         raise InputError(f"{path}, `forecast`: the column {name!r} cannot be both derived and a source")
     if settings.solar and importlib.util.find_spec("pvlib") is None:
         raise InputError(f"{path}: `forecast.solar` needs pvlib; install `gridquorum[solar]`")
+
+
+def check_irradiances(settings: ForecastSettings, columns: Mapping[str, Column], first_interval: int) -> None:
+    """Check a file's own `columns`. A stored or repeated day may belong to another season or position."""
+    for array in settings.solar.values():
+        if (column := columns.get(array.irradiance)) is not None:
+            from gridquorum.site.forecasting.solar import check_irradiance
+
+            check_irradiance(array, first_interval, column.values[first_interval - column.first_interval :])
 
 
 def list_replaced_names(settings: ForecastSettings, ends: Mapping[str, int]) -> set[str]:

@@ -7,17 +7,28 @@ import numpy as np
 
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.site import specification as spec
-from gridquorum.site.inputs.input_checks import list_column_names, list_non_negative_names
+from gridquorum.site.inputs.input_checks import (
+    MAX_PLAUSIBLE_FRACTION,
+    list_column_names,
+    list_non_negative_names,
+)
+from gridquorum.site.inputs.input_limits import list_power_ranges
 
 # A bill follows its interval within a few minutes, and is read within the next.
 TRACKED_INTERVAL_COUNT: Final = 8
+# Above that of any heat pump.
+MAX_COP: Final = 10.0
 
 
 class LoadColumn(NamedTuple):
     market: int
     # Of all the devices that use it.
     scale_kw: float
+    # The connection and the site's other devices can carry no load beyond these.
     min_value: float
+    max_value: float
+    # A meter cannot show the demand of a load that only follows its set-point.
+    has_fixed_load: bool
 
 
 def find_load_columns(site: spec.SiteSpecification) -> dict[str, LoadColumn]:
@@ -30,10 +41,34 @@ def find_load_columns(site: spec.SiteSpecification) -> dict[str, LoadColumn]:
     for name in sorted(list_column_names([site]) - list_column_names([others])):
         users = [load for load in loads if load.profile == name]
         if len({load.market for load in users}) == 1 and all(load.scale_kw > 0 for load in users):
-            min_value = 0.0 if name in non_negative_names else -np.inf
-            scale_kw = sum(load.scale_kw for load in users)
-            columns[name] = LoadColumn(MARKETS.index(users[0].market), scale_kw, min_value)
+            market, scale_kw = users[0].market, sum(load.scale_kw for load in users)
+            devices = [item for item in site.devices if item not in users]
+            limits = site.limits[MARKETS.index(market)]
+            sink_kw, source_kw = (_sum_ratings_kw(devices, market, sign) for sign in (1, -1))
+            columns[name] = LoadColumn(
+                MARKETS.index(market),
+                scale_kw,
+                0.0 if name in non_negative_names else -(limits.max_supply_kw + sink_kw) / scale_kw,
+                (limits.max_draw_kw + source_kw) / scale_kw,
+                any(isinstance(load, spec.FixedLoad) for load in users),
+            )
     return columns
+
+
+def _sum_ratings_kw(devices: Collection[spec.Device], market: spec.Market, sign: int) -> float:
+    """Return the most that `devices` can draw, or supply if `sign` is -1. It is infinite if unknown."""
+    total_kw = 0.0
+    for device in devices:
+        # The largest value of the device's column.
+        max_value = MAX_COP if isinstance(device, spec.HeatPump) else np.inf
+        if isinstance(device, spec.Pv) and device.peak_kw > 1:
+            max_value = MAX_PLAUSIBLE_FRACTION
+        for item in list_power_ranges(device):
+            value = max_value if isinstance(item.series, str) else item.series
+            factors_kw = [factor for factor in (item.lowest_kw, item.highest_kw) if factor]
+            if item.market == market:
+                total_kw += max([0.0, *(sign * factor * value for factor in factors_kw)])
+    return total_kw
 
 
 class Expectation(NamedTuple):
@@ -45,6 +80,8 @@ class Expectation(NamedTuple):
     values: Mapping[str, float]
     # The columns whose value is the user's own.
     own_names: Collection[str]
+    # The columns whose fixed loads are all overridden or out of service. The meter says nothing of them.
+    stopped_names: frozenset[str] = frozenset()
 
 
 class ExpectationLog:
@@ -57,7 +94,11 @@ class ExpectationLog:
         first_ms = (time_ms // INTERVAL_MS - TRACKED_INTERVAL_COUNT) * INTERVAL_MS
         kept = [change for change in self._changes if first_ms <= change[0] < time_ms]
         if kept and kept[-1][0] // INTERVAL_MS == time_ms // INTERVAL_MS:
-            if np.array_equal(kept[-1][1].other_kw, expectation.other_kw):
+            last = kept[-1][1]
+            if (
+                np.array_equal(last.other_kw, expectation.other_kw)
+                and last.stopped_names == expectation.stopped_names
+            ):
                 time_ms = kept.pop()[0]
         elif kept and kept[-1][0] // INTERVAL_MS == time_ms // INTERVAL_MS - 1:
             # An interval's set-points were issued before its start.
@@ -71,7 +112,8 @@ class ExpectationLog:
             return None
         durations_ms = np.diff([*(time_ms for time_ms, _ in changes), (interval + 1) * INTERVAL_MS])
         other_kw = durations_ms @ np.array([item.other_kw for _, item in changes]) / INTERVAL_MS
-        return changes[-1][1]._replace(other_kw=other_kw)
+        stopped_names = frozenset(name for _, item in changes for name in item.stopped_names)
+        return changes[-1][1]._replace(other_kw=other_kw, stopped_names=stopped_names)
 
 
 def attribute_load(
@@ -83,11 +125,14 @@ def attribute_load(
         names = [name for name, column in columns.items() if column.market == market]
         forecast_kw = sum(columns[name].scale_kw * values[name] for name in names)
         error_kw = float(metered_kw[market] - expectation.other_kw[market]) - forecast_kw
+        names = [name for name in names if name not in expectation.stopped_names]
         names = [name for name in names if name not in expectation.own_names] or names
         weights = {name: columns[name].scale_kw * abs(values[name]) for name in names}
         if not all(weights.values()):
             weights = {name: columns[name].scale_kw for name in names}
         for name in names:
             share_kw = error_kw * weights[name] / sum(weights.values())
-            values[name] = max(values[name] + share_kw / columns[name].scale_kw, columns[name].min_value)
-    return values
+            column = columns[name]
+            value = values[name] + share_kw / column.scale_kw
+            values[name] = min(max(value, column.min_value), column.max_value)
+    return {name: value for name, value in values.items() if name not in expectation.stopped_names}

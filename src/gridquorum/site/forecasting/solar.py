@@ -27,12 +27,9 @@ POWER_COEFFICIENT_PER_K: Final = -0.004
 def compute_solar_profile(array: SolarArray, forecast: Forecast) -> FloatArray:
     """Return the output per peak power in each interval of the column `array.irradiance`."""
     irradiance = forecast.columns[array.irradiance]
-    intervals = forecast.first_interval + np.arange(len(irradiance))
-    times = pandas.to_datetime(intervals * INTERVAL_SECONDS + INTERVAL_SECONDS // 2, unit="s", utc=True)
-    sun = pvlib.solarposition.get_solarposition(times, array.latitude_deg, array.longitude_deg)
-    zenith_deg, azimuth_deg = sun["zenith"].to_numpy(), sun["azimuth"].to_numpy()
-    _check_irradiance(array.irradiance, forecast, zenith_deg)
-    irradiance = irradiance.clip(0)
+    times = _list_times(forecast.first_interval, len(irradiance))
+    zenith_deg, azimuth_deg = _compute_sun_position(array, times)
+    irradiance = np.where(zenith_deg > NIGHT_ZENITH_DEG, 0, irradiance.clip(0))
     parts = pvlib.irradiance.erbs(irradiance, zenith_deg, times.day_of_year.to_numpy())
     on_plane = pvlib.irradiance.get_total_irradiance(
         array.tilt_deg, array.azimuth_deg, zenith_deg, azimuth_deg, parts["dni"], irradiance, parts["dhi"]
@@ -43,9 +40,11 @@ def compute_solar_profile(array: SolarArray, forecast: Forecast) -> FloatArray:
     return np.asarray(output * (1 - array.loss_fraction), np.float64).clip(0, 1)
 
 
-def _check_irradiance(name: str, forecast: Forecast, zenith_deg: FloatArray) -> None:
-    values = forecast.columns[name]
-    is_in_kw = (values > 0) & (zenith_deg < DAY_ZENITH_DEG) & (values.max() < MIN_DAY_IRRADIANCE)
+def check_irradiance(array: SolarArray, first_interval: int, values: FloatArray) -> None:
+    """`values` begin at `first_interval`, and are NaN where unknown."""
+    zenith_deg, _ = _compute_sun_position(array, _list_times(first_interval, len(values)))
+    is_low = np.nanmax(values, initial=0) < MIN_DAY_IRRADIANCE
+    is_in_kw = (values > 0) & (zenith_deg < DAY_ZENITH_DEG) & is_low
     for is_wrong, cause in (
         ((values > MAX_IRRADIANCE) | (values < -MAX_NIGHT_IRRADIANCE), "which is no irradiance in W/m2"),
         (is_in_kw, "in daylight; convert it to W/m2"),
@@ -55,5 +54,17 @@ def _check_irradiance(name: str, forecast: Forecast, zenith_deg: FloatArray) -> 
         ),
     ):
         for index in np.flatnonzero(is_wrong)[:1].tolist():
-            time = format_interval(forecast.first_interval + index)
-            raise InputError(f"column {name!r} is {values[index]:g} at {time}, {cause}")
+            time = format_interval(first_interval + index)
+            raise InputError(f"column {array.irradiance!r} is {values[index]:g} at {time}, {cause}")
+
+
+def _list_times(first_interval: int, count: int) -> pandas.DatetimeIndex:
+    """Return the middle of each interval."""
+    seconds = (first_interval + np.arange(count)) * INTERVAL_SECONDS + INTERVAL_SECONDS // 2
+    return pandas.to_datetime(seconds, unit="s", utc=True)
+
+
+def _compute_sun_position(array: SolarArray, times: pandas.DatetimeIndex) -> tuple[FloatArray, FloatArray]:
+    """Return the zenith angles and the azimuths, in degrees."""
+    sun = pvlib.solarposition.get_solarposition(times, array.latitude_deg, array.longitude_deg)
+    return sun["zenith"].to_numpy(), sun["azimuth"].to_numpy()

@@ -119,8 +119,12 @@ def read_profile_table(
     names_by_key: Mapping[str, list[str]],
     timezone: ZoneInfo,
     plan_seconds: int,
+    past_count: int = 1,
 ) -> ProfileTable:
-    """Read the times and the columns in `names_by_key`. Other columns may hold anything."""
+    """Read the times and the columns in `names_by_key`. Other columns may hold anything.
+
+    The rows of the `past_count` intervals before the plan must be as well-formed as its own.
+    """
     # A replaced byte is harmless: in a requested name or a number it causes an error that quotes it.
     text = read_text(path, MAX_PROFILE_FILE_MIB, errors="replace")
     lines = _iterate_lines(path, text)
@@ -146,17 +150,15 @@ def read_profile_table(
         location = f"{path}, line {line_number}"
         if time_column is None:
             has_date = any(map(is_date, cells[: len(header)]))
-            if (
-                not has_date
-                and unit_row is None
-                and (named_index is None or _is_unit_row(cells, named_index))
-            ):
+            if not has_date and (named_index is None or _is_unit_row(cells, named_index)):
+                if unit_row is not None:
+                    # Such a row, as in Campbell's TOA5 format, comes with times that mark each row's end.
+                    raise InputError(
+                        f"{location}: the row has no timestamp; keep one header and one row of units, and "
+                        'if a data logger stamps each row with its end, set `time_marks = "end"`'
+                    )
                 unit_row = location, cells + [""] * len(header)
                 continue
-            if not has_date and named_index is None:
-                raise InputError(
-                    f"{location}: the row has no timestamp; keep one header and one row of units"
-                )
             # The unit of a time is its zone.
             labels = (
                 header if unit_row is None else list(map(" ".join, zip(header, unit_row[1], strict=False)))
@@ -190,7 +192,7 @@ def read_profile_table(
 
     parser = TimeParser(path, line_numbers, time_cells, end_cells, zone_cells, time_column, timezone)
     unix_seconds = parser.compute_unix_seconds(layout.date_order, timezone, plan_seconds)
-    current_seconds = plan_seconds - INTERVAL_SECONDS
+    current_seconds = plan_seconds - past_count * INTERVAL_SECONDS
     for index, problem in _find_shape_errors(shapes, len(header)):
         if unix_seconds[index] >= current_seconds:
             raise InputError(f"{path}, line {line_numbers[index]}: {problem}")

@@ -103,7 +103,7 @@ _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
         r"|(?<![a-z])watts?(?![a-z])|(?-i:(?<=[a-z])(?:MW(?![a-z])|W$))"
         rf"|(?<![a-z/])(?:[mg]w(?:el?|th)?|gwh|[km]var?|amp(?:ere)?s|{_FUEL_UNITS})(?![a-z])"
         # Elsewhere in a name, these letters may be a label, as in `W wing` or `hp` for a heat pump.
-        r"|(?<![a-z/])w$|(?<=[(\[])(?:w|va|var|a|l|kg|hp|tons?)(?=[)\]])",
+        r"|(?<![^\W_])(?<!/)w$|(?<=[(\[])(?:w|va|var|a|l|kg|hp|tons?)(?=[)\]])",
         re.IGNORECASE,
     ),
     "price": re.compile(
@@ -119,7 +119,9 @@ _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
         re.IGNORECASE,
     ),
 }
-_PERCENT_NAME: Final = re.compile(r"%|(?<![a-z])(?:pct|per ?cent|prozent)|(?-i:Pct|Percent)", re.IGNORECASE)
+_PERCENT_NAME: Final = re.compile(
+    r"%|(?:(?<![a-z])(?:pct|per ?cent|prozent)|(?-i:Pct|Percent))(?!ile?|l\b)", re.IGNORECASE
+)
 _KILOWATT_NAME: Final = re.compile(r"(?<![a-z])kw(?![a-z])|(?-i:(?<=[a-z])K[wW](?![a-z]))", re.IGNORECASE)
 # Weather services and controllers store temperatures as whole tenths.
 _TENTHS_NAME: Final = re.compile(r"tenths|(?<![\d.])(?:0[.,]1|1/10)(?!\d)|(?<![a-z])x10(?!\d)", re.IGNORECASE)

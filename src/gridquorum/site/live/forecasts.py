@@ -20,7 +20,11 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.forecasting.derived_columns import add_derived_columns, list_replaced_names
+from gridquorum.site.forecasting.derived_columns import (
+    add_derived_columns,
+    check_irradiances,
+    list_replaced_names,
+)
 from gridquorum.site.forecasting.load_attribution import find_load_columns
 from gridquorum.site.forecasting.load_store import LoadStore
 from gridquorum.site.forecasting.price_documents import convert_price_document, is_price_document
@@ -88,7 +92,7 @@ class ForecastStore:
         self._input_names = self._column_names | source_names
         self.load_columns = find_load_columns(setup.specification)
         self._loads = LoadStore(
-            setup.state_directory / "loads.json", set(self.load_columns), setup.timezone, start_write
+            setup.state_directory / "loads.json", self.load_columns, setup.timezone, start_write
         )
         grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
         # Any change of a limit within the plan is material.
@@ -253,6 +257,7 @@ class ForecastStore:
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
         _log_warnings(self._check_devices(profiles, forecast, ends))
+        check_irradiances(self._settings, new_columns, first_interval)
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
         }

@@ -1,35 +1,38 @@
 """Turns a site's bills and its `history` inputs into measurements of its load columns."""
 
+import re
 from typing import Final
 
 import numpy as np
 
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS, MARKET_COUNT, MARKETS
-from gridquorum.site.control.messages import SetPoints
+from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS, MARKET_COUNT
+from gridquorum.site.control.messages import SetPoints, Source
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.load_attribution import Expectation, ExpectationLog, attribute_load
 from gridquorum.site.forecasting.load_model import HISTORY_DAY_COUNT
 from gridquorum.site.forecasting.load_store import HISTORY_LENGTH
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
-from gridquorum.site.inputs.input_limits import list_power_ranges
 from gridquorum.site.inputs.profile_table import group_column_names, read_profile_table
 from gridquorum.site.inputs.profiles import Profiles, RowMap
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.forecasts import ForecastStore, write_input_file
 from gridquorum.site.planner import SitePlanner
+from gridquorum.site.specification import CurtailableLoad, FixedLoad
 
-# Of the connection and the ratings of the site's own sources. It exceeds any heat pump's COP.
-MAX_LOAD_RATIO: Final = 10
+# Of the load that the site can carry. A connection can be overloaded, and its limit may have been higher.
+MAX_LOAD_RATIO: Final = 2
 
 
 class LoadMeasurements:
     def __init__(self, setup: SiteSetup, forecasts: ForecastStore) -> None:
         self._setup, self._forecasts, self._log = setup, forecasts, ExpectationLog()
         # A grid connection's meter shows the district's import.
-        self._metered_columns = {} if is_grid_connection(setup.specification) else forecasts.load_columns
+        columns = {} if is_grid_connection(setup.specification) else forecasts.load_columns
+        self._metered_columns = {name: column for name, column in columns.items() if column.has_fixed_load}
+        self._devices = dict(zip(setup.device_names, setup.specification.devices, strict=True))
 
     def needs_bill(self) -> bool:
         """Whether a load has neither a forecast nor a measurement."""
@@ -37,29 +40,41 @@ class LoadMeasurements:
 
     def record_set_points(self, time_ms: int, planner: SitePlanner, set_points: SetPoints) -> None:
         interval, forecast = time_ms // INTERVAL_MS, planner.forecast
-        if not self._metered_columns or planner.specification != self._setup.specification:
+        if not self._metered_columns:
             return
-        other_kw = np.zeros(MARKET_COUNT)
-        for timeline, items in zip(planner.timelines, set_points.devices.values(), strict=True):
-            controls_kw = np.array([[items[0].controls_kw[name]] for name in timeline.model.control_names])
-            other_kw += timeline.model.compute_draw_kw(forecast, interval, controls_kw)[:, 0]
-        expectation = self._create_expectation(interval)
-        for name, column in self._metered_columns.items():
-            other_kw[column.market] -= column.scale_kw * expectation.values[name]
-        self._log.record_change(time_ms, expectation._replace(other_kw=other_kw))
+        expectation, other_kw = self._create_expectation(interval), np.zeros(MARKET_COUNT)
+        stopped_names: set[str] = set()
+        running_names: set[str] = set()
+        for timeline, (name, items) in zip(planner.timelines, set_points.devices.items(), strict=True):
+            model, device = timeline.model, self._devices[name]
+            if isinstance(device, FixedLoad | CurtailableLoad) and device.profile in self._metered_columns:
+                if model.device != device:
+                    # It has its earlier definition, so all of its draw counts towards the new column.
+                    continue
+                market = self._metered_columns[device.profile].market
+                other_kw[market] -= device.scale_kw * expectation.values[device.profile]
+                if isinstance(device, FixedLoad):
+                    is_stopped = items[0].source is Source.OVERRIDE or timeline.get_outage_length(interval)
+                    (stopped_names if is_stopped else running_names).add(device.profile)
+            controls_kw = np.array([[items[0].controls_kw[control]] for control in model.control_names])
+            other_kw += model.compute_draw_kw(forecast, interval, controls_kw)[:, 0]
+        expectation = expectation._replace(
+            other_kw=other_kw, stopped_names=frozenset(stopped_names - running_names)
+        )
+        self._log.record_change(time_ms, expectation)
 
     def measure_bill(self, bill: Bill) -> Forecast | None:
         if bill.is_estimated or not self._metered_columns:
             return None
+        metered_kw = np.array(bill.metered_wh) / (1000 * INTERVAL_HOURS)
         if (expectation := self._log.compute_mean(bill.interval)) is None:
             if not self.needs_bill():
                 return None
-            # The site has had no set-points, so its whole draw is the best first guess.
-            expectation = self._create_expectation(bill.interval)
-        metered_kw = np.array(bill.metered_wh) / (1000 * INTERVAL_HOURS)
+            # The site has had no set-points, so its whole draw is the best first guess. A supply is no load.
+            expectation, metered_kw = self._create_expectation(bill.interval), metered_kw.clip(0)
         values = attribute_load(self._metered_columns, expectation, metered_kw)
         columns = {name: np.array([value]) for name, value in values.items()}
-        return Forecast(bill.interval, columns, self._setup.timezone)
+        return Forecast(bill.interval, columns, self._setup.timezone) if columns else None
 
     def read_history(self, source: str, data: bytes, interval: int) -> Forecast:
         """Return the loads before `interval` that a profile file has. Its gaps are NaN."""
@@ -68,21 +83,31 @@ class LoadMeasurements:
             raise InputError(f"{source}: no load of this site has a column of its own")
         with write_input_file(setup.state_directory, source, data) as path:
             table = read_profile_table(
-                path, layout, group_column_names(names), setup.timezone, interval * INTERVAL_SECONDS
+                path,
+                layout,
+                group_column_names(names),
+                setup.timezone,
+                interval * INTERVAL_SECONDS,
+                HISTORY_LENGTH,
             )
             if not table.column_names:
                 raise InputError(f"{path}: has none of the load columns {', '.join(map(repr, names))}")
             # A row within these bounds is all that is required.
             required = range(interval - 1, interval - HISTORY_LENGTH + 1)
-            if not (
-                (required.stop <= (stamps := table.unix_seconds // INTERVAL_SECONDS)) & (stamps < interval)
-            ).any():
+            stamps = table.unix_seconds // INTERVAL_SECONDS
+            if not (is_used := (required.stop <= stamps) & (stamps < interval)).any():
                 raise InputError(f"{path}: has no row in the last {HISTORY_DAY_COUNT} days")
             rows = RowMap(table, layout, setup.timezone, interval, required, past_count=HISTORY_LENGTH)
             columns = {
                 name: rows.create_column(index, required.stop)
                 for index, name in enumerate(table.column_names)
             }
+            for row_index, index in np.argwhere(np.isnan(table.values) & is_used[:, None]).tolist():
+                # A number that is dropped as a gap would bias the prediction.
+                if not table.is_cell_blank(row_index, index) and re.search(
+                    r"\d", table.get_cell(row_index, index)
+                ):
+                    table.check_cell(row_index, index)
             profiles = Profiles(columns, {path: table.header}, [])
             return self._check_history(
                 profiles.clip_noise(list_non_negative_names([setup.specification])), interval
@@ -95,16 +120,9 @@ class LoadMeasurements:
             values = column.values[:HISTORY_LENGTH]
             columns[name] = values = np.pad(values, (0, HISTORY_LENGTH - len(values)), constant_values=np.nan)
             load = self._forecasts.load_columns[name]
-            supply_kw = sum(
-                max(-item.lowest_kw, 0)
-                for device in site.devices
-                for item in list_power_ranges(device)
-                if item.market == MARKETS[load.market]
-            )
-            max_kw = MAX_LOAD_RATIO * (site.limits[load.market].max_draw_kw + supply_kw)
             if np.isnan(values).all():
                 raise InputError(f"{column.path}: the column {name!r} has no number in the past rows")
-            is_wrong = (values < load.min_value) | (np.abs(values) * load.scale_kw > max_kw)
+            is_wrong = (values < MAX_LOAD_RATIO * load.min_value) | (values > MAX_LOAD_RATIO * load.max_value)
             for index in np.flatnonzero(is_wrong)[:1].tolist():
                 cell, load_kw = (
                     profiles.describe_cell(name, first_interval + index),
