@@ -45,9 +45,12 @@ A user's past forecast rows are no measurements, and may be placeholders, so mea
 | `scale_kw` edited from 240 to 1 | A learned 220 kW became 0.9 kW | The store is in kW |
 | A load that is overridden or out of service, and a residual of 10 kW | Each bill added the residual to the last prediction | Such a column is not measured |
 | A column that only a curtailable load uses | A first bill of 0 kW became its set-point, which the meter then confirms | It is learned only from `history` |
+| A heat load with its own boiler and no heat connection | It was measured as the boiler's set-point, which stayed at 0 | It is learned only from `history` |
 | A first bill of -80 kW, or one while other devices had set-points | It was planned as the load, all day | A supply is no first guess, and set-points are subtracted while a column is missing too |
 | A history of 2,500 kW behind a 900 kW connection | It was planned | It is refused beyond twice what the site can carry, and predictions are clipped |
 | `1.250` among decimal commas in a history | It became a gap, or 1.25 | Its rows are checked like those of a plan |
+| A history with 5-minute rows, two meters or a cumulative register | Every third row, the last meter or the register was taken for the load | They are refused |
+| Hourly irradiance on a wall that faces east | A quarter-hour was off by up to 54% of the peak power | A row's mean is spread by the sun's height |
 | A June day's irradiance, repeated in September | Every forecast was refused as light at night. After an edit of the position, the agent did not start | Only a file's own values are checked |
 
 ## Libraries

@@ -1,5 +1,7 @@
 """Derived forecasts survive a wrong clock, a long silence, edited files and impossible measurements."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -7,14 +9,17 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.messages import InputKind
-from tests.deployment.founders import INTERVAL_S, STORE_DEVICES, format_time
+from tests.deployment.founders import GRID_DEVICES, INTERVAL_S, STORE_DEVICES, format_time
 from tests.deployment.test_derived_forecasts import (
     MIDSUMMER,
+    PRICES,
     PV,
     SECOND_LOAD,
     SOLAR,
     create_clear_day,
+    create_document,
     create_file,
+    create_series,
     get_loads_kw,
     load_site,
     record_bill,
@@ -130,6 +135,35 @@ def test_load_that_follows_its_set_point_is_not_learned_from_the_meter(root):
     run_with_site(load_site(root, devices=devices), check)
 
 
+OWN_HEAT = """
+[[devices]]
+name = "radiators"
+type = "fixed_load"
+market = "heat"
+profile = "heat"
+scale_kw = 1
+
+[[devices]]
+name = "boiler"
+type = "generator"
+market = "heat"
+max_kw = 100
+cost_per_kwh = 0.1
+"""
+
+
+def test_load_that_cannot_draw_through_the_meter_is_not_learned_from_it(root):
+    """Its measurement would be the boiler's set-point, which would then stay at 0."""
+
+    def check(site):
+        record_bill(site, START - 1, 120)
+        assert "no forecast of 'heat'," in site.get_status().problems["no_forecast"]
+        site.accept_input(InputKind.HISTORY, "test", create_file(START - HORIZON, heat=[40] * HORIZON))
+        assert get_current(site, "boiler")[1]["power_kw"] == pytest.approx(40, abs=0.01)
+
+    run_with_site(load_site(root, devices=STORE_DEVICES + OWN_HEAT), check)
+
+
 @pytest.mark.parametrize("kind", ["state", "override"])
 def test_load_that_is_stopped_does_not_accumulate_the_meter_s_error(root, kind):
     def check(site):
@@ -199,6 +233,70 @@ def test_history_with_an_ambiguous_number_is_refused(root, cells, delimiter, exp
             site.accept_input(InputKind.HISTORY, "test", create_export(cells, delimiter))
 
     run_with_site(load_site(root), check)
+
+
+FIVE_MINUTE_ROWS = (f"{format_time((START - 20) * INTERVAL_S + 300 * n)},{n % 3}" for n in range(30))
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_message"),
+    [
+        (
+            "\n".join(["timestamp,base", *FIVE_MINUTE_ROWS]).encode(),
+            "line 3: .* not the start of a 15-minute",
+        ),
+        (
+            create_file(START - 9, base=[0.5] * 4)
+            + create_file(START - 9, base=[0.1] * 4).removeprefix(b"timestamp,base"),
+            "lines 2 and 6: both rows are the same instant",
+        ),
+        (create_file(START - 200, base=np.arange(200) / 100), "never falls, like a meter's register"),
+    ],
+    ids=["five_minutes", "two_meters", "register"],
+)
+def test_history_that_is_not_one_load_per_row_is_refused(root, data, expected_message):
+    def check(site):
+        with pytest.raises(InputError, match=expected_message):
+            site.accept_input(InputKind.HISTORY, "test", data)
+
+    run_with_site(load_site(root), check)
+
+
+def test_history_may_repeat_rows_and_have_a_spreadsheet_s_errors(root):
+    data = create_file(START - 9, base=[0.5, "#DIV/0!", "#N/A", 0.5])
+
+    def check(site):
+        site.accept_input(InputKind.HISTORY, "test", data + data.removeprefix(b"timestamp,base"))
+        assert get_loads_kw(site) == pytest.approx(120)
+
+    run_with_site(load_site(root), check)
+
+
+def test_damaged_history_is_reported_with_its_file(root):
+    setup = load_site(root)
+    run_with_site(setup, lambda site: record_bill(site, START - 1, 120))
+    path = setup.state_directory / "loads.json"
+    path.write_bytes(re.sub(rb'"data":"....', b'"data":"', path.read_bytes()))
+    with pytest.raises(InputError, match=r"loads\.json: the load history is damaged"):
+        ForecastStore(setup, START)
+
+
+def test_price_document_with_two_prices_for_one_position_is_refused(root):
+    data = create_document(create_series({1: 100, "01": 50}))
+    devices = GRID_DEVICES.replace("= 0.2", '= "buy"').replace("= 0.05", '= "sell"')
+    with pytest.raises(InputError, match="`position` 1 twice"):
+        ForecastStore(load_site(root, "grid", devices, PRICES), MIDSUMMER).accept("test", data, MIDSUMMER)
+
+
+@pytest.mark.parametrize("azimuth_deg", [90, 180, 270])
+def test_hourly_irradiance_gives_the_output_of_its_quarter_hours(root, azimuth_deg):
+    """Held for an hour, a mean would be a beam far too strong for the low sun at one end of that hour."""
+    setup, outputs = load_solar_site(root, SOLAR.format(90, azimuth_deg)), []
+    for irradiance in (create_clear_day(), create_clear_day().reshape(-1, 4).mean(axis=1).repeat(4)):
+        forecasts = ForecastStore(setup, MIDSUMMER)
+        forecasts.accept("test", create_file(MIDSUMMER, base=[0.5] * HORIZON, ghi=irradiance), MIDSUMMER)
+        outputs.append(forecasts.forecast.get_series("roof", MIDSUMMER, HORIZON))
+    assert outputs[1] == pytest.approx(outputs[0], abs=0.06)
 
 
 def test_history_may_quote_its_decimal_commas(root):

@@ -27,8 +27,8 @@ class LoadColumn(NamedTuple):
     # The connection and the site's other devices can carry no load beyond these.
     min_value: float
     max_value: float
-    # A meter cannot show the demand of a load that only follows its set-point.
-    has_fixed_load: bool
+    # A meter shows no demand of a load that only follows its set-point, or that cannot draw through it.
+    is_metered: bool
 
 
 def find_load_columns(site: spec.SiteSpecification) -> dict[str, LoadColumn]:
@@ -50,7 +50,7 @@ def find_load_columns(site: spec.SiteSpecification) -> dict[str, LoadColumn]:
                 scale_kw,
                 0.0 if name in non_negative_names else -(limits.max_supply_kw + sink_kw) / scale_kw,
                 (limits.max_draw_kw + source_kw) / scale_kw,
-                any(isinstance(load, spec.FixedLoad) for load in users),
+                limits.max_draw_kw > 0 and any(isinstance(load, spec.FixedLoad) for load in users),
             )
     return columns
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Annotated, Final
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -33,7 +33,7 @@ class _History(msgspec.Struct, frozen=True):
 
     end_interval: int
     # In kW, as little-endian 32-bit floats, NaN where unknown.
-    data: bytes
+    data: Annotated[bytes, msgspec.Meta(min_length=4 * HISTORY_LENGTH, max_length=4 * HISTORY_LENGTH)]
 
     @property
     def values_kw(self) -> FloatArray:

@@ -81,10 +81,11 @@ def _iterate_prices(period: Element, curve_type: str) -> Iterator[tuple[int, int
     resolution = _get_text(period, "resolution")
     if (width := _INTERVAL_COUNT_BY_RESOLUTION.get(resolution)) is None:
         raise ValueError(f"its `resolution` is {quote_cell(resolution)}; expected PT15M, PT30M or PT60M")
-    prices = {
-        int(_get_text(point, "position")): float(_get_text(point, "price.amount"))
-        for point in period.iterfind("{*}Point")
-    }
+    prices = {}
+    for point in period.iterfind("{*}Point"):
+        if (position := int(_get_text(point, "position"))) in prices:
+            raise ValueError(f"a period has the `position` {position} twice")
+        prices[position] = float(_get_text(point, "price.amount"))
     price = math.nan
     for interval in range(start, end):
         position = (interval - start) // width + 1

@@ -20,6 +20,9 @@ NIGHT_ZENITH_DEG: Final = 100.0
 # An overcast sky gives over 20 W/m2 at this zenith angle, so a column below 2 is in kW/m2.
 DAY_ZENITH_DEG: Final = 75.0
 MIN_DAY_IRRADIANCE: Final = 2.0
+MAX_ROW_INTERVAL_COUNT: Final = 4
+# The sun's weight in twilight, where the cosine of its zenith angle is 0 or less.
+MIN_SUN_WEIGHT: Final = 0.001
 # Of crystalline silicon.
 POWER_COEFFICIENT_PER_K: Final = -0.004
 
@@ -29,7 +32,7 @@ def compute_solar_profile(array: SolarArray, forecast: Forecast) -> FloatArray:
     irradiance = forecast.columns[array.irradiance]
     times = _list_times(forecast.first_interval, len(irradiance))
     zenith_deg, azimuth_deg = _compute_sun_position(array, times)
-    irradiance = np.where(zenith_deg > NIGHT_ZENITH_DEG, 0, irradiance.clip(0))
+    irradiance = np.where(zenith_deg > NIGHT_ZENITH_DEG, 0, _spread_row_means(irradiance.clip(0), zenith_deg))
     parts = pvlib.irradiance.erbs(irradiance, zenith_deg, times.day_of_year.to_numpy())
     on_plane = pvlib.irradiance.get_total_irradiance(
         array.tilt_deg, array.azimuth_deg, zenith_deg, azimuth_deg, parts["dni"], irradiance, parts["dhi"]
@@ -56,6 +59,14 @@ def check_irradiance(array: SolarArray, first_interval: int, values: FloatArray)
         for index in np.flatnonzero(is_wrong)[:1].tolist():
             time = format_interval(first_interval + index)
             raise InputError(f"column {array.irradiance!r} is {values[index]:g} at {time}, {cause}")
+
+
+def _spread_row_means(irradiance: FloatArray, zenith_deg: FloatArray) -> FloatArray:
+    """Share a row's mean among its intervals by the sun's height. Equal neighbours count as one row."""
+    rows = np.cumsum(np.diff(irradiance, prepend=irradiance[0]) != 0)
+    weights, counts = np.cos(np.radians(zenith_deg)).clip(MIN_SUN_WEIGHT), np.bincount(rows)[rows]
+    shares = counts * weights / np.bincount(rows, weights)[rows]
+    return np.where(counts <= MAX_ROW_INTERVAL_COUNT, irradiance * shares, irradiance)
 
 
 def _list_times(first_interval: int, count: int) -> pandas.DatetimeIndex:

@@ -7,7 +7,14 @@ import numpy as np
 
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS, MARKET_COUNT
+from gridquorum.protocol.units import (
+    HORIZON,
+    INTERVAL_HOURS,
+    INTERVAL_MS,
+    INTERVAL_SECONDS,
+    MARKET_COUNT,
+    Int64Array,
+)
 from gridquorum.site.control.messages import SetPoints, Source
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.load_attribution import Expectation, ExpectationLog, attribute_load
@@ -15,7 +22,7 @@ from gridquorum.site.forecasting.load_model import HISTORY_DAY_COUNT
 from gridquorum.site.forecasting.load_store import HISTORY_LENGTH
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
-from gridquorum.site.inputs.profile_table import group_column_names, read_profile_table
+from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
 from gridquorum.site.inputs.profiles import Profiles, RowMap
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.forecasts import ForecastStore, write_input_file
@@ -24,6 +31,8 @@ from gridquorum.site.specification import CurtailableLoad, FixedLoad
 
 # Of the load that the site can carry. A connection can be overloaded, and its limit may have been higher.
 MAX_LOAD_RATIO: Final = 2
+# No load rises this often without ever falling.
+MIN_REGISTER_RISE_COUNT: Final = HORIZON // 2
 
 
 class LoadMeasurements:
@@ -31,7 +40,7 @@ class LoadMeasurements:
         self._setup, self._forecasts, self._log = setup, forecasts, ExpectationLog()
         # A grid connection's meter shows the district's import.
         columns = {} if is_grid_connection(setup.specification) else forecasts.load_columns
-        self._metered_columns = {name: column for name, column in columns.items() if column.has_fixed_load}
+        self._metered_columns = {name: column for name, column in columns.items() if column.is_metered}
         self._devices = dict(zip(setup.device_names, setup.specification.devices, strict=True))
 
     def needs_bill(self) -> bool:
@@ -102,12 +111,7 @@ class LoadMeasurements:
                 name: rows.create_column(index, required.stop)
                 for index, name in enumerate(table.column_names)
             }
-            for row_index, index in np.argwhere(np.isnan(table.values) & is_used[:, None]).tolist():
-                # A number that is dropped as a gap would bias the prediction.
-                if not table.is_cell_blank(row_index, index) and re.search(
-                    r"\d", table.get_cell(row_index, index)
-                ):
-                    table.check_cell(row_index, index)
+            _check_rows(table, np.flatnonzero(is_used))
             profiles = Profiles(columns, {path: table.header}, [])
             return self._check_history(
                 profiles.clip_noise(list_non_negative_names([setup.specification])), interval
@@ -122,6 +126,12 @@ class LoadMeasurements:
             load = self._forecasts.load_columns[name]
             if np.isnan(values).all():
                 raise InputError(f"{column.path}: the column {name!r} has no number in the past rows")
+            steps = np.diff(values[~np.isnan(values)])
+            if (steps >= 0).all() and np.count_nonzero(steps) >= MIN_REGISTER_RISE_COUNT:
+                raise InputError(
+                    f"{column.path}: the column {name!r} never falls, like a meter's register; send each "
+                    "row's own power or energy"
+                )
             is_wrong = (values < MAX_LOAD_RATIO * load.min_value) | (values > MAX_LOAD_RATIO * load.max_value)
             for index in np.flatnonzero(is_wrong)[:1].tolist():
                 cell, load_kw = (
@@ -146,3 +156,25 @@ class LoadMeasurements:
             if forecast and name in forecast.columns
         }
         return Expectation(np.zeros(MARKET_COUNT), values, self._forecasts.list_own_names(interval))
+
+
+def _check_rows(table: ProfileTable, row_indexes: Int64Array) -> None:
+    """Refuse the numbers that a forecast's past rows may lose, since that would bias the prediction."""
+    rows_by_time: dict[float, int] = {}
+    for row in row_indexes.tolist():
+        line_number, seconds = table.line_numbers[row], table.unix_seconds[row]
+        if seconds % INTERVAL_SECONDS:
+            raise InputError(
+                f"{table.path}, line {line_number}: the timestamp is not the start of a 15-minute interval"
+            )
+        first_row = rows_by_time.setdefault(seconds, row)
+        if first_row != row and not np.array_equal(
+            table.values[first_row], table.values[row], equal_nan=True
+        ):
+            raise InputError(
+                f"{table.path}, lines {table.line_numbers[first_row]} and {line_number}: both rows are the "
+                "same instant, with different values; send one meter's rows"
+            )
+        for index in np.flatnonzero(np.isnan(table.values[row])).tolist():
+            if re.match(r"[^#]*\d", table.get_cell(row, index)) and not table.is_cell_blank(row, index):
+                table.check_cell(row, index)
