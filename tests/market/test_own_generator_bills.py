@@ -1,18 +1,21 @@
 """A grid site's generator adds no rent and no peak, also in the solve that starts it."""
 
+import copy
+
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage
+from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.market import limited_district
 from tests.market.final_days import finalize_days
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
 from tests.market.test_correction_retries import run_step
-from tests.market.test_corrections import create_step, list_corrections, restart_agent
+from tests.market.test_corrections import create_step, list_corrections, restart_agent, run_until
 
 
 def get_peak_w(district):
@@ -132,3 +135,26 @@ def test_generator_that_corrections_start_counts_with_its_mean(later_steps):
     assert len(list_corrections(district)) > len(later_steps)
     assert limited_district.list_imports_kw(district)[1] > limit_kw + 150
     assert -15_000 < get_peak_w(district) <= 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-grid-site-forgets-relief.md")
+def test_grid_site_that_restores_an_older_state_keeps_its_battery_s_relief():
+    events = (create_step(300, 20, 30),)
+    scenario = limited_district.create_limited_scenario("grid", (create_load(390),), events=events)
+    *members, site = scenario.sites
+    site = replace(
+        site, electricity=ConnectionLimits(2000, 2000), devices=(*site.devices, limited_district.BATTERY)
+    )
+    district = InProcessDistrict(replace(scenario, sites=(*members, site)))
+
+    def get_discharge_kw():
+        set_points = district.agents[2].controller.compute_set_points(district.time_ms)
+        return set_points.devices["1"][0].controls_kw["discharge_kw"]
+
+    district.run_until(19.9)
+    record = copy.deepcopy(district.agents[2].controller.update_record())
+    run_until(district, 21)
+    expected_kw = get_discharge_kw()
+    restart_agent(district, 2, record)
+    run_until(district, 21.2)
+    assert get_discharge_kw() == pytest.approx(expected_kw, rel=0.05)

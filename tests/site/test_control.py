@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from gridquorum.config.times import format_time
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
@@ -68,6 +69,15 @@ class Site:
             self.time_ms // INTERVAL_MS,
             elapsed_ms=self.time_ms % INTERVAL_MS,
         )
+
+
+def test_empty_battery_may_report_slightly_less_than_nothing():
+    site = Site(BATTERY)
+    with pytest.raises(InputError, match="`stored_kwh` = -21 is not between -20 and 420"):
+        site.measure("storage", stored_kwh=-21)
+    data = msgspec.json.encode({"device": "storage", "time": format_time(site.time_ms), "stored_kwh": -0.2})
+    site.controller.apply_measurement("test", msgspec.json.decode(data, type=Measurement), site.time_ms)
+    assert site.list_set_points("storage", "discharge_kw")[0] == 0
 
 
 def test_empty_battery_stops_discharging_at_once_and_asks_for_a_solve():

@@ -18,6 +18,8 @@ from gridquorum.site.specification import Device, EvCharger, Grid, Pv, Sessions,
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
 MAX_MEASUREMENT_LEAD_MS: Final = 60_000
+# A store's gauge drifts past both of its ends.
+MIN_CHARGE_PER_CAPACITY: Final = -0.05
 MAX_CHARGE_PER_CAPACITY: Final = 1.05
 # A high voltage raises a charger's power, and its counter is rounded.
 MAX_CHARGING_POWER_PER_RATING: Final = 1.1
@@ -43,7 +45,10 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
     if isinstance(device, ThermalZone):
         ranges["temperature_c"] = (MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
     elif isinstance(device, Storage):
-        ranges["stored_kwh"] = (0.0, MAX_CHARGE_PER_CAPACITY * device.capacity_kwh)
+        ranges["stored_kwh"] = (
+            MIN_CHARGE_PER_CAPACITY * device.capacity_kwh,
+            MAX_CHARGE_PER_CAPACITY * device.capacity_kwh,
+        )
     elif isinstance(device, EvCharger):
         ranges["delivered_kwh"] = (0.0, math.inf)
     elif isinstance(device, Grid) and device.peak_charge_per_kw:
@@ -58,7 +63,7 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         lowest, highest = ranges[key]
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
-        state = min(value, device.capacity_kwh) if isinstance(device, Storage) else value
+        state = min(max(value, 0.0), device.capacity_kwh) if isinstance(device, Storage) else value
     if state is None and measurement.in_service is None and measurement.sessions is None:
         raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
     return state

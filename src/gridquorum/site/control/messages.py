@@ -16,7 +16,7 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Required, because a broker or a queue can deliver a message long after it was sent.
     time: Timestamp
     temperature_c: Number | None = None
-    stored_kwh: NonNegative | None = None
+    stored_kwh: Number | None = None
     delivered_kwh: NonNegative | None = None
     peak_kw: PowerKw | None = None
     # Replaces all of a charging point's sessions.
