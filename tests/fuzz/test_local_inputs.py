@@ -163,7 +163,7 @@ def test_meter_survives_any_input_and_signs_afterwards(root, tmp_path_factory, m
     service = MeterService(credentials, base_path, clock, card)
     for message in messages:
         with suppress(InputError):
-            accept_registers(service.add_sample, "test", message)
+            accept_registers(service.add_sample, "test", message, rating_w=(1, 1))
     queued_count = service.get_status().queued_reading_count
     clock.time_ms += INTERVAL_MS
     service = MeterService(credentials, base_path, clock, card)
