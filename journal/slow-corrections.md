@@ -26,6 +26,11 @@ The failed attempt had been the only record of a shortage, so a header now has `
 
 The bid table kept its old rule for the later intervals through a revision, and one false bid there then failed a single-interval correction. An existing test found it.
 
+## On real processes
+
+Twenty sites on 4G and four validators at 150 ms with 1% loss ran on four cores of a busy machine. In four runs, twelve steps were in a schedule after 15 to 36 s, and no solve failed. A run before this change took 29 to 34 s, and its steps met no open correction.
+Counting only solves that had opened after a step's reading, the slowest step of each run took 70, 69, 61 and 56 s, because an open solve had taken it in. A fifth run was lost, since the machine stalled for two minutes.
+
 ## A first schedule plans no drift
 
 Two runs on real processes showed load steps with no solve for minutes. In both, the district's first solve had ended after its first interval had begun. No schedule covered that interval, so it had no drift.
