@@ -23,6 +23,7 @@ The launcher skipped one interval of a halt per second, so that halt took 108 s 
 
 - **Surcharges added up along a chain of provisional plans.** An honest site with 11 s of latency sold 100 kW for a day, at provisional prices of 0.20, the cap and 0.20, and a certified one of 0.60. It paid 5,032, although the worst of those prices costs 974. The checker had the same rule and passed it; the size of the amount showed the bug. "Sum a denier's gains over a chain of provisional plans" has fixed it.
 - The manual listed `failed_solve` and `withdrawn_supply` as final lines only, and did not say what stands in for an upstream meter's readings. The manual was wrong.
+- The `lying` campaign with 40 sites and 7 validators reported a held row at 26,715 W, where the checker expected 25,810 W. The row was right: the checker lacked the rule that a failing range covers what the meter shows of the current row.
 - 200 random districts of five sites and three days of four intervals had no violation. Each had up to four events (load steps, outages, silent or slow sites and six attacks), and lost and late readings of all meters.
 
 ## What failed

@@ -1,12 +1,14 @@
 """A short campaign with lying sites and Byzantine validators passes, and its false bills are caught."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
 from tests.promises.checker import accounts, bills, lines, wire
-from tests.promises.checker.caps import compute_cap_w
+from tests.promises.checker.caps import compute_cap_w, widen_cap_w
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import read_history
 from tests.promises.checker.verdict import Verdict, judge_history
@@ -184,3 +186,23 @@ def test_cap_is_due_only_after_three_missed_promises(history, delivered_shares, 
     supply_cap_w = 5000 * delivered_shares[-1] + 100 if is_capped else np.inf
     lower_w, upper_w = compute_cap_w(district, documents, 0, 1)
     assert (lower_w.tolist(), upper_w.tolist()) == ([-supply_cap_w, -np.inf], [np.inf, np.inf])
+
+
+@pytest.mark.parametrize(
+    ("current_w", "projected_w", "row_w", "expected_w"),
+    [
+        (84_000, 20_700, 26_715, 26_715),
+        (84_000, 20_700, 27_000, 26_723),
+        (84_000, 100, 84_000, 25_810),
+        (0, 20_700, 26_715, 25_810),
+    ],
+)
+def test_cap_covers_only_the_part_of_the_current_row_that_the_meter_shows(
+    current_w, projected_w, row_w, expected_w
+):
+    district = SimpleNamespace(sites=[SimpleNamespace(bounds=[[84_000, 0], [0, 0]])])
+    row = wire.Row(0, 0, 0, np.array([[row_w], [0]]))
+    _, upper_w = widen_cap_w(
+        district, ([-np.inf] * 2, [25_810, np.inf]), row, (current_w, 0), (projected_w, 0)
+    )
+    assert upper_w.tolist() == [expected_w, np.inf]

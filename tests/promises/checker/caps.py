@@ -5,6 +5,8 @@ import numpy as np
 MISS_SCORE = 8
 MIN_TESTED_PERCENT_OF_CONNECTION = 10
 MARGIN_PERCENT = 25
+# The rounding of a projected mean, with its margin.
+PROJECTION_ERROR_W = 8
 
 
 def compute_cap_w(district, bills, site, height):
@@ -22,6 +24,18 @@ def compute_cap_w(district, bills, site, height):
         scores = (scores + np.where(is_missed, MISS_SCORE, -1)).clip(0)
     cap_w = np.where(scores > 2 * MISS_SCORE, _add_margin(delivered_w, connection_w), np.inf)
     return -cap_w[:, 1], cap_w[:, 0]
+
+
+def widen_cap_w(district, cap_w, row, current_w, projected_w):
+    """Return `cap_w` with the part of the current interval's row that the meter projects.
+
+    Within the rounding of that projection, the limit is the extreme of `row`.
+    """
+    shown_w = np.minimum(_split_directions(current_w), _split_directions(projected_w))
+    shown_w = _add_margin(shown_w, np.array(district.sites[row.site].bounds))
+    extremes_w = np.stack((row.power_w.max(1), -row.power_w.min(1)), 1)
+    shown_w = extremes_w.clip(shown_w - PROJECTION_ERROR_W, shown_w + PROJECTION_ERROR_W)
+    return np.minimum(cap_w[0], -shown_w[:, 1]), np.maximum(cap_w[1], shown_w[:, 0])
 
 
 def compute_metered_range_w(district, bills, previous_row, height):

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
-from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
+from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w, widen_cap_w
 from tests.promises.checker.fallback_cuts import compute_fallback_cuts_w
 from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
@@ -57,6 +57,12 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
             caps_w = []
             if row.site in lying_sites and not row.round:
                 caps_w.append(compute_cap_w(district, bills, row.site, solve.terms_height))
+                interval = ledger.get_header(solve.terms_height).time_ms // wire.INTERVAL_MS
+                mean_w = signed.project_mean_w(district.sites[row.site].meter_key, solve, interval)
+                if interval in in_force_w and mean_w is not None:
+                    caps_w.append(
+                        widen_cap_w(district, caps_w[0], row, in_force_w[interval][row.site], mean_w)
+                    )
                 if previous_row:
                     caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.terms_height))
             offered_w = (

@@ -133,9 +133,9 @@ class SignedEntries:
                 tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge, *own_w]))
         return tariffs
 
-    def project_mean_w(self, key, solve):
-        """Return the mean of the solve's first interval at a meter's latest power; None if it is unknown."""
-        start_ms = solve.first_interval * wire.INTERVAL_MS
+    def project_mean_w(self, key, solve, interval=None):
+        """Return the mean of `interval`, or else the solve's first, at a meter's latest power; or None."""
+        start_ms = (interval or solve.first_interval) * wire.INTERVAL_MS
         readings = self.meters[key].select(solve.terms_height)
         if len(readings) < 2 or (first := readings.find_reading(start_ms)) is None:
             return None
