@@ -57,7 +57,7 @@ MIN_PERSISTENT_IMBALANCE_W: Final = 32
 _MIN_WEIGHT_CHANGE: Final = 3 * OCTAVE // 2
 # A marginal cost is known to 1 W over the step. So the minimum does not take an interval's steps below those
 # at which its price plus PRICE_FLOOR is worth this many W, times the square root of the site count.
-_MIN_TOTAL_RESPONSE_W: Final = 256
+_MIN_TOTAL_RESPONSE_W: Final = 1024
 PRICE_FLOOR: Final = PRICE_SCALE // 25
 # A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
 _SPEED_DIVISOR: Final = 3
