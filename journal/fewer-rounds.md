@@ -37,7 +37,8 @@ Each row is the first small set, with the second row's rule and one other change
 | Test 3 with 1/128 instead of 1/256 | 19.1 | 56 |
 | Test 3 exempts 1/64 of the tolerance | 19.4 | 56 |
 
-A rise is damped less than a fall, since one solve of 400 sites took 147 rounds otherwise. A quarter of the former floor on an interval's steps cut the hard set from 34.3 to 32.3 rounds.
+A rise is damped less than a fall, since one solve of 400 sites took 147 rounds otherwise. A quarter of the floor on an interval's steps cut the hard set from 34.3 to 32.3 rounds, and was taken back.
+At a scarcity price, the allowance for rounding then hid 0.86% of lost opportunity in district 170171. Half of the floor left 0.69%, and all of it 0.02%.
 Momentum for a price whose imbalance persists, alone or over 5 or 9 neighbouring intervals, cost 1.3 to 1.9 rounds. Lowering all weights there cost 2.1.
 
 **The last two rows are the only ones that reach 60, and both certified wrong prices** in the hard set, up to 12% off. With twice the `R`, which saved 0.4 rounds, one was 6% off.
@@ -64,3 +65,7 @@ That rule had dropped feasible shifts in 3 of 240 solves in which the grid conne
 The proof takes the other intervals' bids as they are, so it is exact only without stores. In 1 of 2,400 fresh solves, a shortage of 5 MW kept the stores' values high for ten rounds, and a shift was dropped whose price would have been 0.6.
 **So each interval that is dropped must have the proof, and a shortage of at most its shift.** On the 59 solves of both sets that drop a shift, that took 34.7 rounds instead of 32.4, against 48.0 after the search. The shortage must also exceed a quarter of the tolerance, since the same district then passed with a price that was still falling.
 Ranges, margins and ramps still wait for the search's result. Together they were 2 of these 45 solves.
+
+## Result
+The 48 solves of 400 sites on which the rules were chosen took 20 rounds in the median and 65 at the 99th percentile, before the stricter test 3. Fresh districts of that size were not measured.
+Three runs of 2,400 fresh small solves, each with slightly different rules, had a median of 18 and a 99th percentile of 68, 78 and 77. So the tail misses its target.

@@ -7,6 +7,7 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
+from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
@@ -124,6 +125,15 @@ def test_shortage_within_the_tolerance_that_costs_more_than_the_maximum_price_st
 
 def test_large_shortage_drops_no_shift_in_the_intervals_beside_it():
     assert [verdict for verdict in run_district(160073, 9, 40) if verdict.list_violations()] == []
+
+
+@mark_known_bug("the certificate bounds the regrets by the traded value, which can exceed the cost")
+def test_certified_plan_meets_every_bound():
+    assert [verdict for verdict in run_district(190178, 1, 40) if verdict.list_violations()] == []
+
+
+def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():
+    assert [verdict for verdict in run_district(170171, 9, 40) if verdict.list_violations()] == []
 
 
 def test_cold_solve_leaves_no_gain_beyond_the_bound():
