@@ -56,6 +56,23 @@ Two cases have no surcharge that matters. A site that is silent, or whose stale 
 site that answers just within each round's window looks punctual. Either can postpone its own trade, but it can do that
 with a certificate too, by bidding its last row.
 
+### Which plans of a chain count
+| Option | Result |
+| --- | --- |
+| Every plan from the site's first denial on | It pays for changes at prices that others have kept unproved. A denier of 4 kW for a day, whose row is 400 kW in another's plan, pays 7,152 instead of 24. |
+| Only its last denied row, at that plan's price less the certified one | A second denial erases the first. A plant buys back at a scarce price, denies one more plan in which it has its old row again, and pays nothing. This is reasoned, and was not built. |
+| **Every plan that it has denied, as if just those had been certified** | Chosen. The state keeps each denier's last denied change and its gain by interval, and each later plan reprices that change. |
+
+The test is a property over chains with random deniers: a site's cost is the greater of two runs without deniers, one
+with certificates for its plans and one without. Each repricing rounds down by less than a micro for each interval and market.
+
+That work found a second error. After two hours, intervals reach their deadlines one by one, and each made the gains of
+all others due, at an unproved price. A gain is now due only once its own interval's trade is final or stands.
+
+The ledger cannot tell whether a plan with two deniers would have been certified without one of them, so it counts for
+both. A site can therefore offset an earlier gain by also denying another's plan, down to a surcharge of 0. The first
+option counted such a plan too.
+
 ## Results
 **Live agents.** 20 sites and 4 validators ran as processes for seven minutes, on four cores of a loaded machine. The
 script had three forecast changes, a CHP's outage and repair, and three load steps. No day ends in that time, so the
@@ -71,9 +88,9 @@ the shares of surcharges. The day's traded value is 13,400. The runs precede the
 | Half have 60 to 300 ms and 1% loss, and five of them stall for up to 6 s | 9 | 0.8% | 12 | 0.2% | 1 of 22 |
 
 The third row is a miss. No plan was certified for almost four minutes. One honest denier then paid 277, mostly for changes
-that it made at wrong prices in plans that *others* had denied, since a site counts until trades are final. Counting only its
-change in the plans that it has denied would need those rows in each position, and is not built. Another site paid 350 more
-without any surcharge, which was not traced. Charging each replacement by itself would have cost 951 instead of 308.
+that it made at wrong prices in plans that *others* had denied, since a site then counted for all plans after its first
+denial. It now counts [only for those that it has denied](#which-plans-of-a-chain-count), and the run has not been repeated. Another site
+paid 350 more without any surcharge, which was not traced. Charging each replacement by itself would have cost 951 instead of 308.
 
 **Attacks**, at 100 sites, for the energy centre alone and for groups of 10 and 40. All other gains are within 20 of those of
 release 0.3.0, or negative.

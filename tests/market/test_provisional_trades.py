@@ -122,6 +122,16 @@ def test_provisional_trade_survives_a_snapshot_and_a_new_site():
     assert len(position.final.power_w) == len(position.power_w) == site_count + 1
 
 
+def test_denied_trades_survive_a_snapshot():
+    district = District()
+    plans = [create_plan(district.state, 1000 * site, site, False, deniers=(site,)) for site in (2, 1, 0)]
+    state = book_plans(district.state, create_plan(district.state, 0, 0.25), *plans)
+    restored = decode_snapshot(district.genesis, encode_state(state), State)
+    assert set(restored.settlement.penalties.denied_trades[FIRST_INTERVAL]) == {BUYER, SELLER}
+    last = create_plan(state, 0, 0.25)
+    assert encode_state(book_plans(restored, last)) == encode_state(book_plans(state, last))
+
+
 def sum_costs(state, site):
     costs_micros = sum(item.traded_micros[site].sum() for item in state.settlement.positions.values())
     return (costs_micros + state.settlement.penalties.surcharges_micros.get(site, 0)) / MICROS_PER_CURRENCY
@@ -151,6 +161,55 @@ def test_denier_pays_nothing_for_a_price_between_its_denial_and_the_certificate(
     ]
     state = book_plans(state, create_plan(state, 0, 0.25), *plans, create_plan(state, 400_000, 0.5))
     assert sum_costs(state, SELLER) == -96 * 100 * 0.25
+
+
+def test_denier_pays_nothing_for_its_change_in_a_plan_that_only_others_deny():
+    state = District().state
+    state = book_plans(
+        state,
+        create_plan(state, 0, 0.25),
+        create_plan(state, 4000, 0.5, False, deniers=(BUYER,)),
+        create_plan(state, 400_000, 1, False, deniers=(SELLER,)),
+        create_plan(state, 0, 0.25),
+    )
+    assert sum_costs(state, BUYER) == 96 * 1 * (0.5 - 0.25)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_site_pays_the_worse_of_certifying_and_skipping_the_plans_that_it_has_denied(seed):
+    """Up to two intervals begin during the chain, each under a plan that neither site has denied."""
+    random, state, chain = np.random.default_rng(seed), District().state, []
+    choices, last_offset = [(0,), (BUYER,), (SELLER,), (BUYER, SELLER)], seed % 3
+    for offset in range(last_offset + 1):
+        deniers = [choices[index] for index in random.integers(4, size=4)] + [(0,)] * (offset < last_offset)
+        chain += [replace(draw_plan(state, random, False, offset, 1), deniers=item) for item in deniers]
+    # An interval's first trade has no surcharge, so the chain changes no row in the new intervals.
+    for plan in chain:
+        plan.power_w[..., HORIZON - last_offset - (plan.first_interval - FIRST_INTERVAL) :] = 0
+    state = book_plans(state, draw_plan(state, random, True, 0, 1))
+    last = draw_plan(state, random, True, last_offset, 1)
+    denied = book_plans(state, *chain, last)
+    skipped = book_plans(state, *(replace(plan, deniers=()) for plan in chain), last)
+    for site in (BUYER, SELLER):
+        plans = (replace(plan, is_certified=site in plan.deniers, deniers=()) for plan in chain)
+        expected_cost = max(sum_costs(book_plans(state, *plans, last), site), sum_costs(skipped, site))
+        assert sum_costs(denied, site) == pytest.approx(expected_cost, abs=0.01)
+    assert denied.settlement.penalties.denied_trades == {}
+
+
+@pytest.mark.parametrize("is_denied_again", [False, True])
+def test_deadline_of_one_interval_makes_no_surcharge_of_the_others_due(is_denied_again):
+    """The interval that offset 1 adds to the horizon has its own deadline, at which the price is 1."""
+    state, offset = District().state, MAX_PROVISIONAL_INTERVAL_COUNT
+    state = book_plans(state, *(create_plan(state, 0, 0.25, False, item) for item in (0, 1, offset)))
+    row_w = np.where(np.arange(HORIZON) == 10, 400_000, 0)
+    state = book_plans(
+        state,
+        create_plan(state, row_w, 0.25, False, offset, (SELLER,)),
+        create_plan(state, np.roll(row_w, -1), 1, False, offset + 1, (SELLER,) * is_denied_again),
+        create_plan(state, np.roll(row_w, -1), 0.25, offset=offset + 1),
+    )
+    assert sum_costs(state, SELLER) == -100 * 0.25
 
 
 @pytest.mark.parametrize("is_corrected", [False, True])

@@ -18,24 +18,30 @@ class Surcharges(list):
     def __init__(self, district):
         super().__init__()
         self._max_usual_price = district.scarcity_cap_micros_per_kwh
-        # By site that has been a denier since trades were last final.
-        self._gains_micros = defaultdict(lambda: np.zeros(2))
+        # By interval and site: the change in the last plan that the site has denied, and its gain so far.
+        self._changes_w = defaultdict(dict)
+        self._gains_micros = defaultdict(lambda: defaultdict(int))
 
-    def add_plan(self, height, deniers, replacements, final_trades):
-        """Both lists have pairs of an interval's old and new position.
+    def add_plan(self, height, deniers, replacements, final_trades, pending_intervals):
+        """`replacements`, by interval, and `final_trades` have pairs of an interval's old and new position.
 
         In `replacements` the old one is provisional, and the new one is None if that trade stands.
-        In `final_trades` the old one is final or None.
+        In `final_trades` the old one is final or None. The next plan replaces `pending_intervals`.
         """
-        earlier_sites = set(self._gains_micros)
-        for old, new in replacements:
+        for interval, (old, new) in replacements.items():
             other, billed = (old, new) if new else (old.certified, old)
-            for site in {*old.deniers, *(earlier_sites if new else ())}:
-                change_w = old.published_w[site] - old.certified.power_w[site]
-                self._gains_micros[site] += self._bound_gain_micros(site, change_w, other, billed)
+            changes_w, gains_micros = self._changes_w[interval], self._gains_micros[interval]
+            changes_w |= {site: old.published_w[site] - old.certified.power_w[site] for site in old.deniers}
+            for site in changes_w if new else old.deniers:
+                gains_micros[site] += self._bound_gain_micros(site, changes_w[site], other, billed)
         if not final_trades:
             return
-        due_micros = [*self._gains_micros.items()]
+        sums_micros = defaultdict(int)
+        for interval in self._gains_micros.keys() - pending_intervals:
+            del self._changes_w[interval]
+            for site, gain_micros in self._gains_micros.pop(interval).items():
+                sums_micros[site] += gain_micros
+        due_micros = [*sums_micros.items()]
         for site in deniers:
             gains_micros = (
                 self._bound_gain_micros(site, new.power_w[site] - (old.power_w[site] if old else 0), old, new)
@@ -43,7 +49,6 @@ class Surcharges(list):
             )
             due_micros.append((site, sum(gains_micros)))
         self.extend(Surcharge(height, site, *item.clip(0)) for site, item in due_micros)
-        self._gains_micros.clear()
 
     def _bound_gain_micros(self, site, change_w, other, billed):
         """Return what `change_w` costs at the prices of `other`, or else the usual ones, beyond `billed`."""

@@ -80,7 +80,7 @@ class Positions(FinalValues):
         feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
-        shift_w, replacements, final_trades = wire.decode_vector(summary[3]), [], []
+        shift_w, replacements, final_trades = wire.decode_vector(summary[3]), {}, []
         for interval in list_traded_intervals(ledger, solve):
             column, replaced = interval - summary[1], self.get(interval)
             is_begun = solve.is_correction and interval == solve.first_interval
@@ -106,12 +106,16 @@ class Positions(FinalValues):
                 or abs(trade.site_prices).max() <= district.scarcity_cap_micros_per_kwh,
             )
             if replaced and replaced.certified:
-                replacements.append((replaced, None if is_begun else self[interval]))
+                replacements[interval] = replaced, None if is_begun else self[interval]
             if not is_provisional:
                 final_trades.append((old, self[interval]))
             if is_begun:
                 self._cancel_late_trade(interval, rows, ledger.get_header(solve.last_height + 2))
-        self.surcharges.add_plan(solve.last_height + 1, summary[9], replacements, final_trades)
+        first_pending = max(list_traded_intervals(ledger, solve)[0], summary[1] + solve.is_correction)
+        pending_intervals = {interval for interval in self._provisional if interval >= first_pending}
+        self.surcharges.add_plan(
+            solve.last_height + 1, summary[9], replacements, final_trades, pending_intervals
+        )
 
     def _cap_prices(self, interval, prices, site_prices):
         """Return the billed prices of the district and of the sites."""

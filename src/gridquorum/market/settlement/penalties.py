@@ -30,6 +30,19 @@ FEES_PER_DEPOSIT: Final = 256
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
 
 
+class DeniedTrade(Record, frozen=True):
+    """One site in one interval, from its first denial until a final trade; see `uncertified_trades.py`."""
+
+    # By market: its row in the last plan that it has denied, less its row in the last final trade.
+    change_w: tuple[int, ...]
+    # What it has saved compared with certificates for the plans that it has denied. It may be negative.
+    gain_micros: int
+
+
+# By interval and site.
+DeniedTrades = dict[int, dict[int, DeniedTrade]]
+
+
 class Penalties(Record, frozen=True):
     # By site: what the next bills charge.
     due_micros: dict[int, int]
@@ -41,8 +54,7 @@ class Penalties(Record, frozen=True):
     clean_feeder_prices: dict[int, Int64Array] = field(default_factory=dict)
     # By denier: the surcharges that the next bills charge; see `uncertified_trades.py`.
     surcharges_micros: dict[int, int] = field(default_factory=dict)
-    # By site that has been a denier since trades were last final: what it has gained, which may be negative.
-    denial_gains_micros: dict[int, int] = field(default_factory=dict)
+    denied_trades: DeniedTrades = field(default_factory=dict)
 
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
@@ -62,11 +74,22 @@ def post_penalties(topology: Topology, penalties: Penalties, resolutions: Sequen
     return Posting(LineKind.PENALTY, None, amounts_micros)
 
 
-def charge_denial_gains(penalties: Penalties, deadline_micros: Mapping[int, int]) -> Penalties:
-    """Trades have become final, so the positive `denial_gains_micros` are due, with `deadline_micros`."""
-    gains_micros = +Counter(penalties.denial_gains_micros)
-    due_micros = Counter(penalties.surcharges_micros) + gains_micros + Counter(deadline_micros)
-    return replace(penalties, surcharges_micros=dict(due_micros), denial_gains_micros={})
+def charge_denial_gains(
+    penalties: Penalties, pending_intervals: Collection[int], deadline_micros: Mapping[int, int]
+) -> Penalties:
+    """Trades have become final, so each site's net gain is due, with `deadline_micros`.
+
+    A denial affects all intervals at once, so their gains and losses offset each other. The gains in
+    `pending_intervals`, whose trades the next plan replaces, are not due yet.
+    """
+    gains_micros, pending_trades = Counter[int](), {}
+    for interval, trades in penalties.denied_trades.items():
+        if interval in pending_intervals:
+            pending_trades[interval] = trades
+        else:
+            gains_micros.update({site: trade.gain_micros for site, trade in trades.items()})
+    due_micros = Counter(penalties.surcharges_micros) + (+gains_micros) + Counter(deadline_micros)
+    return replace(penalties, surcharges_micros=dict(due_micros), denied_trades=pending_trades)
 
 
 def post_surcharges(topology: Topology, penalties: Penalties, position: Position) -> Posting:

@@ -45,6 +45,7 @@ from gridquorum.market.settlement.rent import apply_tariff
 from gridquorum.market.settlement.uncertified_trades import (
     add_denial_gains,
     compute_deadline_surcharges,
+    list_pending_intervals,
     mark_trades,
     release_caps,
     revert_trades,
@@ -147,16 +148,17 @@ def book_plan(
     penalties = charge_plan(
         topology, settlement.penalties, quarantined_sites, old_positions, plan, prices, is_traded
     )
-    gains_micros = add_denial_gains(
-        topology.tree, penalties.denial_gains_micros, settlement.positions, positions, intervals, is_begun
+    denied_trades = add_denial_gains(
+        topology.tree, penalties.denied_trades, settlement.positions, positions, intervals, is_begun
     )
-    penalties = replace(penalties, denial_gains_micros=gains_micros)
+    penalties = replace(penalties, denied_trades=denied_trades)
     if any(positions[interval].provisional is None for interval in intervals):
         get_prices = partial(get_usual_prices, topology.members.parameters, price_history)
         deadline_micros = compute_deadline_surcharges(
             topology.tree, plan, old_positions, positions, get_prices
         )
-        penalties = charge_denial_gains(penalties, deadline_micros)
+        pending_intervals = list_pending_intervals(positions, intervals.start + is_begun)
+        penalties = charge_denial_gains(penalties, pending_intervals, deadline_micros)
     return replace(
         settlement, positions=positions, clearing=clearing, penalties=penalties, price_history=price_history
     ), update_collateral(replace(credit, corrected_w=corrected_w), clearing, resale_micros)

@@ -10,7 +10,8 @@ A *denier* is a site whose bids have kept the plan from being certified, or that
 sites' rows are their best answers to the provisional prices. So a denier could have had the same plan and
 prices with a certificate, by bidding its row as a fixed one. Denial only adds an option on a second price:
 the last certified one, or the next. A denier therefore trades at the worse of the two, and the other members
-get the surcharge. It does so at the deadline too.
+get the surcharge. It does so at the deadline too. A plan that only other sites deny would have been
+provisional anyway, so neither its rows nor its prices count for that denier.
 """
 
 from collections import Counter
@@ -22,6 +23,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.schedule import MAX_PROVISIONAL_INTERVAL_COUNT, Plan
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.penalties import DeniedTrade, DeniedTrades
 from gridquorum.market.settlement.positions import Position, ProvisionalTrade
 from gridquorum.market.settlement.prices import PriceHistory, ScarceIntervals
 from gridquorum.market.topology.feeder_tree import FeederTree
@@ -103,30 +105,48 @@ def mark_trades(
 
 def add_denial_gains(
     tree: FeederTree,
-    gains_micros: Mapping[int, int],
+    denied_trades: DeniedTrades,
     old: Mapping[int, Position],
     new: Mapping[int, Position],
     intervals: range,
     is_begun: bool,
-) -> dict[int, int]:
-    """Add by site what it gains as a plan replaces the provisional trades in `old`, within `intervals`.
+) -> DeniedTrades:
+    """Add what each denier gains as a plan replaces the provisional trades in `old`, within `intervals`.
 
-    A site counts from its first denial until trades are final, so the prices in between cancel out. A denial
-    affects all intervals at once, so their gains and losses offset each other too. If the first of
-    `intervals` `is_begun`, its provisional trade stands. An interval's first trade has no other price.
+    A site's change is that of the last plan that it has denied. It is repriced by each later plan, so the
+    prices in between cancel out. If the first of `intervals` `is_begun`, its provisional trade stands.
+    An interval's first trade has no other price.
     """
-    sums_micros = Counter(gains_micros)
+    updated = dict(denied_trades)
     for interval in intervals:
         trade = (position := old.get(interval)) and position.provisional
         if position is None or not trade or trade.final is None:
             continue
-        sites, other, billed = sorted({*trade.deniers, *gains_micros}), position, new[interval]
+        earlier, deniers = denied_trades.get(interval, {}), list(trade.deniers)
+        denied_w = position.power_w[deniers] - trade.final.power_w[deniers]
+        changes_w = dict(zip(deniers, map(tuple, denied_w.tolist()), strict=True))
         if is_begun and interval == intervals[0]:
-            sites, other, billed = list(trade.deniers), trade.final, position
+            other, billed = trade.final, position
+        else:
+            other, billed = position, new[interval]
+            changes_w = {site: item.change_w for site, item in earlier.items()} | changes_w
+        if not (sites := list(changes_w)):
+            continue
         discounts = _get_prices(tree, other, sites) - _get_prices(tree, billed, sites)
-        values_micros = compute_values(position.power_w[sites] - trade.final.power_w[sites], discounts)
-        sums_micros.update(dict(zip(sites, map(sum_amounts, values_micros), strict=True)))
-    return dict(sums_micros)
+        values_micros = compute_values(np.array(list(changes_w.values()), np.int64), discounts)
+        trades = dict(earlier)
+        for site, gain_micros in zip(sites, map(sum, values_micros.tolist()), strict=True):
+            if site in earlier:
+                trades[site] = DeniedTrade(changes_w[site], earlier[site].gain_micros + gain_micros)
+            elif any(changes_w[site]):
+                trades[site] = DeniedTrade(changes_w[site], gain_micros)
+        updated[interval] = trades
+    return updated
+
+
+def list_pending_intervals(positions: Mapping[int, Position], first_interval: int) -> list[int]:
+    """Return the intervals from `first_interval` on that have a provisional trade."""
+    return [key for key, item in positions.items() if key >= first_interval and item.provisional is not None]
 
 
 def compute_deadline_surcharges(

@@ -44,7 +44,7 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
             for site, item in accounts.tariffs.items()
         },
         days=days,
-        penalties=copy_record(accounts.penalties, Penalties, surcharges_micros={}, denial_gains_micros={}),
+        penalties=copy_record(accounts.penalties, Penalties, surcharges_micros={}, denied_trades={}),
         invoices=UtilityInvoices(),
         final_bills=FinalBillsLog(),
         clearing=clearing,
