@@ -60,6 +60,10 @@ def check_rolls(ledger, timeline, verdict):
         first, last = (ledger.get_header(h).time_ms // wire.INTERVAL_MS for h in (height, height + 1))
         seen_ms, next_ms = (timeline.first_seen_ms.get(h, timeline.end_ms) for h in (height, height + 1))
         seen_ms = min(seen_ms, timeline.first_answered_ms.get(height, seen_ms))
+        if height > 1:
+            # A block that an outage has delayed keeps its time, and no clock runs slower than the wall's.
+            spacing_ms = ledger.get_header(height).time_ms - ledger.get_header(height - 1).time_ms
+            seen_ms = min(seen_ms, timeline.first_seen_ms.get(height - 1, seen_ms) + spacing_ms)
         if first < last and timeline.get_healthy_since_ms(seen_ms, next_ms) == seen_ms:
             verdict.count("rolling", last - first)
             if missed := set(range(first + 1, last + 1)) - planned_intervals:
