@@ -33,6 +33,8 @@ from gridquorum.simulation.report import (
 ROW_TIMEOUT_MS: Final = 60_000
 # An honest site that resends or is slow causes these.
 REDUNDANT_REASONS: Final = (Reason.DUPLICATE, Reason.SUPERSEDED)
+# A slow bid that a relay has accepted before its solve ended is in one of the next blocks.
+IN_FLIGHT_BLOCK_COUNT: Final = 3
 POLL_S: Final = 0.005
 READ_RETRY_DELAY_S: Final = 0.1
 
@@ -68,6 +70,7 @@ class Recorder:
         self.solves: list[SolveReport] = []
         self.flags: list[FlagReport] = []
         self._resume_time_ms = 0
+        self._solve_end_height: int | None = None
         self.rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
         self._timings: dict[int, _Timing] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -114,12 +117,16 @@ class Recorder:
 
     def handle_header(self, header: Header) -> None:
         self.header, outcome, now_ms = header, header.outcome, self.clock.get_monotonic_ms()
-        self.rejection_counts.update((item.site, item.reason) for item in outcome.rejections)
+        self.rejection_counts.update(
+            (item.site, classify_rejection(item.reason, header.context.height, self._solve_end_height))
+            for item in outcome.rejections
+        )
         self.flags += [self._describe_flag(flag, header.context.height) for flag in outcome.flags]
         schedule = outcome.schedule
         if schedule and schedule.solve in self._timings:
             self._timings[schedule.solve].binding_interval = schedule.binding_interval
         if end := outcome.solve_end:
+            self._solve_end_height = header.context.height
             self._record_time(end.solve, True, now_ms)
             self.solves.append(self._describe_solve(end, header))
             self._last_task = asyncio.create_task(self._finish_solve(self.solves[-1], self._last_task))
@@ -244,3 +251,9 @@ class Recorder:
         feeder = None if flag.feeder is None else self.genesis.feeders[flag.feeder].feeder
         site_id = self._get_site_id(flag.site)
         return FlagReport(site_id, flag.rule, height, flag.validator, feeder, dict(flag.numbers))
+
+
+def classify_rejection(reason: Reason, height: int, solve_end_height: int | None) -> Reason:
+    """A bid that just misses its solve's last round is as harmless as one that misses any other."""
+    is_in_flight = solve_end_height is not None and height - solve_end_height <= IN_FLIGHT_BLOCK_COUNT
+    return Reason.SUPERSEDED if reason == Reason.WRONG_SOLVE and is_in_flight else reason
