@@ -2,19 +2,46 @@
 
 **Found by:** `python -m tests.oracle.differential --first-seed 190001 --districts 200 --max-sites 40`.
 
-**Symptom:** Five of its 2,400 solves miss a check. The last column is the same solve before the changes of [fewer-rounds.md](fewer-rounds.md).
+**Symptom:** Five of its 2,400 solves miss a check. Three prices are wrong, and the other two misses are errors of the comparison. The third column is the same solve before the changes of [fewer-rounds.md](fewer-rounds.md).
 
-| District and solve | Miss | Before |
-| --- | --- | --- |
-| 190196, 6 | One price is 15% off. | The district missed three checks. |
-| 190107, 4 | One price is 7% off. | The district missed a price too. |
-| 190158, 10 | One price is 5.5% off. | No miss |
-| 190178, 0 | The cost is 0.13% too high. | The same check failed. |
-| 190170, 5 | A shift is dropped early, although the oracle finds its price below the threshold. | No miss |
+| District and solve | Miss | Before | Cause |
+| --- | --- | --- | --- |
+| 190196, 6 | One price is 15% off. | The district missed three checks. | Test 1 exempts an offset as rounding. |
+| 190158, 10 | One price is 5.5% off. | No miss | The same |
+| 190107, 4 | One price is 7% off. | The district missed a price too. | Test 3 accepts a slow oscillation. |
+| 190178, 0 | The cost is 0.13% too high. | The same check failed. | The comparison prices a row's rounding as curtailment. |
+| 190170, 5 | A shift is dropped although the oracle finds its price below the threshold. | No miss | The comparison tests all dropped shifts at once. |
 
-**Cause:** None of them has been traced. The certificate shows that the prices are exact for costs within 1/64, which bounds no price that is a difference of larger ones. It bounds the regrets by the traded value, which can exceed the cost.
-The early proof of scarcity is exact only without stores. A dropped shift is carried to the next solve, so that case loses no energy.
+## Causes
+**Test 1 has no minimum resolution.** It subtracts 2 W divided by the site's step from each offset, so a bid with a small step passes at a wrong price.
+In district 190196, a site with a store had a step of 256 W per unit of price. Its offset was 0.0074 against a limit of 0.0011, but 0.0078 counted as rounding. In district 190158, a site with a charger had a step of 128. Its offset was 0.0158 against a limit of 0.0036, and 0.0156 counted as rounding.
+Each site would have moved by 10 kW, and was moving by 3 to 5 W a round. That is too much for a probe (2 W), and less than the damping of the weights (8 W).
 
-**Options:** Applying the early proof only in paced solves would remove the last row, for about 13 more rounds in each solve that drops a shift. Every limit of test 3 that was tried trades misses against the 99th percentile of the rounds.
+**Test 3 limits a price's speed, and not its amplitude.** In district 190107, the price oscillates between 0.072 and 0.094 around the optimum of 0.0814, with a period of 30 to 50 rounds. It still does after 300 rounds.
+The search ended at 0.0871, near a turning point. The price moved by 0.0004 a round against a limit of 0.00057, on an imbalance of 39 W.
 
-**Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_every_bound`, which is expected to fail.
+**The comparison charges for rounding.** In district 190178, two loads of 240,212.44 W have rows of 240,212 W. `fit_site` follows the rows exactly, so it curtails 0.44 W for 24 hours at 98.4 and at 58.6 per kWh. That costs 1.67, which is the whole gap.
+
+**The comparison ignores that a peak charge moves.** In district 190170, round 13 drops the shifts of intervals 0 and 1, at prices of 4.8 and 4.9 against a threshold of 1.25. The oracle has 1.13 and 31.87, since interval 1 draws 606 W more and has the whole peak charge.
+Without the shift of interval 1, the price of interval 0 is 31.7. A solve without the early release therefore drops the same two shifts, in 116 rounds instead of 32. The early proof is still inexact for intervals that share a constraint, but it caused no wrong result here.
+
+**The comparison also accepts any imbalance at `infeasible_price`.** It replaces the target there by the plan's sum, whatever the sign and the size. With the target of district 160151 moved by 100 kW in either direction, at a tolerance of 5 kW, it reports no violation.
+
+## Options
+None of these is applied yet. The single solves were replayed from the same state.
+
+| Change | Result |
+| --- | --- |
+| `OFFSET_ROUNDING_W` of 1 instead of 2 | The errors of 15% and 5.5% become 1.5% and 1.2%, in 115 and 47 rounds instead of 78 and 37. The error of 7% stays. |
+| ... and half the limit of test 3 after 80 steps | The error of 7% becomes 7.8%, since the search ends nearer to the turning point. |
+| ... or a limit on a price's change over 4 or 8 rounds | It becomes 7.8% or 8.0%. |
+| ... or, after 80 steps, a price's range over 16 rounds within 1/32 of its scale | It becomes 0.4%, in 328 rounds instead of 143. That only waits for the oscillation to decay. Damping it was not tried. |
+| `fit_site` trades up to 0.5 W at the plan's prices | The cost gap of 0.13% falls below 0.001%. |
+| The driver removes the shifts that the oracle finds scarce, and tests the others again | District 190170 passes, and a harmless shift that is dropped is still detected. |
+| The comparison leaves an imbalance at `infeasible_price` only with that price's sign, and within the tolerance | District 160151 passes, and both moved targets are violations. |
+
+The first change was also run with the last three on the five districts, 61375, and 190001 to 190030. In those 432 solves it removed all three price errors, for 25.2 mean rounds instead of 24.9, and every plan stayed certified.
+District 190107 passes there only because its earlier solves change. The change halves the exempt offset, and does not remove it. It was not measured above 40 sites, where rounding could delay the certificate.
+A complete fix would give a site that has room a step large enough to resolve the limit of test 1.
+
+**Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_every_bound`, which is expected to fail. It runs district 190178, so it shows an error of the comparison.
