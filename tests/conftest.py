@@ -3,6 +3,7 @@
 import importlib
 import os
 
+import hypothesis
 import pytest
 
 from gridquorum.config.process_settings import count_cores
@@ -10,6 +11,12 @@ from gridquorum.kernels import load_kernels
 from gridquorum.site import agent  # noqa: F401
 
 MANY_CORES_COUNT = 24
+
+# The units run at the lowest priority, so an example's duration says nothing about the code.
+hypothesis.settings.register_profile(
+    "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("untimed")
 
 
 def pytest_sessionstart():
