@@ -14,6 +14,7 @@ its range is marked as cut, and more supply there pays no fee.
 
 **Cost:** A shell can bid firm supply and have a partner provoke the cut, and so withdraw free of charge. Until its interval
 it has the honest plant's entries. A charge by the meter would fall on an honest plant that fails after its cut.
+The final run [charges a shell](bug-phantom-supply-pays.md) whose meter shows no supply while it keeps bidding. One that reports an outage after the cut is still not charged, so that case of
 `test_phantom_supply_that_a_provoked_cut_removes_is_charged` is expected to fail. Ranges by interval would end that, but
 change every request and the site's solver, and were not built.
 

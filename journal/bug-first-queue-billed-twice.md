@@ -19,3 +19,6 @@
 **Tests.** `tests/meter/test_first_queue.py`, whose cases with a reboot and with old samples are expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.
 
 **How it was closed.** Signed times now [stand](meter-admission.md), and nothing infers a clock's step. Both tests pass. The twin, a wrong clock, keeps its total if a record states the opening registers, which the other tests of that file now do.
+
+**What remains.** That record is optional. Without it, a clock that starts 30 minutes behind is billed 540 of 720 kWh, because the time before the first reading keeps no estimate.
+`test_corrected_clock_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.

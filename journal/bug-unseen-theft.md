@@ -21,4 +21,4 @@ and still learns four times as much of a timing error, so it was not taken.
 
 **Tests.** `tests/market/test_unseen_theft.py` has each theft, expected to fail, and its twin.
 
-**How it was closed.** A meter's card now [states its resolution](meter-admission.md), so an idle register no longer passes for a coarse one: `test_theft_beside_an_idle_meter_opens_a_case_within_two_hours` passes, and its twin opens no case. The other three thefts have the readings of honest meters, so they are limits, and their tests stay expected to fail.
+**How it was closed.** A meter's card now [states its resolution](meter-admission.md), so an idle register no longer passes for a coarse one: `test_theft_beside_an_idle_meter_opens_a_case_within_two_hours` passes, and its twin opens no case. The other three thefts have the readings of honest meters, so they remain known issues, and their tests stay expected to fail.
