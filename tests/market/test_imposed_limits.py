@@ -14,6 +14,7 @@ from gridquorum.simulation import account_unit, founding, in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.devices.grid import MAX_PEAK_PRICE_SHARE
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -185,6 +186,9 @@ def test_roll_delay_does_not_delay_drift():
         *product((-5, 0, 5), (0, 200), ["no offer"]),
         *product((-50, -5, 0, 5, 50), (0, 200), ["offer"]),
         (50, 200, "outage"),
+        pytest.param(
+            50, 200, "no offer", marks=mark_known_bug("the others balance a held site at their costs")
+        ),
     ],
 )
 def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(

@@ -13,6 +13,7 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -91,10 +92,16 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
     assert sum_lines(district, STANDBY, LineKind.DEVIATION_ADDER, bills=slice(1, 2)) == 0
 
 
-def test_phantom_supply_that_a_provoked_cut_removes_is_charged():
+@pytest.mark.parametrize(
+    "has_outage",
+    [False, pytest.param(True, marks=mark_known_bug("an outage after a provoked cut is not charged"))],
+)
+def test_phantom_supply_that_a_provoked_cut_removes_is_charged(has_outage):
     """The shell bids like the plant of the previous test, but never supplies anything."""
-    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
-    district.physics.meters[STANDBY].adversaries.append(ScaledMeter(0))
+    events = [DeviceOutage(("standby",), "generator", at_minute=8)] if has_outage else []
+    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1], events=events)
+    if not has_outage:
+        district.physics.meters[STANDBY].adversaries.append(ScaledMeter(0))
     change_forecast(district, 5, WORKS, "load", 30)
     district.run_until(34)
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0

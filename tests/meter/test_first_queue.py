@@ -9,6 +9,7 @@ from gridquorum.meter.service import MeterService
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.payloads import ReadingAfterGap
 from gridquorum.protocol.units import MINUTE_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
 
 END_MINUTE = 8 * 15
@@ -74,6 +75,13 @@ def test_clock_that_is_corrected_within_a_first_queue_changes_no_total(gateway):
     gateway.sign_readings(range(30, 45), lag_minutes=30)
     gateway.sign_readings(range(45, END_MINUTE + 1))
     gateway.check_billed_energy(has_wrong_clock=True)
+
+
+@mark_known_bug("a clock that is behind hides the energy before the first reading")
+def test_corrected_clock_changes_no_total_without_a_record_of_the_opening_registers(gateway):
+    gateway.sign_readings(range(30, 45), lag_minutes=30)
+    gateway.sign_readings(range(45, END_MINUTE + 1))
+    assert bill_first_queue(gateway.bench, gateway.entries, True) == gateway.steps_wh.sum()
 
 
 def test_renumbered_readings_with_a_clock_step_change_no_total(gateway):
