@@ -46,16 +46,17 @@ def measure_schedule(driver):
     scenario, plan = driver.scenario, driver.state.schedule.plan
     inputs, prices = _describe_inputs(driver), _get_prices(driver)
     is_at_max_price = np.abs(plan.prices) == driver.genesis.parameters.infeasible_price
-    inputs.target_kw = np.where(is_at_max_price, plan.power_w.sum(0) / 1000, inputs.target_kw)
+    signs, premiums = np.sign(plan.prices) * is_at_max_price, _get_premiums(driver)
+    shortage_kw = signs * (plan.power_w.sum(0) / 1000 - inputs.target_kw)
+    inputs.target_kw = inputs.target_kw + signs * shortage_kw.clip(0, scenario.balance_tolerance_kw)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
     cost = sum(
-        fit_site(site, scenario.forecast, inputs, row_w / 1000, np.abs(prices).max()).cost
+        fit_site(site, scenario.forecast, inputs, row_w / 1000, prices + premiums.get(site.feeder, 0)).cost
         for site, row_w in zip(scenario.sites, plan.power_w, strict=True)
         if site.id not in inputs.held_kw
     )
     optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
     imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
-    premiums = _get_premiums(driver)
     for site, row_w in zip(scenario.sites, plan.power_w, strict=True):
         imbalance_value += DT * np.sum(premiums.get(site.feeder, 0) * row_w / 1000)
     lost_opportunity = cost + imbalance_value - _compute_dual_bound(scenario, inputs, prices, premiums)

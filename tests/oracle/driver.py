@@ -129,17 +129,23 @@ class Driver:
         is_dropped = task.shift_w != self.shift_w
         if task.shift_w[is_dropped].any():
             return False
-        # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
-        inputs, signs = self.describe_inputs(), -np.sign(self.shift_w)
-        inputs.target_kw -= signs * is_dropped * self.scenario.balance_tolerance_kw
-        try:
-            prices = solve_central(self.scenario, inputs).prices
-        except InfeasibleError:
-            return True
         billing = parameters.billing
         scarcity_price = billing.price_cap_micros_per_kwh * billing.scarcity_cap_ppm / 1e12
         min_price = (1 - MAX_PRICE_ERROR) * scarcity_price * parameters.account_unit.value
-        return bool((prices * signs)[is_dropped].min() > min_price)
+        signs, shift_w = -np.sign(self.shift_w), self.shift_w
+        # Dropping one shift can move a peak charge to the next interval, so the rest are tested again.
+        while is_dropped.any():
+            # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
+            inputs = self.describe_inputs()
+            inputs.target_kw = shift_w / 1000 - signs * is_dropped * self.scenario.balance_tolerance_kw
+            try:
+                is_scarce = is_dropped & (solve_central(self.scenario, inputs).prices * signs > min_price)
+            except InfeasibleError:
+                return True
+            if not is_scarce.any():
+                return False
+            shift_w, is_dropped = shift_w * ~is_scarce, is_dropped & ~is_scarce
+        return True
 
     def create_problem(self, site):
         """The oracle knows no trading limits, so one that binds shows as a cost gap."""

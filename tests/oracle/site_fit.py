@@ -8,6 +8,7 @@ from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, SiteModel
 from tests.oracle.program import InfeasibleError, Program
 
 MAX_DEVIATION_KW = 0.002
+ROW_ROUNDING_KW = 0.0005
 SOLVER_TOLERANCE = 1e-9
 # Added to the plan's highest price, so that a row's rounding is used only where the devices need it.
 DEVIATION_COST_PER_KWH = 1000.0
@@ -21,20 +22,30 @@ class SiteFit:
     cost: float
 
 
-def fit_site(site, forecast, inputs, row_kw, max_price=0.0):
-    """Return how closely the site's devices can follow `row_kw`, and their least cost of doing so."""
+def fit_site(site, forecast, inputs, row_kw, prices=None):
+    """Return how closely the site's devices can follow `row_kw`, and their least cost of doing so.
+
+    With `prices`, the site buys or sells the rounding of `row_kw` at them, and curtails no load for it.
+    """
     program = Program()
     model = SiteModel(program, site, forecast, inputs)
     deviations = _list_deviations(model, row_kw)
     if not any(draw.terms for draw in model.draw_kw):
         return SiteFit(_measure_deviation_kw(deviations, None), 0.0)
     bound = _bound_deviations(program, deviations)
+    max_price = 0.0 if prices is None else np.abs(prices).max()
+    priced_deviations = [] if prices is None else list(zip(deviations, DT * prices, strict=True))
+    if priced_deviations:
+        program.require_between(bound, lower=ROW_ROUNDING_KW)
+    for deviation, weights in priced_deviations:
+        program.add_cost(deviation, weights)
     program.add_cost(bound, (DEVIATION_COST_PER_KWH + 4 * max_price) * DT * INTERVAL_COUNT)
     solution = program.solve(SOLVER_TOLERANCE)
     deviation_kw = _measure_deviation_kw(deviations, solution)
     if deviation_kw > MAX_DEVIATION_KW / 2:
         deviation_kw = _minimize_deviation_kw(program, deviations, bound)
-    return SiteFit(deviation_kw, float(model.compute_cost_terms(solution).sum()))
+    payment = sum(np.vdot(weights, deviation.evaluate(solution)) for deviation, weights in priced_deviations)
+    return SiteFit(deviation_kw, float(model.compute_cost_terms(solution).sum() + payment))
 
 
 def is_state_reachable(site, forecast, inputs, row_kw, elapsed_count, next_states):

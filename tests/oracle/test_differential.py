@@ -127,9 +127,18 @@ def test_large_shortage_drops_no_shift_in_the_intervals_beside_it():
     assert [verdict for verdict in run_district(160073, 9, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("the certificate bounds the regrets by the traded value, which can exceed the cost")
+@pytest.mark.parametrize(
+    ("seed", "solve_count"),
+    [(190170, 6), (190178, 1)],
+    ids=["moving peak charge", "rounded row"],
+)
+def test_rounding_and_shared_peaks_cause_no_violation(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
+
+
+@mark_known_bug("test 1 exempts the offset of a bid with a small step as rounding")
 def test_certified_plan_meets_every_bound():
-    assert [verdict for verdict in run_district(190178, 1, 40) if verdict.list_violations()] == []
+    assert [verdict for verdict in run_district(190196, 7, 40) if verdict.list_violations()] == []
 
 
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():
