@@ -1,4 +1,4 @@
-# About one certified plan in 500 misses a bound
+# About one certified plan in 800 misses the bound on a price
 
 **Found by:** `python -m tests.oracle.differential --first-seed 190001 --districts 200 --max-sites 40`.
 
@@ -45,3 +45,5 @@ District 190107 passes there only because its earlier solves change. The change 
 A complete fix would give a site that has room a step large enough to resolve the limit of test 1.
 
 **Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_every_bound`, which is expected to fail. It runs district 190178, so it shows an error of the comparison.
+
+**State.** The three errors of the comparison are corrected. The certificate is unchanged, so the test uses district 190196.

@@ -69,3 +69,9 @@ Ranges, margins and ramps still wait for the search's result. Together they were
 ## Result
 The 48 solves of 400 sites on which the rules were chosen took 20 rounds in the median and 65 at the 99th percentile, before the stricter test 3. Fresh districts of that size were not measured.
 Three runs of 2,400 fresh small solves, each with slightly different rules, had a median of 18 and a 99th percentile of 68, 78 and 77. So the tail misses its target.
+
+## The cost in wall time
+
+Measured afterwards, with 400 sites and 31 validators, in three runs that alternated with release 0.3.0: the median re-solve had 9 rounds instead of 11 to 16, but a
+round took 102 to 115 ms instead of 63 to 93. The median time was 0.92 to 1.10 s against 0.78 to 1.11. The slowest took 2.9 to 5.0 s, with 25 to 43 rounds, against
+2.0 to 3.1 s, with 23 to 27. The run's CPU time rose by half. Fewer rounds were the wrong measure: a search that asks only the sites that move still has to be found.
