@@ -23,6 +23,15 @@ from tests.scenario.builders import (
 
 TEXT = tomli_w.dumps(build_document())
 SILENCE = {"type": "site_silent", "sites": ["plant"], "at_minute": 5}
+HEAT_PUMP = {"type": "heat_pump", "max_kw": 10, "cop": 3}
+BATCH = {
+    "type": "batch_load",
+    "market": "electricity",
+    "power_kw": 10,
+    "duration_minutes": 60,
+    "window_start": datetime.time(23),
+    "window_end": datetime.time(1),
+}
 CRASH = {"type": "validator_fault", "mode": "crash", "at_solve": 1, "at_round": 3}
 
 
@@ -40,7 +49,23 @@ INVALID_DOCUMENTS = {
     "unknown key `min_kw`; expected one of max_kw, cost_per_kwh, name": build_document(
         [{"type": "heat_dump", "max_kw": 9, "min_kw": 1}]
     ),
-    "unknown key `start_cost`; expected one of market": build_document([GENERATOR | {"start_cost": 1}]),
+    "unknown key `stop_cost`; expected one of market": build_document([GENERATOR | {"stop_cost": 1}]),
+    "`start_cost` needs `min_on_kw`": build_document([GENERATOR | {"start_cost": 0}]),
+    "`initial_on` needs `min_on_kw`": build_document([HEAT_PUMP | {"initial_on": False}]),
+    "but `min_on_kw` lets it stop": build_document([GENERATOR | {"min_kw": 1, "min_on_kw": 2}]),
+    "`min_on_kw` = 11 exceeds `max_kw` = 10": build_document([HEAT_PUMP | {"min_on_kw": 11}]),
+    "`min_on_kw`: expected `float` > 0": build_document([GENERATOR | {"min_on_kw": 0}]),
+    "`min_up_minutes`: expected `int` that's a multiple of 15": build_document(
+        [GENERATOR | {"min_on_kw": 1, "min_up_minutes": 20}]
+    ),
+    "`min_down_minutes`: expected `int` <= 1440": build_document(
+        [GENERATOR | {"min_on_kw": 1, "min_down_minutes": 1455}]
+    ),
+    "`duration_minutes` = 135 exceeds the 120 minutes": build_document([BATCH | {"duration_minutes": 135}]),
+    "`window_end` = 01:10:00 must be a local time": build_document(
+        [BATCH | {"window_end": datetime.time(1, 10)}]
+    ),
+    "`max_kw` = 'rating' is not a column": build_document([GENERATOR | {"max_kw": "rating"}]),
     "expected a currency code of three capital letters": build_document() | {"currency": "eur"},
     "unknown key `sead`; did you mean 'seed'?": build_document() | {"sead": 1},
     "unknown key `forecast`": build_document() | {"forecast": 1},

@@ -6,7 +6,7 @@ district. Every number has a finite range, so decoding also refuses NaN and infi
 
 import datetime
 import itertools
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -17,6 +17,8 @@ MAX_POWER_KW = 30_000_000.0  # Below the ledger's MAX_POWER_W.
 MAX_MAGNITUDE = 1e9
 MAX_DEVICE_COUNT = 64
 MAX_SESSION_COUNT = 4096
+INTERVAL_MINUTES = 15
+DAY_MINUTES = 1440
 
 Market = Literal["electricity", "heat"]
 Name = Annotated[str, Meta(min_length=1, max_length=128)]
@@ -28,6 +30,9 @@ PowerKw = Annotated[float, Meta(ge=0, le=MAX_POWER_KW)]
 Series = Number | Name
 """A constant, or the name of a forecast column."""
 PowerSeries = PowerKw | Name
+PositivePowerKw = Annotated[float, Meta(gt=0, le=MAX_POWER_KW)]
+Minutes = Annotated[int, Meta(ge=INTERVAL_MINUTES, multiple_of=INTERVAL_MINUTES)]
+MinutesOfDay = Annotated[int, Meta(ge=INTERVAL_MINUTES, le=DAY_MINUTES, multiple_of=INTERVAL_MINUTES)]
 
 
 class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
@@ -65,9 +70,30 @@ class ShiftableLoad(_Device, frozen=True, tag="shiftable_load"):
     window_end: datetime.time
 
     def __post_init__(self) -> None:
-        for key, time in (("window_start", self.window_start), ("window_end", self.window_end)):
-            if time.tzinfo is not None or time.minute % 15 or time.second or time.microsecond:
-                raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")
+        _check_window_times(self.window_start, self.window_end)
+
+
+class BatchLoad(_Device, frozen=True, tag="batch_load"):
+    """Runs once in each daily window, at `power_kw` and without a pause."""
+
+    market: Market
+    power_kw: PositivePowerKw
+    duration_minutes: MinutesOfDay
+    window_start: datetime.time
+    window_end: datetime.time
+
+    def __post_init__(self) -> None:
+        _check_window_times(self.window_start, self.window_end)
+        start, end = (60 * time.hour + time.minute for time in (self.window_start, self.window_end))
+        if self.duration_minutes > (window_minutes := (end - start) % DAY_MINUTES or DAY_MINUTES):
+            raise ValueError(
+                f"`duration_minutes` = {self.duration_minutes} exceeds the {window_minutes} minutes "
+                "from `window_start` to `window_end`"
+            )
+
+    @property
+    def interval_count(self) -> int:
+        return self.duration_minutes // INTERVAL_MINUTES
 
 
 class ChargingSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -119,35 +145,92 @@ class Storage(_Device, frozen=True, tag="storage"):
                 raise ValueError(f"`{key}` = {energy_kwh:g} exceeds `capacity_kwh` = {self.capacity_kwh:g}")
 
 
-class Generator(_Device, frozen=True, tag="generator"):
+class Switching(NamedTuple):
+    """A switchable unit's keys with their defaults. Times are in intervals."""
+
+    min_on_kw: float
+    start_cost: float
+    running_cost_per_hour: float
+    min_up_count: int
+    min_down_count: int
+    initial_on: bool
+    initial_state_count: int
+
+
+class _Unit(_Device, frozen=True, kw_only=True):
+    """`min_on_kw` makes a device switchable. The other keys need it, so None stands for their defaults."""
+
+    min_on_kw: PositivePowerKw | None = None
+    start_cost: NonNegative | None = None
+    running_cost_per_hour: NonNegative | None = None
+    min_up_minutes: MinutesOfDay | None = None
+    min_down_minutes: MinutesOfDay | None = None
+    initial_on: bool | None = None
+    initial_state_minutes: Minutes | None = None
+
+    @property
+    def switching(self) -> Switching | None:
+        """None unless the device is switchable."""
+        if self.min_on_kw is None:
+            return None
+        return Switching(
+            self.min_on_kw,
+            self.start_cost or 0.0,
+            self.running_cost_per_hour or 0.0,
+            (self.min_up_minutes or INTERVAL_MINUTES) // INTERVAL_MINUTES,
+            (self.min_down_minutes or INTERVAL_MINUTES) // INTERVAL_MINUTES,
+            bool(self.initial_on),
+            min(self.initial_state_minutes or DAY_MINUTES, DAY_MINUTES) // INTERVAL_MINUTES,
+        )
+
+    def _check_output_range(self, min_kw: PowerSeries, max_kw: PowerSeries) -> None:
+        """Checks the constants. `SiteChecker` checks a bound that is a forecast column."""
+        if self.min_on_kw is None:
+            for key in _Unit.__struct_fields__:
+                if key not in _Device.__struct_fields__ and getattr(self, key) is not None:
+                    raise ValueError(f"`{key}` needs `min_on_kw`, the lowest power while the device is on")
+        elif min_kw:
+            raise ValueError(
+                f"`min_kw` = {min_kw!r} keeps the device on at all times, but `min_on_kw` lets it stop; "
+                "remove one of them"
+            )
+        key, lowest_kw = ("min_kw", min_kw) if self.min_on_kw is None else ("min_on_kw", self.min_on_kw)
+        if not (isinstance(lowest_kw, str) or isinstance(max_kw, str)) and lowest_kw > max_kw:
+            raise ValueError(f"`{key}` = {lowest_kw:g} exceeds `max_kw` = {max_kw:g}")
+
+
+class Generator(_Unit, frozen=True, tag="generator"):
     market: Market
-    max_kw: PowerKw
+    max_kw: PowerSeries
     cost_per_kwh: Series
-    min_kw: PowerKw = 0.0
+    min_kw: PowerSeries = 0.0
     quadratic_cost: NonNegative = 0.0
     ramp_kw: NonNegative | None = None
 
     def __post_init__(self) -> None:
-        _check_output_range(self.min_kw, self.max_kw)
+        self._check_output_range(self.min_kw, self.max_kw)
 
 
-class Chp(_Device, frozen=True, tag="chp"):
+class Chp(_Unit, frozen=True, tag="chp"):
     """Combined heat and power; the limits and costs refer to the electric output."""
 
-    max_kw: PowerKw
+    max_kw: PowerSeries
     cost_per_kwh: Series
     heat_to_power_ratio: NonNegative
-    min_kw: PowerKw = 0.0
+    min_kw: PowerSeries = 0.0
     quadratic_cost: NonNegative = 0.0
     ramp_kw: NonNegative | None = None
 
     def __post_init__(self) -> None:
-        _check_output_range(self.min_kw, self.max_kw)
+        self._check_output_range(self.min_kw, self.max_kw)
 
 
-class HeatPump(_Device, frozen=True, tag="heat_pump"):
+class HeatPump(_Unit, frozen=True, tag="heat_pump"):
     max_kw: PowerKw
     cop: Positive | Name
+
+    def __post_init__(self) -> None:
+        self._check_output_range(0.0, self.max_kw)
 
 
 class ThermalZone(_Device, frozen=True, tag="thermal_zone"):
@@ -201,6 +284,7 @@ Device = (
     FixedLoad
     | CurtailableLoad
     | ShiftableLoad
+    | BatchLoad
     | EvCharger
     | Pv
     | Storage
@@ -241,6 +325,7 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
         return (self.electricity, self.heat)
 
 
-def _check_output_range(min_kw: float, max_kw: float) -> None:
-    if min_kw > max_kw:
-        raise ValueError(f"`min_kw` = {min_kw:g} exceeds `max_kw` = {max_kw:g}")
+def _check_window_times(window_start: datetime.time, window_end: datetime.time) -> None:
+    for key, time in (("window_start", window_start), ("window_end", window_end)):
+        if time.tzinfo is not None or time.minute % INTERVAL_MINUTES or time.second or time.microsecond:
+            raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")

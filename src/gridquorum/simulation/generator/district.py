@@ -66,7 +66,7 @@ def generate_sites(
     drafts += centres
 
     devices = [device for draft in drafts for device in draft.devices]
-    chp_kw = sum(device.max_kw for device in devices if isinstance(device, spec.Chp))
+    chp_kw = sum(float(device.max_kw) for device in devices if isinstance(device, spec.Chp))
     pv_kw = sum(device.peak_kw for device in devices if isinstance(device, spec.Pv)) * columns["solar"]
     import_kw = float(math.ceil(GRID_LIMIT_SHARE * ((electricity_kw - pv_kw)[:HORIZON].max() - chp_kw)))
     standby_electricity_kw = STANDBY_MARGIN * float(electricity_kw.max()) - import_kw
@@ -134,13 +134,13 @@ def limit_feeders(
         for device in draft.devices:
             match device:
                 case spec.Generator(market="electricity"):
-                    relief_kw += device.max_kw
+                    relief_kw += float(device.max_kw)
                 case spec.CurtailableLoad(market="electricity"):
                     relief_kw += (1 - device.min_fraction) * device.scale_kw * columns[str(device.profile)]
                 case spec.Pv():
                     demand_kw = demand_kw - device.peak_kw * columns[str(device.profile)]
                 case spec.Chp():
-                    demand_kw = demand_kw - device.max_kw
+                    demand_kw = demand_kw - float(device.max_kw)
         peak_kw = max(float(demand_kw[:HORIZON].max()), MIN_SIZE_KW)
         needed_kw = float(np.max(demand_kw + margin_kw - relief_kw))
         limit_kw = max(FEEDER_LIMIT_SHARE * peak_kw, needed_kw)

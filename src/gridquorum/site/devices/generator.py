@@ -18,6 +18,7 @@ from gridquorum.site.specification import Chp, Generator
 
 # In units of account per kWh: it favours plant within its ramp, and is below a scarcity price.
 RAMP_EXCESS_COST = 0.25
+RAMP_TOLERANCE_KW = 1e-6
 
 
 class GeneratorModel(DeviceModel[Generator | Chp]):
@@ -96,16 +97,40 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         return {sign: limit for sign, limit in limits.items() if limit[0] > 0}
 
     def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
-        """After an outage, the output returns to its range at the full ramp rate."""
+        """Where the ramp cannot follow the bounds, as after an outage, they give way to its full rate."""
         unit = self.device
-        if unit.ramp_kw is None or last_output_kw is None:
-            return unit.min_kw, unit.max_kw
-        if max(unit.min_kw - last_output_kw, last_output_kw - unit.max_kw) > unit.ramp_kw:
+        lower_kw, upper_kw = self.get_bounds(context.forecast, context.first_interval, HORIZON)
+        if unit.ramp_kw is None:
+            return lower_kw, upper_kw
+        ramps_kw = unit.ramp_kw * np.arange(1.0, HORIZON + 1)
+        # The lowest later maximum, and the lowest earlier one, limit what the ramp can reach.
+        reachable_kw = np.minimum(
+            np.minimum.accumulate(upper_kw - ramps_kw) + ramps_kw,
+            np.minimum.accumulate((upper_kw + ramps_kw)[::-1])[::-1] - ramps_kw,
+        )
+        if (lower_kw > reachable_kw + RAMP_TOLERANCE_KW).any():
+            context.warnings.append(
+                f"{self.label} cannot follow `min_kw` and `max_kw` with `ramp_kw` = {unit.ramp_kw:g}"
+            )
+            lower_kw = np.minimum(lower_kw, reachable_kw)
+        if last_output_kw is None:
+            return lower_kw, upper_kw
+        if (np.maximum(lower_kw - last_output_kw, last_output_kw - upper_kw) > ramps_kw).any():
             context.warnings.append(
                 f"{self.label} cannot reach its output range from {last_output_kw:.3f} kW "
-                f"in one interval with `ramp_kw` = {unit.ramp_kw:g}"
+                f"in time with `ramp_kw` = {unit.ramp_kw:g}"
             )
         reach_kw = unit.ramp_kw * (np.arange(1.0, HORIZON + 1) - context.outage_length).clip(0)
-        return np.minimum(unit.min_kw, last_output_kw + reach_kw), np.maximum(
-            unit.max_kw, last_output_kw - reach_kw
+        return np.minimum(lower_kw, last_output_kw + reach_kw), np.maximum(
+            upper_kw, last_output_kw - reach_kw
         )
+
+    def get_bounds(
+        self, forecast: Forecast, first_interval: int, count: int
+    ) -> tuple[FloatArray, FloatArray]:
+        """A live forecast may contradict itself, and then `max_kw` holds."""
+        min_kw, max_kw = (
+            forecast.get_series(bound, first_interval, count).clip(0)
+            for bound in (self.device.min_kw, self.device.max_kw)
+        )
+        return np.minimum(min_kw, max_kw), max_kw

@@ -49,6 +49,8 @@ _QUANTITIES_BY_KEY: Mapping[str, tuple[Quantity, ...]] = {
     "export_price": ("price",),
     "max_import_kw": ("power",),
     "max_export_kw": ("power",),
+    "min_kw": ("power",),
+    "max_kw": ("power",),
 }
 _READING_BY_QUANTITY: Mapping[Quantity, str] = {
     "power": "as kW",
@@ -126,7 +128,9 @@ class SiteChecker:
             scale_kw = getattr(device, "scale_kw", getattr(device, "peak_kw", 1.0))
             for key in (key for key in columns if key not in pending_keys):
                 self._check_unit(key, columns[key], _QUANTITIES_BY_KEY[key], scale_kw)
-            self._check_device(msgspec.structs.replace(device, **dict.fromkeys(pending_keys, 0.0)))
+            # These values pass every check, also against the device's other keys.
+            values = {key: spec.MAX_POWER_KW if key == "max_kw" else 0.0 for key in pending_keys}
+            self._check_device(msgspec.structs.replace(device, **values))
 
     def check_limit_columns(self, subject: str, column_by_key: dict[str, str]) -> None:
         """Raise an InputError for a column of limits in kW that is missing or has a negative value."""
@@ -171,7 +175,7 @@ class SiteChecker:
             case spec.HeatPump():
                 self._check_non_negative("cop", device.cop)
             case spec.Generator() | spec.Chp():
-                self._check_price("cost_per_kwh", device.cost_per_kwh)
+                self._check_generator(device)
             case spec.ShiftableLoad():
                 self._check_window(device)
             case spec.EvCharger():
@@ -231,6 +235,21 @@ class SiteChecker:
             problem = f"`{key}` of {amount} per kWh looks like a price per MWh; it is used as written"
             problem += ", unless its file declares the column's `units`" if isinstance(series, str) else ""
             self._warn("price", problem, series, 0)
+
+    def _check_generator(self, unit: spec.Generator | spec.Chp) -> None:
+        self._check_price("cost_per_kwh", unit.cost_per_kwh)
+        self._check_non_negative("min_kw", unit.min_kw)
+        self._check_non_negative("max_kw", unit.max_kw)
+        if (index := self._find_excess(unit.min_kw, unit.max_kw)) is not None:
+            problem = (
+                f"`min_kw` {self._get_values(unit.min_kw)[index]:g} exceeds `max_kw` "
+                f"{self._get_values(unit.max_kw)[index]:g}"
+            )
+            series = unit.min_kw if isinstance(unit.min_kw, str) else unit.max_kw
+            raise InputError(self._describe(problem, series, index))
+        if unit.min_on_kw is not None and unit.min_on_kw > self._get_range(unit.max_kw)[1]:
+            problem = f"`max_kw` never reaches `min_on_kw` = {unit.min_on_kw:g}, so the device stays off"
+            self._warn("min_on", problem, unit.max_kw)
 
     def _check_grid(self, grid: spec.Grid) -> None:
         for key, limit_kw in (("max_import_kw", grid.max_import_kw), ("max_export_kw", grid.max_export_kw)):

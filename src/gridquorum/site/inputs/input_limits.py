@@ -70,6 +70,18 @@ def _format_kw(power_kw: float) -> str:
     return f"{power_kw:,.3f}".rstrip("0").rstrip(".") + " kW"
 
 
+def _list_output_ranges(
+    unit: spec.Generator | spec.Chp, market: spec.Market, ratio: float
+) -> Iterator[PowerRange]:
+    """A bound that is a column has a range of its own, so that the ranges' sum is the unit's range."""
+    max_kw, min_kw = (0.0 if isinstance(bound, str) else bound for bound in (unit.max_kw, unit.min_kw))
+    yield PowerRange(market, -ratio * max_kw, -ratio * min_kw)
+    if isinstance(unit.max_kw, str):
+        yield PowerRange(market, -ratio, 0.0, unit.max_kw)
+    if isinstance(unit.min_kw, str):
+        yield PowerRange(market, 0.0, -ratio, unit.min_kw)
+
+
 def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
     match device:
         case spec.FixedLoad():
@@ -79,6 +91,8 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
             yield PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
         case spec.ShiftableLoad() | spec.ThermalZone():
             yield PowerRange(device.market, 0.0, device.max_kw)
+        case spec.BatchLoad():
+            yield PowerRange(device.market, 0.0, device.power_kw)
         case spec.EvCharger():
             yield PowerRange("electricity", 0.0, device.max_kw)
         case spec.Pv():
@@ -86,11 +100,10 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
         case spec.Storage():
             yield PowerRange(device.market, -device.max_kw, device.max_kw)
         case spec.Generator():
-            yield PowerRange(device.market, -device.max_kw, -device.min_kw)
+            yield from _list_output_ranges(device, device.market, 1.0)
         case spec.Chp():
-            ratio = device.heat_to_power_ratio
-            yield PowerRange("electricity", -device.max_kw, -device.min_kw)
-            yield PowerRange("heat", -ratio * device.max_kw, -ratio * device.min_kw)
+            yield from _list_output_ranges(device, "electricity", 1.0)
+            yield from _list_output_ranges(device, "heat", device.heat_to_power_ratio)
         case spec.HeatPump():
             yield PowerRange("electricity", 0.0, device.max_kw)
             yield PowerRange("heat", -device.max_kw, 0.0, device.cop)
