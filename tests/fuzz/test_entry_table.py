@@ -63,7 +63,11 @@ def check_table(entry_bytes):
     for row, index in enumerate(bids.indexes):
         numbers = bids.sites[row], bids.solves[row], bids.rounds[row]
         assert entries[index].payload == Bid(
-            *numbers, entries[index].payload.power_w, bids.has_notice[row], bids.views[row]
+            *numbers,
+            entries[index].payload.power_w,
+            bids.has_notice[row],
+            bids.views[row],
+            bids.is_relaxed[row],
         )
         assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):

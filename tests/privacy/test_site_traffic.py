@@ -98,7 +98,7 @@ async def test_site_sends_only_its_net_power_and_no_cost_device_or_load():
         Submit: ("entry", "authenticator", "needs_receipt"),
         SolveRequest: ("site", "sequence", "withdrawn_solve", "is_urgent"),
         Fallback: ("site", "sequence", "first_interval", "power_w"),
-        Bid: ("site", "solve", "round", "power_w", "has_notice", "view"),
+        Bid: ("site", "solve", "round", "power_w", "has_notice", "view", "is_relaxed"),
     }
     numbers = [
         v for device in DEVICES for v in structs.astuple(device) if isinstance(v, float) and v not in (0, 1)

@@ -20,7 +20,7 @@ ByteArray = NDArray[np.uint8]
 
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
-SITE, SOLVE, ROUND, VIEW, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 5)
+SITE, SOLVE, ROUND, VIEW, HAS_NOTICE, IS_RELAXED = range(FIRST_NUMBER, FIRST_NUMBER + 6)
 # A reading has six numbers before these.
 OFFSETS_WH, POWER_BOUNDS_W, COLUMN_COUNT = range(FIRST_NUMBER + 6, FIRST_NUMBER + 15, 4)
 # An entry's KIND is its payload's tag, except that every type of reading is a READING.
@@ -102,7 +102,7 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
         return False
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 3 - start, 256 * data[offset + 1] + data[offset + 2]
     offset += 3 + row[FIELD_SIZE]
-    # The notice and the view follow, unless they are left at their defaults.
+    # The notice, the view and the relaxed flag follow, unless the encoder has omitted them.
     optional_count = np.int64(data[start + PAYLOAD_OFFSET]) - (_FIXARRAY + 5)
     if optional_count > 0:
         if offset >= end or not _FALSE <= data[offset] <= _TRUE:
@@ -110,7 +110,11 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
         row[HAS_NOTICE], offset = data[offset] - _FALSE, offset + 1
     if optional_count > 1:
         row[VIEW], offset = _read_number(data, offset, end, 60)
-    if offset != end or not 0 <= optional_count <= 2:
+    if optional_count > 2:
+        if offset >= end or not _FALSE <= data[offset] <= _TRUE:
+            return False
+        row[IS_RELAXED], offset = data[offset] - _FALSE, offset + 1
+    if offset != end or not 0 <= optional_count <= 3:
         return False
     return bool(row[FIELD_SIZE] >= VECTOR32_SIZE and row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
 

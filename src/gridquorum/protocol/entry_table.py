@@ -22,7 +22,7 @@ from gridquorum.protocol.entry_scanner import (
     FIELD_OFFSET,
     FIELD_SIZE,
     FIRST_NUMBER,
-    HAS_NOTICE,
+    IS_RELAXED,
     KIND,
     OFFSETS_WH,
     POWER_BOUNDS_W,
@@ -55,6 +55,7 @@ class BidColumns(NamedTuple):
     rounds: Int64Array
     views: Int64Array
     has_notice: BoolArray
+    is_relaxed: BoolArray
     public_keys: ByteArray
 
 
@@ -150,9 +151,9 @@ class EntryTable(Sequence[Entry]):
 
     def read_bids(self) -> BidColumns:
         rows = self.rows[indexes := self.find_kind(BID)]
-        sites, solves, rounds, views, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
+        sites, solves, rounds, views, notices, relaxed_flags = rows[:, SITE : IS_RELAXED + 1].T.copy()
         keys = self._gather_bytes(rows[:, START], SIGNATURE_OFFSET)
-        return BidColumns(indexes, sites, solves, rounds, views, notices > 0, keys)
+        return BidColumns(indexes, sites, solves, rounds, views, notices > 0, relaxed_flags > 0, keys)
 
     def copy_vectors(self, indexes: Int64Array, power_w: Int64Array, target_rows: Int64Array) -> None:
         """Decode the vectors of the bids at `indexes` into the distinct `target_rows` of `power_w`."""
@@ -211,7 +212,8 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     row[KIND] = cast(int, (payload := entry.payload).__struct_config__.tag)
     if isinstance(payload, Bid):
         field = payload.power_w
-        numbers = [payload.site, payload.solve, payload.round, payload.view, payload.has_notice]
+        numbers = [payload.site, payload.solve, payload.round, payload.view]
+        numbers += (payload.has_notice, payload.is_relaxed)
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
         numbers += (*get_offsets_wh(payload), *get_power_bounds_w(payload))

@@ -22,6 +22,7 @@ from gridquorum.protocol.index_sets import IndexSet, list_indexes
 from gridquorum.protocol.merkle import Salt
 from gridquorum.protocol.payments import InvoiceRecord, PaymentRecord
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
+from gridquorum.protocol.stages import CommitmentStage
 from gridquorum.protocol.steps import StepVector
 from gridquorum.protocol.units import Int64Array
 
@@ -341,6 +342,8 @@ class Request(Record, frozen=True):
     # The first round with these terms. When it changes, the site's earlier bids no longer count, and the
     # site freezes its inputs anew.
     terms_round: Counter = 1
+    # None if the site is to keep the on/off decisions of its last published bid.
+    stage: CommitmentStage | None = None
 
     @property
     def last_settled_round(self) -> int:

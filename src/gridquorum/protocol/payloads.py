@@ -43,6 +43,8 @@ class Bid(Record, frozen=True, tag=1):
     has_notice: bool = False
     # The `OpenSolve.view` of the request. 0 stands for the finalized request, whatever its view.
     view: Counter = 0
+    # Whether the vector rests on fractional on/off decisions, and so must not be published; see `stages.py`.
+    is_relaxed: bool = False
 
 
 class Fallback(Record, frozen=True, tag=2):

@@ -67,5 +67,6 @@ def build_request_document(
         Numbers(tracker.skipped_rounds[sites]),
         terms.margins_and_corrections.select(sites),
         Numbers(tracker.terms_rounds[sites]),
+        Encoded.from_values([None]).select(np.zeros_like(sites)),
     )
     return Document(leaves, hash_leaves(leaves))
