@@ -143,7 +143,12 @@ def create_plan(interval, supplies_w, price, premium=0, is_certified=True):
         for site, supply_w in enumerate(supplies_w)
     )
     summary = ScheduleSummary(
-        1, interval, prices, encode_power_vector(fill_electricity(0)), is_certified=is_certified
+        1,
+        interval,
+        prices,
+        encode_power_vector(fill_electricity(0)),
+        premiums=((0, premiums),),
+        is_certified=is_certified,
     )
     return PublishedPlan(1, interval * INTERVAL_MS - 1, Schedule(summary, rows), None)
 

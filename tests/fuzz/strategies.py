@@ -10,7 +10,7 @@ from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 from msgspec import inspect
 
-from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.genesis import MeterCard, SiteCard
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH, MAX_SAMPLE_AGE_MS
 
 _EXAMPLE_COUNT = int(os.environ.get("GRIDQUORUM_FUZZ_EXAMPLES", 0))
@@ -38,6 +38,7 @@ ANY_VALUE = st.recursive(
 REGISTER_FACTS = st.just(()) | st.tuples(
     *[st.sampled_from([1, 278, MAX_RESOLUTION_WH])] * 4, *[st.sampled_from([0, 1000, MAX_SAMPLE_AGE_MS])] * 4
 )
+SITE_FEEDERS = st.none() | st.text(max_size=8) | st.sampled_from([(None, "pipe"), ("cable", "pipe")])
 
 
 def count_examples(default_count):
@@ -71,6 +72,8 @@ def _build(info, extra):
             if info.cls is MeterCard:
                 ratings_w = st.tuples(*[_build(info.fields[-1].type.item_type, extra)] * 2)
                 fields[-1] = st.builds(tuple.__add__, ratings_w, REGISTER_FACTS)
+            if info.cls is SiteCard and "feeder" not in extra:
+                fields[SiteCard.__struct_fields__.index("feeder")] = SITE_FEEDERS
             return st.tuples(*fields).map(
                 lambda values: info.cls(**dict(zip(info.cls.__struct_fields__, values, strict=True)))
             )

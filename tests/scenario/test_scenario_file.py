@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import itertools
 import re
 
 import pytest
@@ -231,3 +232,22 @@ def test_invalid_feeder_is_named(tmp_path, feeders, expected):
 def test_no_later_cell_begins_a_formula_where_spreadsheets_split_at_semicolons():
     write_csv(file := io.StringIO(), [[1, "a; =1+1;b", -2], [2, "plain", -2]])
     assert file.getvalue() == '"1","a;\' =1+1;b","-2"\n2,plain,-2\n'
+
+
+def chain_feeders(*names):
+    """Each feeder is the parent of the one before it."""
+    return [{"id": name, "parent": parent} for name, parent in itertools.pairwise(names)]
+
+
+@pytest.mark.parametrize(
+    ("feeders", "expected"),
+    [
+        (chain_feeders("feeder-1", "ring"), "feeder 'feeder-1': its `parent` 'ring' is not among"),
+        (chain_feeders("feeder-1", "feeder-1"), "feeder 'feeder-1': its parents form a cycle"),
+        (chain_feeders("feeder-1", "a", "b", "a"), "feeder 'a': .* cycle: 'a' below 'b' below 'a'"),
+        ([*chain_feeders("feeder-1", *"abcd"), {"id": "d"}], "feeder 'feeder-1' is on level 5 of at most 4"),
+    ],
+)
+def test_invalid_feeder_tree_is_named(tmp_path, feeders, expected):
+    with pytest.raises(InputError, match=expected):
+        build_scenario(tmp_path, build_document() | {"feeders": feeders})

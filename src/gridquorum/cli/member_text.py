@@ -9,6 +9,7 @@ from gridquorum.protocol.changes import (
     Change,
     ConnectionIncrease,
     FeederAddition,
+    FeederInsertion,
     FeederLimits,
     GridReplacement,
     KeyReplacement,
@@ -34,7 +35,8 @@ def describe_card(card: Card) -> str:
     if isinstance(card, ValidatorCard):
         parts.append(f"{card.host} port {card.port}")
     if isinstance(card, SiteCard):
-        parts.append("grid connection" if card.is_grid_connection else f"feeder {card.feeder or 'none'}")
+        parts.append("grid connection" if card.is_grid_connection else f"feeder {card.feeders[0] or 'none'}")
+        parts += [f"heat feeder {card.feeders[1]}"] * (card.feeders[1] != card.feeders[0])
         parts.append(_describe_bounds(card.bounds))
     if meter := get_meter(card):
         if isinstance(card, SiteCard | FeederCard):
@@ -104,6 +106,12 @@ def describe_change(members: Members, change: Change) -> str:
         case ParameterChange():
             values = convert_to_file_units(change.values).items()
             return "set " + ", ".join(f"{name} = {value!r}" for name, value in values)
+        case FeederInsertion():
+            parent = "the district" if change.parent is None else members.feeders[change.parent].feeder
+            children = ", ".join(members.feeders[child].feeder for child in change.children)
+            return f"add {describe_card(change.card)}; below {parent}" + (
+                f", above {children}" if children else ""
+            )
         case FeederAddition():
             return f"add {describe_card(change.card)}"
         case FeederLimits():
@@ -150,6 +158,8 @@ def describe_members(members: Members) -> list[str]:
             lines[-1] += f"; has left, final bill for {format_time(final_interval * INTERVAL_MS)}"
     for index, feeder in enumerate(members.feeders):
         lines.append(f"{index:4d} {describe_card(feeder)}")
+        if (parent := members.feeder_parents[index]) is not None:
+            lines[-1] += f"; parent {members.feeders[parent].feeder}"
         lines += [
             f"     limits: {_describe_limits(item)}" for item in members.feeder_limits.get(index, [])[-1:]
         ]

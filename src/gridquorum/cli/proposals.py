@@ -180,16 +180,27 @@ def run_add_feeder(
     district_path: DistrictPath,
     card_path: Annotated[Path, typer.Option("--card", help="From `gridquorum card feeder`.")],
     output_path: OutputPath,
+    parent_name: Annotated[str | None, typer.Option("--parent", help="The feeder above the new one.")] = None,
+    child_names: Annotated[
+        list[str] | None,
+        typer.Option("--child", help="A feeder whose parent it becomes. Repeat it for each."),
+    ] = None,
     key_path: KeyPath = None,
     fingerprint: Fingerprint = None,
 ) -> None:
-    """Propose a new feeder, which sites can then join."""
+    """Propose a new feeder, which sites can then join, or a parent for existing ones."""
     from gridquorum.config.cards import read_card_of_type
-    from gridquorum.protocol.changes import FeederAddition
+    from gridquorum.protocol.changes import FeederAddition, FeederInsertion
     from gridquorum.protocol.genesis import FeederCard
 
     card = read_card_of_type(card_path, FeederCard)
-    _write_proposal(load_members(district_path, fingerprint, key_path), FeederAddition(card), output_path)
+    members = load_members(district_path, fingerprint, key_path)
+    parent = None if parent_name is None else find_feeder(members, parent_name)
+    children = tuple(sorted({find_feeder(members, name) for name in child_names or ()}))
+    change = (
+        FeederAddition(card) if parent is None and not children else FeederInsertion(card, parent, children)
+    )
+    _write_proposal(members, change, output_path)
 
 
 @app.command("feeder-limits")

@@ -29,6 +29,7 @@ from gridquorum.protocol.genesis import (
     SiteCard,
     ValidatorCard,
 )
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 
@@ -54,7 +55,6 @@ def read_cards(paths: Iterable[Path]) -> list[LocatedCard]:
 def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> Genesis:
     """Each card must have passed `check_card`."""
     _check_membership(located_cards)
-    _check_card_limits(located_cards)
     cards = sorted((card for _, card in located_cards), key=get_card_name)
     feeder_ids = {card.feeder for card in cards if isinstance(card, FeederCard)}
     for name in charter.feeder_ids:
@@ -69,6 +69,7 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
         auditor_keys=tuple(card.owner_key for card in cards if isinstance(card, AuditorCard)),
         stored_parameters=store_parameters(charter.parameter_values),
     )
+    _check_card_limits(Members(genesis), located_cards)
     if error := find_amount_error(genesis.sites, genesis.parameters.billing):
         raise InputError(error)
     return genesis
@@ -84,7 +85,7 @@ def check_genesis(path: Path, genesis: Genesis) -> None:
 
 def check_founding_terms(path: Path, genesis: Genesis) -> None:
     """Refuse the limits and parameters that the assembly refuses. A district that has them can still run."""
-    _check_card_limits(_locate_cards(path, genesis))
+    _check_card_limits(Members(genesis), _locate_cards(path, genesis))
     check_parameter_ranges(str(path), genesis.parameters)
     if error := find_amount_error(genesis.sites, genesis.parameters.billing):
         raise InputError(f"{path}: {error}")
@@ -107,10 +108,9 @@ def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
     feeders = {card.feeder for _, card in members if isinstance(card, FeederCard)}
     meters = {get_meter(card) for _, card in members}
     for location, card in located_cards:
-        if isinstance(card, SiteCard) and card.feeder is not None and card.feeder not in feeders:
-            raise InputError(
-                f"{location}: feeder {card.feeder!r} has no card{suggest_name(card.feeder, feeders)}"
-            )
+        for name in card.feeders if isinstance(card, SiteCard) else ():
+            if name is not None and name not in feeders:
+                raise InputError(f"{location}: feeder {name!r} has no card{suggest_name(name, feeders)}")
         if isinstance(card, SignedMeterCard) and card.meter not in meters:
             raise InputError(
                 f"{location}: no site's or feeder's card has this meter with this key, rating and registers"
@@ -123,7 +123,7 @@ def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
         raise InputError("there is no site card")
 
 
-def _check_card_limits(located_cards: Sequence[LocatedCard]) -> None:
+def _check_card_limits(members: Members, located_cards: Sequence[LocatedCard]) -> None:
     """The sites' limits may add up to more than a check meter's rating: their peaks need not coincide."""
     check_meters = {
         card.feeder: (location, card.check_meter)
@@ -135,8 +135,9 @@ def _check_card_limits(located_cards: Sequence[LocatedCard]) -> None:
             continue
         if not any(bounds.max_draw_w or bounds.max_supply_w for bounds in card.bounds):
             raise InputError(f"{location}: all connection limits are 0, so the site could never trade")
-        if card.feeder is not None:
-            check_meter_rating(*check_meters[card.feeder], card)
+        for market, site_feeder in enumerate(members.get_site_feeders(card)):
+            for feeder in members.list_feeder_path(site_feeder):
+                check_meter_rating(*check_meters[members.feeders[feeder].feeder], card, market)
 
 
 def _list_claims(card: Card) -> Iterator[str]:

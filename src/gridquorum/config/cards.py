@@ -78,8 +78,9 @@ def check_card(location: str, card: Card) -> None:
     if not is_card_signed(card):
         raise InputError(f"{location}: the signature is invalid, so the card was changed after it was made")
     if isinstance(card, SiteCard):
-        check_site_identity(location, card.site_id, card.feeder, card.is_grid_connection)
-        check_meter_rating(location, card.meter, card)
+        check_site_identity(location, card.site_id, card.feeders, card.is_grid_connection)
+        for market in range(len(MARKETS)):
+            check_meter_rating(location, card.meter, card, market)
     else:
         check_identifier(location, "name", get_card_name(card))
     if meter := get_meter(card):
@@ -128,12 +129,12 @@ def read_meter_card(path: Path) -> MeterCard:
     return read_card_of_type(path, SignedMeterCard).meter
 
 
-def check_meter_rating(location: str, meter: MeterCard, site: SiteCard) -> None:
-    """`meter` is the site's own, or its feeder's check meter."""
-    for market, bounds, rating_w in zip(MARKETS, site.bounds, meter.rating_w, strict=True):
-        if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
-            raise InputError(
-                f"{location}: the meter is rated {rating_w / 1000:g} kW of {market}, below the connection "
-                f"limit of site {site.site_id!r}, {limit_w / 1000:g} kW, so true readings would be refused; "
-                f"correct the card of meter {meter.serial!r}"
-            )
+def check_meter_rating(location: str, meter: MeterCard, site: SiteCard, market: int) -> None:
+    """`meter` is the site's own, or a check meter that covers the site in `market`."""
+    bounds, rating_w = site.bounds[market], meter.rating_w[market]
+    if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
+        raise InputError(
+            f"{location}: the meter is rated {rating_w / 1000:g} kW of {MARKETS[market]}, below the "
+            f"connection limit of site {site.site_id!r}, {limit_w / 1000:g} kW, so true readings would be "
+            f"refused; correct the card of meter {meter.serial!r}"
+        )

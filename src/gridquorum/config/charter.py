@@ -10,6 +10,7 @@ from gridquorum.config.parameter_table import convert_table, define_table_type
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.feeder_parents import find_parent_error, store_parents
 from gridquorum.protocol.founding_limits import store_limits
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.money import AccountUnit
@@ -42,6 +43,7 @@ class _FlowLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class _Feeder(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id: str
+    parent: str | None = None
     electricity: _FlowLimits | None = None
     heat: _FlowLimits | None = None
 
@@ -51,7 +53,7 @@ class Charter(NamedTuple):
     first_interval: int
     # Only those that the file sets.
     parameter_values: ParameterValues
-    # Those whose limits are among `parameter_values`.
+    # Those whose limits and parents are among `parameter_values`.
     feeder_ids: tuple[str, ...] = ()
 
 
@@ -88,4 +90,8 @@ def read_charter(path: Path) -> Charter:
         for market in MARKETS:
             if limits := getattr(feeder, market):
                 values |= store_limits(feeder.id, market, *limits.convert_to_bounds())
+    parents = {feeder.id: feeder.parent for feeder in file.feeders}
+    if error := find_parent_error(parents):
+        raise InputError(f"{path}, {error}")
+    values |= store_parents(parents)
     return Charter(file.name, first_interval, values, feeder_ids)

@@ -8,6 +8,7 @@ from typing import Final
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.protocol.feeder_parents import load_parents
 from gridquorum.protocol.founding_limits import load_limits
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.stored_parameters import load_parameters
@@ -37,6 +38,7 @@ def read_genesis_file(path: Path, expected_fingerprint: str | None = None) -> Ge
     try:
         load_parameters(genesis.stored_parameters)
         load_limits(genesis)
+        load_parents(genesis)
     except DecodeError as error:
         raise InputError(f"{path}: the genesis is damaged ({error}); restore a copy") from error
     fingerprint = format_fingerprint(genesis.fingerprint)

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from collections.abc import Sequence
 from typing import Final
 
 from gridquorum.protocol.errors import InputError
@@ -30,11 +31,14 @@ def check_identifier(location: str, key: str, identifier: str) -> None:
         )
 
 
-def check_site_identity(location: str, site_id: str, feeder: str | None, is_grid_connection: bool) -> None:
+def check_site_identity(
+    location: str, site_id: str, feeders: Sequence[str | None], is_grid_connection: bool
+) -> None:
     check_identifier(location, "id", site_id)
     if site_id == DEMAND_RESPONSE_SITE_ID:
         raise InputError(f"{location}: schedules reserve this `id` for the balance target's shift")
-    if feeder is not None:
-        check_identifier(location, "feeder", feeder)
-        if is_grid_connection:
-            raise InputError(f"{location}: the grid connection has no `feeder`; remove the key")
+    for key, feeder in zip(("feeder", "heat_feeder"), feeders, strict=True):
+        if feeder is not None:
+            check_identifier(location, key, feeder)
+            if is_grid_connection:
+                raise InputError(f"{location}: the grid connection has no `{key}`; remove the key")

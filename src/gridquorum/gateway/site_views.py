@@ -27,8 +27,7 @@ from gridquorum.protocol.units import MARKETS, QWH_PER_KWH
 
 def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
     unit = members.genesis.parameters.account_unit
-    feeder_names = [card.feeder for card in members.feeders]
-    feeder = None if (name := members.sites[site].feeder) is None else feeder_names.index(name)
+    feeder = members.get_site_feeders(members.sites[site])[0]
     # Documents from before the site joined have no leaf for it.
     billed = [
         _select_bill(BilledInterval(item.height, item.summary, item.bill), documents, members)

@@ -5,9 +5,11 @@ from typing import Final, assert_never
 
 from gridquorum.protocol.amount_limits import find_amount_error
 from gridquorum.protocol.changes import (
+    MAX_FEEDER_COUNT,
     Adjustment,
     ConnectionIncrease,
     FeederAddition,
+    FeederInsertion,
     FeederLimits,
     GridReplacement,
     KeyReplacement,
@@ -23,7 +25,8 @@ from gridquorum.protocol.changes import (
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.protocol.genesis import FeederCard, SiteCard, is_card_signed
+from gridquorum.protocol.feeder_parents import find_parent_error
+from gridquorum.protocol.genesis import FeederCard, MeterCard, SiteCard, is_card_signed
 from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.members import Members, list_new_keys
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS
@@ -33,7 +36,6 @@ from gridquorum.protocol.units import INTERVAL_MS
 
 # Founders and sites that have left count too, since every index has a row in the state.
 MAX_SITE_COUNT: Final = 100_000
-MAX_FEEDER_COUNT: Final = 10_000
 # The remaining handovers are kept for upgrades, one of which could raise the limit.
 MAX_SEAT_HANDOVER_COUNT: Final = 500
 # Every stored price and amount is in this unit.
@@ -78,6 +80,8 @@ def _find_subject_error(members: Members, change: ProposedChange) -> str | None:
             return _find_upgrade_error(members, change)
         case ParameterChange():
             return _find_parameter_error(members, change)
+        case FeederInsertion():
+            return _find_feeder_error(members, change.card) or _find_insertion_error(members, change)
         case FeederAddition():
             return _find_feeder_error(members, change.card)
         case FeederLimits():
@@ -136,22 +140,30 @@ def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> s
         return "the grid connection's site needs a `grid` device, and no feeder"
     if members.find_site(card.site_id) is not None:
         return f"the id {card.site_id!r} is or was another site's"
-    if card.feeder is not None and all(card.feeder != other.feeder for other in members.feeders):
-        return f"the district has no feeder {card.feeder!r}"
+    for name in card.feeders:
+        if name is not None and name not in members.feeder_indexes:
+            return f"the district has no feeder {name!r}"
     return _find_site_card_error(members, card)
 
 
 def _find_site_card_error(members: Members, card: SiteCard) -> str | None:
     if not is_card_signed(card):
         return _UNSIGNED_CARD
-    for meter in (feeder.check_meter for feeder in members.feeders if feeder.feeder == card.feeder):
-        for bounds, rating_w in zip(card.bounds, meter.rating_w, strict=True):
-            if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
-                return (
-                    f"check meter {meter.serial!r} is rated {rating_w / 1000:g} kW, below the limit of "
-                    f"{limit_w / 1000:g} kW; a quorum can install a larger one with `member exchange-meter`"
-                )
+    for market, site_feeder in enumerate(members.get_site_feeders(card)):
+        for feeder in members.list_feeder_path(site_feeder):
+            if error := _find_rating_error(members.feeders[feeder].check_meter, card, market):
+                return f"{error}; a quorum can install a larger one with `member exchange-meter`"
     return find_amount_error([card], members.parameters.billing)
+
+
+def _find_rating_error(meter: MeterCard, site: SiteCard, market: int) -> str | None:
+    bounds, rating_w = site.bounds[market], meter.rating_w[market]
+    if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) <= rating_w:
+        return None
+    return (
+        f"check meter {meter.serial!r} is rated {rating_w / 1000:g} kW, "
+        f"below the limit of {limit_w / 1000:g} kW"
+    )
 
 
 def _find_exit_error(members: Members, site: int) -> str | None:
@@ -218,6 +230,30 @@ def _find_feeder_error(members: Members, card: FeederCard) -> str | None:
     if any(card.feeder.casefold() == other.feeder.casefold() for other in members.feeders):
         return f"the district has a feeder {card.feeder!r} already"
     return None if is_card_signed(card) else _UNSIGNED_CARD
+
+
+def _find_insertion_error(members: Members, insertion: FeederInsertion) -> str | None:
+    names = {None: None} | {index: card.feeder for index, card in enumerate(members.feeders)}
+    children, card = set(insertion.children), insertion.card
+    if not {insertion.parent, *children} <= names.keys() or len(children) < len(insertion.children):
+        return "the parent and the children must be distinct feeders of the district"
+    for child in insertion.children:
+        if (parent := members.feeder_parents[child]) != insertion.parent:
+            owner = "the district" if parent is None else repr(names[parent])
+            return f"feeder {names[child]!r} is directly below {owner}, so its new parent must be too"
+    parents = {
+        other.feeder: card.feeder if index in children else names[members.feeder_parents[index]]
+        for index, other in enumerate(members.feeders)
+    }
+    errors = (
+        _find_rating_error(card.check_meter, site, market)
+        for site in members.sites
+        for market, feeder in enumerate(members.get_site_feeders(site))
+        if children.intersection(members.list_feeder_path(feeder))
+    )
+    return find_parent_error(parents | {card.feeder: names[insertion.parent]}) or next(
+        filter(None, errors), None
+    )
 
 
 def _find_limits_error(members: Members, limits: FeederLimits) -> str | None:

@@ -14,6 +14,7 @@ from gridquorum.protocol.registers import Registers
 from gridquorum.protocol.stored_parameters import ParameterValues
 
 MAX_REASON_LENGTH: Final = 128
+MAX_FEEDER_COUNT: Final = 10_000
 
 
 class SiteJoin(Record, frozen=True, tag=1):
@@ -90,6 +91,16 @@ class FeederAddition(Record, frozen=True, tag=8):
     card: FeederCard
 
 
+class FeederInsertion(FeederAddition, frozen=True, tag=14):
+    """The feeder is added below `parent`, and above some of that one's children.
+
+    Every other feeder keeps the sites that its limits and its check meter cover.
+    """
+
+    parent: Index | None
+    children: Annotated[tuple[Index, ...], Meta(max_length=MAX_FEEDER_COUNT)]
+
+
 class FeederLimits(Record, frozen=True, tag=9):
     """What may flow into and out of a feeder, by market; None if that is unlimited."""
 
@@ -157,6 +168,7 @@ ProposedChange = (
     | Upgrade
     | ParameterChange
     | FeederAddition
+    | FeederInsertion
     | FeederLimits
     | ConnectionIncrease
     | GridReplacement

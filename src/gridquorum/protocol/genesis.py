@@ -111,10 +111,22 @@ class SiteCard(Record, frozen=True):
     owner_key: PublicKey
     bidding_key: PublicKey
     meter: MeterCard
-    feeder: Name | None
+    # A pair, by market, only if heat has another feeder. One field of either type keeps the layout.
+    # msgspec 0.23 crashes on a union of a constrained str and a tuple of fixed length.
+    feeder: Name | tuple[Name | None, ...] | None
     is_grid_connection: bool
     bounds: tuple[Bounds, Bounds]
     signature: Signature = _UNSIGNED
+
+    def __post_init__(self) -> None:
+        pair = self.feeder
+        if isinstance(pair, tuple) and (len(pair) != MARKET_COUNT or pair[1] in (pair[0], None)):
+            raise ValueError("`feeder` must be one name, or a pair whose second is another name")
+
+    @property
+    def feeders(self) -> tuple[str | None, ...]:
+        """By market; None if the site is attached to the district itself."""
+        return self.feeder if isinstance(self.feeder, tuple) else (self.feeder, self.feeder)
 
 
 class FeederCard(Record, frozen=True):

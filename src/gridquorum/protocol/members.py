@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.protocol.changes import (
@@ -11,6 +12,7 @@ from gridquorum.protocol.changes import (
     Change,
     ConnectionIncrease,
     FeederAddition,
+    FeederInsertion,
     FeederLimits,
     GridReplacement,
     KeyReplacement,
@@ -24,13 +26,14 @@ from gridquorum.protocol.changes import (
     SiteJoin,
     Upgrade,
 )
-from gridquorum.protocol.encoding import PublicKey, decode, encode
+from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64, encode
 from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.feeder_parents import load_parents
 from gridquorum.protocol.founding_limits import load_limits
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.stored_parameters import replace_parameters
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 
 # It has small order, so libsodium accepts no signature under it.
 UNUSABLE_KEY: Final = bytes(32)
@@ -43,6 +46,8 @@ class Members:
         self.genesis, self.changes = genesis, tuple(changes)
         self.validators = list(genesis.validators)
         self.feeders: list[FeederCard] = []
+        # By feeder; None below the district itself.
+        self.feeder_parents = load_parents(genesis)
         self.parameters = genesis.parameters
         self.epochs = Epochs.from_genesis(genesis)
         self.auditor_keys = list(genesis.auditor_keys)
@@ -121,6 +126,27 @@ class Members:
         cards = reversed(list(enumerate(self.sites)))
         return {key: site for site, card in cards for key in (card.owner_key, card.bidding_key)}
 
+    @cached_property
+    def feeder_indexes(self) -> dict[str | None, int]:
+        """By name."""
+        return {card.feeder: index for index, card in enumerate(self.feeders)}
+
+    def get_site_feeders(self, card: SiteCard) -> tuple[int | None, ...]:
+        """Return by market the feeder to which the site is attached."""
+        return tuple(map(self.feeder_indexes.get, card.feeders))
+
+    def get_site_premiums(self, site: int, premiums: Iterable[tuple[int, bytes]]) -> Int64Array:
+        """Sum the feeders' encoded `premiums` along the site's path in each market."""
+        by_feeder, total = dict(premiums), np.zeros(VECTOR_SHAPE, np.int64)
+        for market, site_feeder in enumerate(self.get_site_feeders(self.sites[site])):
+            for feeder in by_feeder.keys() & self.list_feeder_path(site_feeder):
+                total[market] += decode_vector64(by_feeder[feeder])[market]
+        return total
+
+    def list_feeder_path(self, feeder: int | None) -> list[int]:
+        """Return `feeder` and its ancestors."""
+        return [] if feeder is None else [feeder, *self.list_feeder_path(self.feeder_parents[feeder])]
+
     def list_meters(self) -> list[MeterCard]:
         """In the order of `get_meter_index`."""
         return [*(card.meter for card in self.sites), *(card.check_meter for card in self.feeders)]
@@ -187,6 +213,9 @@ class Members:
                 self.parameters = replace_parameters(self.parameters, change.values)
                 self.parameter_revision += 1
             case FeederAddition():
+                self.feeder_parents.append(change.parent if isinstance(change, FeederInsertion) else None)
+                for child in change.children if isinstance(change, FeederInsertion) else ():
+                    self.feeder_parents[child] = len(self.feeders)
                 self._add_feeder(change.card)
             case FeederLimits():
                 self.feeder_limits.setdefault(change.feeder, []).append(change)

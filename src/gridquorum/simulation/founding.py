@@ -19,7 +19,7 @@ from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64A
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price, find_typical_price
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.scenario_feeders import store_feeder_limits
+from gridquorum.simulation.scenario_feeders import store_feeders
 from gridquorum.site.inputs.device_file import create_site_card, is_grid_connection
 from gridquorum.site.specification import SiteSpecification
 
@@ -66,7 +66,8 @@ class District:
 
 def list_feeder_ids(scenario: Scenario) -> list[str]:
     """In the order of the genesis."""
-    return sorted({site.feeder for site in scenario.sites if site.feeder is not None})
+    site_feeders = {name for site in scenario.sites for name in site.feeders if name is not None}
+    return sorted(site_feeders | {feeder.id for feeder in scenario.feeders})
 
 
 def found_district(
@@ -82,9 +83,11 @@ def found_district(
     feeder_names = list_feeder_ids(scenario)
     keys = _derive_keys(secret_seed, len(addresses), len(scenario.sites), len(feeder_names))
     ratings_w = _compute_meter_ratings_w(scenario)
-    feeder_ratings_w: dict[str | None, Int64Array] = defaultdict(lambda: np.zeros(MARKET_COUNT, np.int64))
-    for site, rating_w in zip(scenario.sites, ratings_w, strict=True):
-        feeder_ratings_w[site.feeder] += rating_w
+    feeder_ratings_w: dict[str, Int64Array] = defaultdict(lambda: np.zeros(MARKET_COUNT, np.int64))
+    for paths, rating_w in zip(scenario.list_feeder_paths(), ratings_w, strict=True):
+        for market, path in enumerate(paths):
+            for name in path:
+                feeder_ratings_w[name][market] += rating_w[market]
     genesis = Genesis(
         name=scenario.name[:128],
         first_interval=scenario.start_interval,
@@ -97,7 +100,7 @@ def found_district(
         auditor_keys=(keys.auditor.public_key,),
         stored_parameters=store_parameters(
             dict(flatten_table(_fit_parameters(parameters, scenario)))
-            | store_feeder_limits(scenario.feeders, scenario.forecast)
+            | store_feeders(scenario.feeders, scenario.forecast)
         ),
     )
     return District(genesis, keys)

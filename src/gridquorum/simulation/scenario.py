@@ -6,11 +6,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from gridquorum.config.identifiers import check_site_identity
+from gridquorum.config.identifiers import check_identifier, check_site_identity
 from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.feeder_parents import find_parent_error
 from gridquorum.protocol.parameters import Currency
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MARKETS, MINUTE_MS
@@ -55,6 +56,15 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
         """The first interval of the first plan."""
         return int(self.start.timestamp()) // INTERVAL_SECONDS
 
+    def list_feeder_paths(self) -> list[list[list[str]]]:
+        """Return by site and market the feeders that carry its flow, from its own upwards."""
+        parents = {feeder.id: feeder.parent for feeder in self.feeders}
+
+        def list_path(name: str | None) -> list[str]:
+            return [] if name is None else [name, *list_path(parents.get(name))]
+
+        return [list(map(list_path, site.feeders)) for site in self.sites]
+
     def convert_minute_to_ms(self, minute: float) -> int:
         """Return the Unix time that is `minute` minutes after `start`."""
         return self.start_interval * INTERVAL_MS + round(minute * MINUTE_MS)
@@ -82,7 +92,7 @@ def load_scenario(directory: Path) -> Scenario:
         )
     timezone = load_timezone(path, file.timezone)
     _check_sites(path, file.sites)
-    _check_feeders(path, file)
+    feeder_warnings = _check_feeders(path, file)
     _check_events(path, file)
     limit_columns = {
         f"feeder {feeder_id!r}, `{MARKETS[market]}`": limits.get_columns()
@@ -108,7 +118,7 @@ def load_scenario(directory: Path) -> Scenario:
         **msgspec.structs.asdict(file),
         forecast=forecast,
         end_interval=min((column.end_interval for column in profiles.columns.values()), default=None),
-        warnings=tuple(checker.warnings),
+        warnings=(*feeder_warnings, *checker.warnings),
     )
 
 
@@ -128,18 +138,28 @@ def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:
             if grid_site_id is not None:
                 raise InputError(f"{location}: site {grid_site_id!r} is already the grid connection")
             grid_site_id = site.id
-        check_site_identity(location, site.id, site.feeder, is_grid_connection(site))
+        check_site_identity(location, site.id, site.feeders, is_grid_connection(site))
 
 
-def _check_feeders(path: Path, file: ScenarioFile) -> None:
-    site_feeders, feeder_ids = {site.feeder for site in file.sites if site.feeder is not None}, set()
+def _check_feeders(path: Path, file: ScenarioFile) -> list[str]:
+    """Return the warnings."""
+    parents: dict[str, str | None] = {}
     for feeder in file.feeders:
-        location = f"{path}, feeder {feeder.id!r}"
-        if feeder.id not in site_feeders:
-            raise InputError(f"{location}: no site has this `feeder`{suggest_name(feeder.id, site_feeders)}")
-        if feeder.id in feeder_ids:
-            raise InputError(f"{location}: an earlier feeder has the same `id`")
-        feeder_ids.add(feeder.id)
+        check_identifier(f"{path}, feeder {feeder.id!r}", "id", feeder.id)
+        if feeder.id in parents:
+            raise InputError(f"{path}, feeder {feeder.id!r}: an earlier feeder has the same `id`")
+        parents[feeder.id] = feeder.parent
+    if error := find_parent_error(parents):
+        raise InputError(f"{path}, {error}")
+    site_feeders = {name for site in file.sites for name in site.feeders if name is not None}
+    used_names, warnings = site_feeders | set(parents.values()), []
+    for name, parent in parents.items():
+        if name not in used_names:
+            message = f"{path}, feeder {name!r}: no site has this `feeder`{suggest_name(name, site_feeders)}"
+            if parent is None:
+                raise InputError(message)
+            warnings.append(message)
+    return warnings
 
 
 def _check_events(path: Path, file: ScenarioFile) -> None:

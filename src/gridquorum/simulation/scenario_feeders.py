@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 import numpy as np
 
+from gridquorum.protocol.feeder_parents import store_parents
 from gridquorum.protocol.founding_limits import store_limits
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.stored_parameters import ParameterValues
@@ -37,6 +38,7 @@ class FeederSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     id: Name
     electricity: FlowLimits | None = None
     heat: FlowLimits | None = None
+    parent: Name | None = None
 
 
 def list_limits(feeders: Sequence[FeederSpecification]) -> Iterator[tuple[str, int, FlowLimits]]:
@@ -47,8 +49,8 @@ def list_limits(feeders: Sequence[FeederSpecification]) -> Iterator[tuple[str, i
                 yield feeder.id, market, limits
 
 
-def store_feeder_limits(feeders: Sequence[FeederSpecification], forecast: Forecast) -> ParameterValues:
-    values: ParameterValues = {}
+def store_feeders(feeders: Sequence[FeederSpecification], forecast: Forecast) -> ParameterValues:
+    values = store_parents({feeder.id: feeder.parent for feeder in feeders})
     for feeder_id, market, limits in list_limits(feeders):
         limits_w = limits.compute_limits_w(forecast)
         firm_bounds = Bounds(*limits_w.min(0).tolist()) if limits.get_columns() else None

@@ -318,6 +318,13 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     heat: ConnectionLimits = ConnectionLimits()
     devices: Annotated[tuple[Device, ...], Meta(max_length=MAX_DEVICE_COUNT)] = ()
     cost_mask_fraction: Annotated[float, Meta(ge=0, le=0.5)] | None = None
+    # None stands for `feeder`.
+    heat_feeder: Name | None = None
+
+    @property
+    def feeders(self) -> tuple[str | None, str | None]:
+        """The feeders in market order."""
+        return (self.feeder, self.heat_feeder or self.feeder)
 
     @property
     def limits(self) -> tuple[ConnectionLimits, ConnectionLimits]:

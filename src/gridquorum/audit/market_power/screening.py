@@ -21,8 +21,10 @@ import numpy as np
 
 from gridquorum.audit.market_power.plans import PublishedPlan
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.schedule import Premiums
 from gridquorum.market.core.tariffs import get_terms
 from gridquorum.market.settlement.prices import convert_prices, get_scarcity_cap
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
@@ -78,6 +80,7 @@ class _DecodedPlan(NamedTuple):
     district_prices: Int64Array
     # Whether the row is a free answer to a proved price: not held, not cut, and not provisional.
     is_revealing: Mask
+    premiums: Premiums
 
 
 class Screen:
@@ -88,8 +91,7 @@ class Screen:
         # By site, market and interval of the day.
         self._capacities_w = np.zeros((site_count, MARKET_COUNT, HORIZON), np.int64)
         self._costs = defaultdict[tuple[int, int], _CostHistory](_CostHistory)
-        feeders = {card.feeder: index for index, card in enumerate(members.feeders, 1)}
-        self._feeders = np.array([feeders.get(card.feeder or "", 0) for card in members.sites])
+        self._tree = Topology(members, quorum=1).tree
         self._grid_sites = members.list_grid_sites()
         self._plan: _DecodedPlan | None = None
 
@@ -132,7 +134,8 @@ class Screen:
             is_revealing[site].flat[list_indexes(row.cut_cells)] = False
             if row.premiums is not None:
                 prices[site] = convert_prices(decode_vector64(row.add_premiums(summary.prices)))
-        return _DecodedPlan(published, supply_w, prices, district_prices, is_revealing)
+        premiums = tuple((feeder, decode_vector64(premium)) for feeder, premium in summary.premiums)
+        return _DecodedPlan(published, supply_w, prices, district_prices, is_revealing, premiums)
 
     def _screen_market(self, plan: _DecodedPlan, interval: int, market: int) -> Iterator[Observation]:
         parameters, column = (
@@ -152,10 +155,9 @@ class Screen:
         ]
         capacities_w[departed_sites] = usual_supply_w[departed_sites] = 0
         is_scarce = prices > get_scarcity_cap(parameters.billing)
-        spare_w, zones = (
-            (capacities_w - supply_w).clip(0) * ~is_scarce,
-            self._feeders * (prices != district_price),
-        )
+        spare_w = (capacities_w - supply_w).clip(0) * ~is_scarce
+        congested = [feeder for feeder, premium in plan.premiums if premium[market, column]]
+        zones = self._tree.find_zones(congested)[self._tree.site_nodes[:, market]]
         others_spare_w = np.bincount(zones, spare_w).astype(np.int64)[zones] - spare_w
         # The grid connection is nearly always pivotal, and its cost is a tariff that its invoice shows.
         # Behind a feeder that cannot export more, a supplier can raise the price only to the district's.

@@ -28,9 +28,8 @@ class RaisedFlag:
 class FlagReader:
     def __init__(self, reader: VerifyingReader, members: Members, site: int) -> None:
         self._reader, self._site = reader, site
-        feeders: list[str | None] = [card.feeder for card in members.feeders]
-        name = members.sites[site].feeder
-        self._feeder = feeders.index(name) if name in feeders else None
+        paths = map(members.list_feeder_path, members.get_site_feeders(members.sites[site]))
+        self._feeders = {feeder for path in paths for feeder in path}
 
     async def read_flags(
         self, first_height: int, height: int, has_case: bool
@@ -69,7 +68,7 @@ class FlagReader:
         return flags, unreadable_height
 
     def _concerns_site(self, flag: Flag) -> bool:
-        is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
+        is_on_feeder = flag.site is None and flag.feeder in self._feeders
         return flag.site == self._site or is_on_feeder or flag.rule == RULE_DISTRICT_GAP
 
     def _record_flags(self, header: Header, flags: list[RaisedFlag]) -> None:

@@ -15,7 +15,7 @@ from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
-from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, decode_vector64
+from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, decode_vector64, encode_vector64
 from gridquorum.protocol.index_sets import list_indexes
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import RestPower, ScheduleReference, ScheduleRow, ScheduleSummary
@@ -53,8 +53,8 @@ def create_empty_row(
     members: Members, site: int, reference: ScheduleReference, summary: ScheduleSummary
 ) -> ScheduleRow:
     """Return a row of 0, at the prices of the site's feeder, for a schedule that precedes its join."""
-    feeders: dict[str | None, int] = {card.feeder: index for index, card in enumerate(members.feeders)}
-    premiums = dict(summary.premiums).get(feeders.get(members.sites[site].feeder, -1))
+    premium = members.get_site_premiums(site, summary.premiums)
+    premiums = encode_vector64(premium) if premium.any() else None
     rest = None
     if reference.corrected_interval is not None:
         rest = RestPower(reference.corrected_interval * INTERVAL_MS, (0, 0), (0, 0))

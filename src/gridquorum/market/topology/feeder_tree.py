@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 ROOT: Final = 0
-# The number of feeders between a site and the district.
-MAX_DEPTH: Final = 4
+MAX_DEPTH: Final = MAX_FEEDER_DEPTH
 
 ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
 

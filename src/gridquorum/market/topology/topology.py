@@ -9,7 +9,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree, get_feeder
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MeteringParameters
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
 
 def compute_deposit_micros(limits_w: Sequence[int], parameters: MeteringParameters) -> int:
@@ -24,10 +24,7 @@ class Topology:
         self.parameters = members.parameters.metering
         self.site_count = len(sites)
         self.meter_cards = members.list_meters()
-        feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(members.feeders)}
-        # No card names a parent yet, or a feeder for each market.
-        site_feeders = [(feeder_indexes.get(site.feeder),) * MARKET_COUNT for site in sites]
-        self.tree = FeederTree([None] * len(members.feeders), site_feeders)
+        self.tree = FeederTree(members.feeder_parents, list(map(members.get_site_feeders, sites)))
         # One that has been replaced stays listed, and delivers nothing.
         self.grid_sites = members.list_grid_sites()
         # The sites whose deviations are their own; the grid connection only absorbs them.

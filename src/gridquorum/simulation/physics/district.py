@@ -56,10 +56,17 @@ class PhysicalDistrict:
         self._scenario = scenario
         self._site_keys = keys.sites
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
-        feeder_indexes = {card.feeder: index for index, card in enumerate(genesis.feeders)}
-        on_feeder = {i: feeder_indexes[card.feeder] for i, card in enumerate(genesis.sites) if card.feeder}
-        self._feeder_sites = np.array(list(on_feeder), np.intp)
-        self._site_feeders = np.array(list(on_feeder.values()), np.intp)
+        members = Members(genesis)
+        # Rows of site, market and a feeder that carries its flow.
+        covered = [
+            (site, market, feeder)
+            for site, card in enumerate(genesis.sites)
+            for market, site_feeder in enumerate(members.get_site_feeders(card))
+            for feeder in members.list_feeder_path(site_feeder)
+        ]
+        self._coverage = np.array(covered, np.intp).reshape(-1, 3).T
+        self._site_feeders = [members.get_site_feeders(card)[ELECTRICITY] for card in genesis.sites]
+        self._has_losses = np.array([feeder is not None for feeder in self._site_feeders])
         self._grid_sites = [index for index, card in enumerate(genesis.sites) if card.is_grid_connection]
         self._start_ms = scenario.start_interval * INTERVAL_MS
         self._time_ms = self._start_ms - 1
@@ -96,7 +103,7 @@ class PhysicalDistrict:
         self.buildings.disturbances += self._disturbances[id(event)]
         self._adversaries[id(event)] = {}
         if isinstance(event, SiteAttack) and event.mode == "check_meter_scale":
-            for feeder in self._site_feeders[np.isin(self._feeder_sites, sites)].tolist():
+            for feeder in (item for site in sites if (item := self._site_feeders[site]) is not None):
                 self._adversaries[id(event)][len(self._site_keys) + feeder] = ScaledMeter(event.magnitude)
         for site in sites:
             if isinstance(event, SiteAttack) and (adversary := self._create_adversary(event, site)):
@@ -118,12 +125,13 @@ class PhysicalDistrict:
     def compute_power_w(self) -> FloatArray:
         """Return the true power through every meter now, by meter and market."""
         sites_w = self.buildings.compute_power_w()
-        members_w = sites_w[self._feeder_sites]
-        losses_w = self._scenario.feeder_loss_fraction * np.abs(members_w)
+        losses_w = self._scenario.feeder_loss_fraction * np.abs(sites_w)
         feeders_w = np.zeros((len(self.meters) - len(sites_w), MARKET_COUNT))
-        np.add.at(feeders_w, self._site_feeders, members_w + losses_w)
+        sites, markets, feeders = self._coverage
+        np.add.at(feeders_w, (feeders, markets), (sites_w + losses_w)[sites, markets])
+        total_loss_w = losses_w[self._has_losses, ELECTRICITY].sum()
         for grid in self._grid_sites:
-            sites_w[grid, ELECTRICITY] -= sites_w[:, ELECTRICITY].sum() + losses_w[:, ELECTRICITY].sum()
+            sites_w[grid, ELECTRICITY] -= sites_w[:, ELECTRICITY].sum() + total_loss_w
         return np.concatenate((sites_w, feeders_w))
 
     def _set_time(self, time_ms: int) -> None:

@@ -47,7 +47,7 @@ def create_site_card(
         owner_key=owner_key.public_key,
         bidding_key=bidding_key,
         meter=meter,
-        feeder=site.feeder,
+        feeder=site.feeder if site.heat_feeder in (None, site.feeder) else site.feeders,
         is_grid_connection=is_grid_connection(site),
         bounds=create_bounds(site),
     )

@@ -154,7 +154,8 @@ def _apply_card_limits(site: SiteSpecification, card: SiteCard) -> SiteSpecifica
 def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> None:
     for subject, is_equal in (
         ("`id`", site.id == card.site_id),
-        ("`feeder`", site.feeder == card.feeder),
+        ("`feeder`", site.feeder == card.feeders[0]),
+        ("`heat_feeder`", site.feeders == card.feeders),
         ("the presence of a `grid` device", is_grid_connection(site) == card.is_grid_connection),
     ):
         if not is_equal:
