@@ -236,18 +236,7 @@ def test_closing_registers_that_follow_no_reading_discard_none(closing_wh, has_o
     assert (ledger.stack_energies()[0, :, :39] == district.metered_wh[0, :, :39]).all()
 
 
-@pytest.mark.parametrize(
-    "first_silent_minute",
-    [
-        630,
-        pytest.param(
-            607,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-gap-after-exchange-untested.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("first_silent_minute", [630, 607])
 def test_false_energy_in_a_silence_after_an_exchange_opens_a_case(first_silent_minute):
     """Both registers are recorded. The new meter is silent for hours, and counts half of that energy."""
     district, exchange_ms = District(0), 607 * MINUTE_MS
@@ -264,6 +253,50 @@ def test_false_energy_in_a_silence_after_an_exchange_opens_a_case(first_silent_m
     record_intervals(ledger, district)
     ledger.finish_runs()
     assert ledger.findings
+
+
+def settle_silent_exchange(seed, meter, silent_minutes, records, hidden_fraction=0.0):
+    """The exchange is at minute 600 + `seed`. `records` tells whether each of its two registers is stated."""
+    district, minute = District(seed, is_noisy=True), 600 + seed
+    ledger, readings = start_ledger(district), district.sign_all_readings(5)
+    first_minute, end_minute = minute + silent_minutes.start, minute + silent_minutes.stop
+    first_wh, closing_wh, last_wh = district.read_registers(
+        meter, [MINUTE_MS * item for item in (first_minute, minute, end_minute)]
+    )
+    closing_wh -= ((closing_wh - first_wh) * hidden_fraction).astype(np.int64)
+    new_readings = district.sign_readings(meter, 5, range(end_minute))
+    new_readings[:, REGISTERS_WH] -= ((last_wh - first_wh) * hidden_fraction * (end_minute > minute)).astype(
+        int
+    )
+    readings[meter] = readings[meter][readings[meter][:, TIME_MS] <= START_MS + first_minute * MINUTE_MS]
+    days = open_days.remove_meter(
+        ledger.days, meter, START_MS + minute * MINUTE_MS, closing_wh.tolist() if records[0] else None
+    )
+    ledger.days = open_days.install_meter(
+        days, district.describe_meter(meter, minute * MINUTE_MS, records[1])
+    )
+    ledger.add_readings(readings | {district.meter_count: new_readings})
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    return ledger
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_silence_around_an_honest_exchange_opens_no_case(seed):
+    generator = np.random.default_rng(seed)
+    before_minutes, after_minutes = generator.choice([0, 4, 20, 300], 2).tolist()
+    meter, records = generator.choice([0, 0, 6, 7]), (seed % 4 > 0, seed % 4 != 1)
+    assert settle_silent_exchange(seed, meter, range(-before_minutes, after_minutes), records).findings == []
+
+
+@pytest.mark.parametrize("seed", [0, 7, 14])
+@pytest.mark.parametrize(
+    ("silent_minutes", "records"),
+    [(range(300), (True, True)), (range(300), (False, True)), (range(-300, 0), (True, True))],
+    ids=["after", "after an unclosed meter", "before"],
+)
+def test_false_energy_between_a_record_and_a_reading_opens_a_case(seed, silent_minutes, records):
+    assert settle_silent_exchange(seed, 0, silent_minutes, records, hidden_fraction=0.5).findings
 
 
 def test_record_cannot_name_a_time_in_a_final_day():

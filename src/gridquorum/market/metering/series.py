@@ -15,7 +15,7 @@ ABOVE, BELOW = range(2)
 _FIELD_COUNT: Final = 6
 # The low bits of a code are the quality, and each further one is a mask of Series.
 _QUALITY_BITS: Final = 3
-_MASKS: Final = slice(3, 7)
+_MASKS: Final = slice(3, 9)
 
 
 class Series(NamedTuple):
@@ -32,6 +32,9 @@ class Series(NamedTuple):
     has_reading: Mask
     # Whether no later reading can measure it.
     is_lost: Mask
+    # Whether an installation ends in it, and whether that ends without exact registers.
+    is_last: Mask
+    is_unclosed: Mask
     # How far the true net energy can be above `net_wh`, and how far below.
     slack_above_wh: Int64Array
     slack_below_wh: Int64Array

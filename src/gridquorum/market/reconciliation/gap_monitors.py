@@ -156,7 +156,7 @@ def _create_sample(network: MeterNetwork, level: Level, observation: Observation
     losses_ppm = parameters.feeder_loss_ppm * ((signs < 0) & (level.nodes != ROOT)[:, None])
     rounding_wh = observation.rounding_wh[level.meters]
     # No reading offsets a removed meter's last rounding error.
-    slack_wh = energy.slack_wh + rounding_wh * energy.is_lost
+    slack_wh = energy.slack_wh + rounding_wh * (energy.is_lost | energy.is_last)
     # The other meters see that energy with their gain errors, and with its losses.
     slack_wh += slack_wh * (losses_ppm + 2 * parameters.meter_tolerance_ppm) // PPM
     evidence_wh = observation.evidence_wh[level.meters]
@@ -169,7 +169,8 @@ def _create_sample(network: MeterNetwork, level: Level, observation: Observation
         is_lost=energy.is_lost,
         is_awaited=energy.is_inexact,
         correction_wh=evidence_wh,
-        unexpected_wh=0 * evidence_wh,
+        is_last=energy.is_last,
+        is_unclosed=energy.is_unclosed,
     )
 
 
@@ -179,7 +180,9 @@ def _prepare_monitor(
     """Account for readings beside a boundary, a new loss, rulings and serviced meters."""
     parameters, energy = observation.parameters, observation.energy
     # The error at a boundary depends only on the nearest readings, so it does not add up beyond one.
-    is_renewed = (energy.has_reading & energy.is_inexact & ~energy.is_lost)[level.meters]
+    is_renewed = (energy.has_reading & energy.is_inexact & ~energy.is_lost & ~energy.is_unclosed)[
+        level.meters
+    ]
     monitor = replace(monitor, open_slack_wh=monitor.open_slack_wh * ~is_renewed)
     if change_ppm := parameters.feeder_loss_ppm - old_loss_ppm:
         has_losses = (balances.signs < 0) & (level.nodes != ROOT)[:, None]

@@ -79,9 +79,11 @@ class Sample(NamedTuple):
     # Whether no later reading will measure it, and whether one may.
     is_lost: Mask
     is_awaited: Mask
-    # What late readings add to earlier intervals, and the magnitude of its part for times that were lost.
+    # What late readings add to earlier intervals.
     correction_wh: Int64Array
-    unexpected_wh: Int64Array
+    # As in Series.
+    is_last: Mask
+    is_unclosed: Mask
 
 
 class Monitor(Record, frozen=True):
@@ -151,24 +153,24 @@ def check_balances(
 
     # From here on, slack is how far the meter can raise the residual, and how far lower it.
     slack_wh = np.where(balances.signs < 0, sample.slack_wh, sample.slack_wh[::-1]) * is_member
-    is_lost = monitor.is_lost | monitor.is_ruled[rows] | sample.is_lost
-    is_awaited = sample.is_awaited & is_member
-    lost_wh = balances.sum_meters((monitor.open_slack_wh + slack_wh) * is_lost)
-    open_slack_wh = (monitor.open_slack_wh + slack_wh) * (is_awaited & ~is_lost)
-    corrections_wh = sample.correction_wh * (is_member & ~is_lost)
+    # Open slack belongs to one installation. That of an exchange's interval may be either one's, so it is
+    # both spent for the old one and kept open for the new one.
+    is_lost = monitor.is_lost & ~sample.is_last | monitor.is_ruled[rows] | sample.is_lost
+    is_spent, is_awaited = is_lost | monitor.is_lost | sample.is_unclosed, sample.is_awaited & is_member
+    lost_wh = balances.sum_meters(monitor.open_slack_wh * is_spent + slack_wh * (is_spent | sample.is_last))
+    open_slack_wh = (monitor.open_slack_wh * ~sample.is_last + slack_wh) * (is_awaited & ~is_lost)
+    corrections_wh = sample.correction_wh * (is_member & ~is_spent)
     correction_wh = balances.sum_meters(balances.signs * corrections_wh)
     # A late reading that is too high moves energy from this interval into the estimated one before it. Only
     # the cumulative mode sees both, and not before this interval has its readings.
     shifts_wh = (SIGNS * balances.signs * corrections_wh).clip(0)
     open_slack_wh += shifts_wh * is_awaited
     moved_wh = np.maximum(monitor.open_slack_wh, shifts_wh)[::-1]
-    moved_wh *= ~is_awaited & ~is_lost & is_member
+    moved_wh *= ~is_awaited & ~is_spent & is_member
     open_wh, immediate_wh = balances.sum_meters(open_slack_wh), balances.sum_meters(slack_wh + moved_wh)
     # The losses and the gain errors of corrected energy were not in any earlier bound.
     rates_ppm = balances.losses_ppm + parameters.meter_tolerance_ppm + LOSS_UNCERTAINTY_PPM
     lost_wh += balances.sum_meters(np.abs(corrections_wh) * rates_ppm // PPM)
-    # The slack of a time that readings had skipped is spent, so its correction is no evidence.
-    lost_wh += balances.sum_meters(sample.unexpected_wh * is_member)
 
     # The residual, both references and their bounds.
     losses_wh = sample_wh[GROSS] * balances.losses_ppm // PPM

@@ -106,10 +106,20 @@ def measure_meters(
         limits_wh,
         node_prices[nodes, np.arange(MARKET_COUNT)],
     )
-    series = narrow_slack(network, sums, meters, combine_series(measurement.series, positions, len(meters)))
+    # A departure's closing registers may be interpolated.
+    is_latest = indexes == _find_latest_installations(indexes, positions)[positions]
+    own = measurement.series
+    own = own._replace(is_unclosed=own.is_unclosed | own.is_last & is_latest[:, None, None])
+    series = narrow_slack(network, sums, meters, combine_series(own, positions, len(meters)))
     rounding_wh = np.zeros((len(meters), MARKET_COUNT), np.int64)
     is_installed = measurement.series.quality.any(2)
     np.maximum.at(rounding_wh, positions, compute_rounding_wh(installations, limits_wh) * is_installed)
     losses_ppm = np.array([plan.parameters.feeder_loss_ppm for plan in inputs.plans])
     sums = add_downstream_meters(network, sums, meters, series, rounding_wh, losses_ppm)
     return MeasuredMeters(series, sums, rounding_wh, indexes, positions, measurement)
+
+
+def _find_latest_installations(indexes: Int64Array, positions: Int64Array) -> Int64Array:
+    latest = np.zeros(positions.max(initial=0) + 1, np.int64)
+    np.maximum.at(latest, positions, indexes)
+    return latest
