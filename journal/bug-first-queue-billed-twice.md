@@ -20,5 +20,17 @@
 
 **How it was closed.** Signed times now [stand](meter-admission.md), and nothing infers a clock's step. Both tests pass. The twin, a wrong clock, keeps its total if a record states the opening registers, which the other tests of that file now do.
 
-**What remains.** That record is optional. Without it, a clock that starts 30 minutes behind is billed 540 of 720 kWh, because the time before the first reading keeps no estimate.
-`test_corrected_clock_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
+**A regression, and its fix.** That record is optional. Without it, a clock that started 30 minutes behind was billed 540 kWh, where a right clock is billed 640: the first 30 minutes lost their estimate of 100 kWh.
+Its test expected the physical 720 kWh, which no rule can bill, since nothing has measured the 180 kWh before the first reading.
+
+| Option | Why not |
+| --- | --- |
+| Infer the step on the ledger | An idle gap has the same readings. |
+| Sign the step, as 0.3.0 did, and shift the pages | The pages would depend on the order of arrival, and `statement` would have to repeat the shift. |
+| Drop the misdated readings | It discards measured energy before the first timely reading. |
+| **Correct the times before the first submission** | Chosen. Each interval gets its true energy, for a clock that is behind or ahead, and after any start without a link. |
+
+`meter/clock_history.py` keeps the clock's offsets from the monotonic clock until a validator has answered, and the queue is then signed again. A submitted reading is never corrected: its copy would follow
+higher registers, and look like a rollback. For the same reason the true offset is durable before the queue changes.
+
+**Inherent.** No monotonic clock dates the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap, so their times stand, and only opening registers keep their total.

@@ -1,18 +1,21 @@
 """A new meter's first queue is billed once, whatever its gaps and clock steps."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
 from gridquorum.client.meter import ReadingChain
 from gridquorum.config.client_config import Credentials
+from gridquorum.local_io import reading_queue
+from gridquorum.meter import clock_history
 from gridquorum.meter.service import MeterService
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.payloads import ReadingAfterGap
 from gridquorum.protocol.units import MINUTE_MS
-from tests.known_bugs import mark_known_bug
 from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
 
-END_MINUTE = 8 * 15
+END_MINUTE, ESTIMATE_WH_PER_MINUTE = 8 * 15, 50_000 / 15
 
 
 class Gateway:
@@ -43,6 +46,27 @@ class Gateway:
                 self.get_time_ms() - age_minutes * MINUTE_MS,
             )
             self.entries.append(chain.sign_reading(time_ms, self.read_registers_wh()))
+
+    def start_service(self):
+        return MeterService(*self.signer_arguments, self.bench.genesis.sites[0].meter)
+
+    def send_samples(self, service, first_minute, end_minute, lag_minutes):
+        for minute in np.arange(first_minute, end_minute, 0.25).tolist():
+            self.minute, self.lag_minutes = minute, lag_minutes
+            service.add_sample(None, self.read_registers_wh())
+
+    def read_queue(self):
+        paths = sorted((self.signer_arguments[1].parent / "readings").iterdir())
+        return [parse_entry(path.read_bytes()) for path in paths]
+
+    def check_true_times(self, first_minute):
+        """No record states the opening registers, so the row stands in until the first reading."""
+        expected_wh = self.steps_wh.astype(float)
+        expected_wh[:first_minute] = ESTIMATE_WH_PER_MINUTE
+        bill_first_queue(self.bench, self.read_queue())
+        assert self.bench.final.list_energies_wh(0) == pytest.approx(
+            expected_wh.reshape(-1, 15).sum(1), abs=2
+        )
 
     def check_billed_energy(self, has_wrong_clock=False):
         """A wrong clock can hide the energy before the first reading, unless a record has the registers."""
@@ -77,11 +101,57 @@ def test_clock_that_is_corrected_within_a_first_queue_changes_no_total(gateway):
     gateway.check_billed_energy(has_wrong_clock=True)
 
 
-@mark_known_bug("a clock that is behind hides the energy before the first reading")
-def test_corrected_clock_changes_no_total_without_a_record_of_the_opening_registers(gateway):
-    gateway.sign_readings(range(30, 45), lag_minutes=30)
-    gateway.sign_readings(range(45, END_MINUTE + 1))
-    assert bill_first_queue(gateway.bench, gateway.entries, True) == gateway.steps_wh.sum()
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("lags_minutes", [(30, 0), (30, 30), (100_000, 7), (-45, 0), (0, -3)], ids=str)
+def test_offline_clock_changes_no_bill_without_a_record_of_the_opening_registers(
+    lags_minutes, is_restarted, gateway
+):
+    """The clock steps at minute 45, and is right once the validators answer."""
+    service = gateway.start_service()
+    gateway.send_samples(service, 30, 45, lags_minutes[0])
+    service = gateway.start_service() if is_restarted else service
+    gateway.send_samples(service, 45, 100, lags_minutes[1])
+    gateway.minute, gateway.lag_minutes = 100, 0
+    service.confirm_clock()
+    gateway.send_samples(service, 100, END_MINUTE + 0.25, 0)
+    gateway.check_true_times(30)
+
+
+@pytest.mark.parametrize("function_name", ["_write_files", "_remove_files"])
+def test_correction_of_times_is_completed_after_a_crash_and_a_reboot(function_name, gateway, monkeypatch):
+    service, function = gateway.start_service(), getattr(reading_queue, function_name)
+    gateway.send_samples(service, 30, 100, 30)
+    gateway.lag_minutes = 0
+
+    def fail_halfway(*arguments):
+        items = arguments[-1]
+        function(*arguments[:-1], dict(list(items.items())[::2]) if isinstance(items, dict) else items[::2])
+        raise OSError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(reading_queue, function_name, fail_halfway)
+        with pytest.raises(OSError):
+            service.confirm_clock()
+    monkeypatch.setattr(clock_history, "read_boot_id", lambda: "second boot")
+    gateway.send_samples(gateway.start_service(), 100, END_MINUTE + 0.25, 0)
+    gateway.check_true_times(30)
+
+
+@pytest.mark.parametrize("cause", ["submission", "reboot", "old sample"])
+def test_time_stands_unless_the_monotonic_clock_dates_an_unsubmitted_reading(cause, gateway, monkeypatch):
+    service = gateway.start_service()
+    gateway.send_samples(service, 30, 45, 30)
+    if cause == "submission":
+        with pytest.raises(TimeoutError):
+            asyncio.run(asyncio.wait_for(service.submit_readings(), 0.01))
+    elif cause == "reboot":
+        monkeypatch.setattr(clock_history, "read_boot_id", lambda: "second boot")
+    else:
+        gateway.minute = 50
+        service.add_sample(gateway.get_time_ms() - MINUTE_MS, gateway.read_registers_wh())
+    entries, gateway.lag_minutes = gateway.read_queue(), 0
+    gateway.start_service().confirm_clock()
+    assert gateway.read_queue() == entries
 
 
 def test_renumbered_readings_with_a_clock_step_change_no_total(gateway):
@@ -110,16 +180,16 @@ def test_first_queue_of_old_samples_that_ends_with_an_idle_gap_is_billed_once(ga
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, gateway, tmp_path):
+def test_services_queue_with_a_gap_and_a_corrected_clock_is_billed_once(seed, gateway):
     generator = np.random.default_rng(seed)
     lag_minutes, step_minute, gap_minute = generator.integers((3, 46, 46), (45, 119, 96)).tolist()
     gateway.steps_wh[gap_minute : gap_minute + 24] = generator.choice([0, 6_000])
-    service = MeterService(*gateway.signer_arguments, gateway.signer_arguments[0].genesis.sites[0].meter)
+    service = gateway.start_service()
     for minute in np.arange(45, END_MINUTE + 0.25, 0.25).tolist():
         gateway.minute, gateway.lag_minutes = minute, lag_minutes * (minute < step_minute)
         if not gap_minute < minute < gap_minute + 24:
             service.add_sample(None, gateway.read_registers_wh())
-    gateway.entries = [parse_entry(path.read_bytes()) for path in sorted((tmp_path / "readings").iterdir())]
+    gateway.entries = gateway.read_queue()
     gateway.check_billed_energy(has_wrong_clock=True)
 
 

@@ -58,6 +58,14 @@ class ReadingChain:
         self._path = base_path.with_name(f"{base_path.name}.{self._district[:8].hex()}.chain")
         self._tip = _read_tip(self._path) if self._path.exists() else None
 
+    @property
+    def last_sequence(self) -> int:
+        return self._tip.sequence if self._tip else 0
+
+    @property
+    def last_time_ms(self) -> int:
+        return self._tip.time_ms if self._tip else 0
+
     def check_order(self, time_ms: int) -> None:
         """A tip that is ahead of the clock was signed by a wrong clock, and must not block later readings."""
         if self._tip and time_ms < self._tip.time_ms <= self._clock.get_time_ms() + MAX_CLOCK_SKEW_MS:
@@ -93,7 +101,7 @@ class ReadingChain:
 
     def renumber_readings(self, readings: Iterable[Reading], next_sequence: int) -> list[SignedReading]:
         """Continue beyond the ledger's `next_sequence` and the tip, and sign each distinct sample again."""
-        sequence = max(next_sequence, self._tip.sequence if self._tip else 0)
+        sequence = max(next_sequence, self.last_sequence)
         sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
         distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
         tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence)

@@ -56,6 +56,7 @@ class DistrictMonitor:
         # Of the validators whose latest poll has failed.
         self._error_types: dict[int, type[ReadError]] = {}
         self._poll_count = 0
+        self._has_reached_validator = asyncio.Event()
 
     @property
     def is_time_checked(self) -> bool:
@@ -82,7 +83,8 @@ class DistrictMonitor:
         while True:
             if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
                 await self.poll_validators()
-                interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * self.verifier.site_count)
+                site_count = self.verifier.site_count * self._has_reached_validator.is_set()
+                interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * site_count)
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])
@@ -102,6 +104,12 @@ class DistrictMonitor:
             if sample is None or not self._is_expected(sample) or may_be_corrected or is_refresh_due:
                 self._apply_samples(await self._read_samples(reader))
         self._polled_offset_ms = local_offset_ms
+        if len(self._error_types) < size or KeyRefusedError in self._error_types.values():
+            self._has_reached_validator.set()
+
+    async def wait_for_validator(self) -> None:
+        """Return once any poll has had an answer."""
+        await self._has_reached_validator.wait()
 
     async def _read_samples(self, reader: Reader) -> list[_Sample]:
         """The validators that do not answer may have been replaced since the latest verified header."""

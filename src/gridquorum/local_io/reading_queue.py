@@ -35,6 +35,12 @@ def _write_files(files: dict[Path, bytes]) -> None:
         replace_file(path, data, PRIVATE_MODE)
 
 
+def _remove_files(directory: Path, paths: list[Path]) -> None:
+    for path in paths:
+        path.unlink()
+    sync_directory(directory)
+
+
 def _read_file(path: Path) -> SignedReading | None:
     with suppress(DecodeError):
         entry = parse_entry(path.read_bytes())
@@ -115,8 +121,7 @@ class ReadingQueue:
         queued = self._disk.start_operation(lambda: list(map(_read_file, paths))).result()
         self._names.clear()
         self.add_readings(sign_again([item.reading for item in queued if item])).result()
-        for path in paths:
-            self._disk.start_operation(path.unlink)
+        self._disk.start_operation(_remove_files, self._directory, paths).result()
 
     def add_readings(self, readings: Sequence[SignedReading]) -> Future[None]:
         """The future is done when all are durable. None is submitted before that."""

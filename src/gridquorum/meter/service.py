@@ -19,6 +19,7 @@ from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.card_check import CardCheck
+from gridquorum.meter.clock_history import ClockHistory
 from gridquorum.meter.offsets import OffsetTracker
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
@@ -59,7 +60,10 @@ class MeterService:
         self._directory, self._disk = chain_base_path.parent, DiskThread()
         self._queue = ReadingQueue(self._directory, self._disk)
         self._queue.on_replay = self._renumber_readings
-        if any(map(self._chain.is_superseded, self._queue.list_sequences())):
+        self._clock_history = ClockHistory(self._directory)
+        if self._clock_history.has_correction:
+            self._correct_times()
+        elif any(map(self._chain.is_superseded, self._queue.list_sequences())):
             # Before any submission: a saved reading with a new number would make all earlier ones replays.
             _logger.warning("completing an interrupted renumbering of the queued readings")
             self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
@@ -77,6 +81,7 @@ class MeterService:
     def add_sample(self, time_ms: int | None, registers_wh: Sequence[int]) -> None:
         """Return once any resulting reading is durable. A `time_ms` of None means now."""
         now_ms = self._clock.get_time_ms()
+        offset_ms = now_ms - round(self._clock.get_monotonic_ms())
         time_ms = now_ms if time_ms is None else time_ms
         if not 0 <= time_ms <= now_ms + MAX_CLOCK_SKEW_MS:
             raise InputError(
@@ -93,12 +98,27 @@ class MeterService:
         for selected in self._policy.add_sample(sample):
             if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:
                 self._signed_ms = self._clock.get_monotonic_ms()
-            entry = self._chain.sign_reading(*selected)
+            previous_time_ms, entry = self._chain.last_time_ms, self._chain.sign_reading(*selected)
+            if self._client is None and now_ms - time_ms <= MAX_CLOCK_SKEW_MS:
+                self._clock_history.record_reading(self._chain.last_sequence, offset_ms, previous_time_ms)
+            elif self._client is None:  # The sample has the time of another clock.
+                self._clock_history.clear_history()
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
 
+    def confirm_clock(self) -> None:
+        """Take the clock's present time as true, and correct the readings that were never submitted."""
+        offset_ms = self._clock.get_time_ms() - round(self._clock.get_monotonic_ms())
+        self._clock_history.record_true_offset(offset_ms, self._chain.last_sequence + 1)
+        if self._clock_history.has_correction:
+            self._correct_times()
+            # Their earlier samples have the old times.
+            self._policy, self._last_sample_ms = self._create_policy(), None
+            self._offsets = OffsetTracker.from_card(self._card, self._chain.get_last_sample())
+
     async def submit_readings(self, verifier: Verifier | None = None) -> None:
         """Run until cancelled. Meters in one process may share `verifier`."""
+        self._clock_history.clear_history()
         genesis, key = self._credentials
         verifier = verifier or Verifier(genesis)
         self._queue.on_receipt = ProofStore(self._directory, verifier, self._disk).save_proof
@@ -128,6 +148,13 @@ class MeterService:
             )
             problems.append(Problem(ProblemCode.REGISTER_FALL, falls))
         return problems
+
+    def _correct_times(self) -> None:
+        _logger.warning("the clock was wrong, so %d queued readings are signed again", len(self._queue))
+        self._queue.replace_readings(
+            lambda readings: self._chain.renumber_readings(self._clock_history.correct_readings(readings), 0)
+        )
+        self._clock_history.clear_history()
 
     def _renumber_readings(self, next_sequence: int) -> None:
         if self._chain.is_overtaken(next_sequence):
