@@ -179,6 +179,7 @@ def run_benchmark(
     seed: int = 1,
     is_flat: Annotated[bool, typer.Option("--flat", help="As for `scenario generate`.")] = False,
     has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="Likewise.")] = False,
+    has_plant: Annotated[bool, typer.Option("--plant", help="Likewise.")] = False,
     sample_spacing: Annotated[
         int, typer.Option("--check-every", min=1, help="Write and check one of this many schedules.")
     ] = 1,
@@ -203,7 +204,7 @@ def run_benchmark(
             workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
             day_count = 1 + solve_count // HORIZON
             generate_scenario(
-                scenario_directory, site_count, season, day_count, seed, is_flat, has_feeder_limits
+                scenario_directory, site_count, season, day_count, seed, is_flat, has_feeder_limits, has_plant
             )
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1, step_count)

@@ -96,16 +96,14 @@ def build_district(scenario, inputs):
     return program, models, excesses_kw
 
 
-def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0), price_spread=0.0):
-    """Return the optimum for `inputs` (default: the first plan) within `imbalance_kw` of the target.
+def build_central(scenario, inputs, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0), price_spread=0.0):
+    """Return the program for a plan within `imbalance_kw` of the target, its models and its balance rows.
 
     The imbalance is bought at `imbalance_prices`, so among several optimal prices the result has the nearest.
     It also costs `price_spread` of their magnitude in both directions. Where only a sum of prices is
     determined, a difference is then shared among them, instead of falling on any one.
     """
-    inputs = inputs or PlanInputs(scenario.start_interval)
     program, models, excesses_kw = build_district(scenario, inputs)
-    sites = [site for site in scenario.sites if site.id in models]
     for feeder, limits_kw in get_feeder_limits(scenario, inputs.first_interval).items():
         for market, flow_kw in enumerate(list_feeder_flows(scenario, inputs, models, feeder)):
             supply_kw, draw_kw = inputs.subtract_margins(feeder, market, limits_kw[:, market] * [[-1], [1]])
@@ -120,6 +118,14 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0
             for sign in (1.0, -1.0):
                 program.require_between(imbalance * sign - magnitude, upper=0.0)
         balance_rows.append(program.require_zero(excess_kw - imbalance))
+    return program, models, balance_rows
+
+
+def solve_central(scenario, inputs=None, *imbalance_terms, **options):
+    """Return the optimum for `inputs` (default: the first plan). Plant without a commitment is relaxed."""
+    inputs = inputs or PlanInputs(scenario.start_interval)
+    program, models, balance_rows = build_central(scenario, inputs, *imbalance_terms, **options)
+    sites = [site for site in scenario.sites if site.id in models]
     solution = program.solve(SOLVER_TOLERANCE)
 
     terms = [model.compute_cost_terms(solution) for model in models.values()]

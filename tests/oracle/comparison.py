@@ -1,5 +1,6 @@
-"""Compares a driver's schedule and prices with those of the central solver."""
+"""Compares a driver's schedule and prices with those of the central solver, with its commitments fixed."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -8,6 +9,7 @@ from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import PRICE_SCALE
 from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, solve_central
 from tests.oracle.model import DT
+from tests.oracle.plant_optimum import fix_commitments
 from tests.oracle.program import InfeasibleError
 from tests.oracle.site_fit import fit_site
 
@@ -50,11 +52,7 @@ def measure_schedule(driver):
     shortage_kw = signs * (plan.power_w.sum(0) / 1000 - inputs.target_kw)
     inputs.target_kw = inputs.target_kw + signs * shortage_kw.clip(0, scenario.balance_tolerance_kw)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
-    cost = sum(
-        fit_site(site, scenario.forecast, inputs, row_w / 1000, prices + premiums.get(site.feeder, 0)).cost
-        for site, row_w in zip(scenario.sites, plan.power_w, strict=True)
-        if site.id not in inputs.held_kw
-    )
+    cost = sum(fit.cost for fit in _fit_sites(driver, inputs).values())
     optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
     imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
     for site, row_w in zip(scenario.sites, plan.power_w, strict=True):
@@ -65,6 +63,29 @@ def measure_schedule(driver):
         lost_opportunity / optimum.absolute_cost,
         _compare_prices(driver, optimum),
     )
+
+
+def measure_rows(driver):
+    """Return the rows' cost with their imbalance at the prices, their deviations in kW, and the inputs."""
+    inputs, plan = _describe_inputs(driver), driver.state.schedule.plan
+    fits = _fit_sites(driver, inputs)
+    imbalance_value = DT * np.vdot(_get_prices(driver), plan.power_w.sum(0) / 1000 - inputs.target_kw)
+    return (
+        sum(fit.cost for fit in fits.values()) + imbalance_value,
+        {site_id: fit.deviation_kw for site_id, fit in fits.items()},
+        replace(driver.describe_inputs(), held_kw=inputs.held_kw),
+    )
+
+
+def _fit_sites(driver, inputs):
+    scenario, prices, premiums = driver.scenario, _get_prices(driver), _get_premiums(driver)
+    return {
+        site.id: fit_site(
+            site, scenario.forecast, inputs, row_w / 1000, prices + premiums.get(site.feeder, 0)
+        )
+        for site, row_w in zip(scenario.sites, driver.state.schedule.plan.power_w, strict=True)
+        if site.id not in inputs.held_kw
+    }
 
 
 def measure_price_error(driver, price_errors):
@@ -95,7 +116,7 @@ def _describe_inputs(driver, is_held=None):
         is_held = (plan.rounds == 0) | (driver.stop_rounds < last_round - MAX_STALE_ROUND_COUNT)
     for site in np.flatnonzero(is_held):
         inputs.held_kw[driver.scenario.sites[site].id] = plan.power_w[site] / 1000
-    return inputs
+    return fix_commitments(driver.scenario, inputs, driver.list_commitments())
 
 
 def _get_prices(driver):

@@ -5,6 +5,9 @@
 A price counts as wrong if it is over 5% from every price that is optimal for a target within the balance
 tolerance. The summary also gives the share of prices that are over 5% from those of the exact target.
 With a fault or slow rounds, the bounds apply to the certified plans. Without, 99.5% of the plans must be so.
+
+With --plant, the districts have on/off units and batches. Their cost is compared with HiGHS's lower bound,
+and the bounds above apply with the commitments fixed. tests/oracle/README.md has the targets.
 """
 
 import argparse
@@ -12,6 +15,7 @@ import logging
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -26,8 +30,11 @@ from tests.oracle.comparison import (
     measure_stall_error,
 )
 from tests.oracle.driver import FAULTS, KINDS, STOPPING_FAULTS
+from tests.oracle.mixed_integer import Limits
+from tests.oracle.plant_differential import list_missed_targets, print_plant_summary, run_plant_district
+from tests.oracle.plant_districts import FAMILIES, Variant
 from tests.oracle.program import InfeasibleError
-from tests.oracle.stressed_districts import MAX_SITE_COUNT, StressedDistrict
+from tests.oracle.stressed_districts import MAX_SITE_COUNT, MIN_SITE_COUNT, StressedDistrict
 
 MIN_CERTIFIED_SHARE = 0.995
 
@@ -122,7 +129,7 @@ def print_summary(verdicts):
     print(f"violations: { ({name: violations.count(name) for name in sorted(set(violations))} or 'none') }")
 
 
-def main():
+def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--districts", type=int, default=420)
@@ -131,24 +138,46 @@ def main():
     parser.add_argument("--fault", choices=FAULTS, default="none")
     parser.add_argument("--round-ms", type=int, help="a round's simulated time, to reach the deadlines")
     parser.add_argument("--jobs", type=int, default=1)
+    plant = parser.add_argument_group("districts with plant")
+    plant.add_argument("--plant", choices=FAMILIES, help="\n".join(map(": ".join, FAMILIES.items())))
+    plant.add_argument("--min-sites", type=int, default=MIN_SITE_COUNT)
+    plant.add_argument("--outages", action="store_true", help="a third of the solves begin or end an outage")
+    plant.add_argument("--no-drift", action="store_true", help="roll instead; 97 solves then cover a day")
+    plant.add_argument("--identical-units", action="store_true", help="for generated districts and parks")
+    plant.add_argument("--feeders", action="store_true", help="feeder limits, for generated districts")
+    plant.add_argument("--milp-seconds", type=float, default=Limits().timeout_seconds, help="for one plan")
+    plant.add_argument("--milp-cache", type=Path, help="a directory that keeps HiGHS's results for reruns")
     options = parser.parse_args()
-    seeds = range(options.first_seed, options.first_seed + options.districts)
+    if (options.outages or options.no_drift) and not options.plant:
+        parser.error("--outages and --no-drift need --plant")
+    if options.identical_units and options.plant not in ("generated", "parks"):
+        parser.error("--identical-units needs --plant generated or --plant parks")
+    if options.feeders and options.plant != "generated":
+        parser.error("--feeders needs --plant generated")
+    return options
+
+
+def main():
+    options = parse_options()
+    run = partial(run_district, max_site_count=options.max_sites)
+    if options.plant:
+        sizes = options.min_sites, max(options.min_sites, options.max_sites)
+        flags = options.outages, options.identical_units, options.feeders, not options.no_drift
+        limits = Limits(options.milp_seconds, options.milp_cache)
+        run = partial(run_plant_district, variant=Variant(options.plant, *sizes, *flags), limits=limits)
+    run = partial(run, solve_count=options.solves, fault=options.fault, round_ms=options.round_ms)
     with ProcessPoolExecutor(options.jobs) as pool:
-        run = partial(
-            run_district,
-            solve_count=options.solves,
-            max_site_count=options.max_sites,
-            fault=options.fault,
-            round_ms=options.round_ms,
-        )
-        runs = pool.map(run, seeds)
-        verdicts = [verdict for run in runs for verdict in run]
-    print_summary(verdicts)
-    healthy = [
-        verdict.is_certified for verdict in verdicts if verdict.is_published and verdict.fault == "none"
-    ]
-    is_certified = sum(healthy) >= MIN_CERTIFIED_SHARE * len(healthy)
-    sys.exit(not is_certified or any(verdict.list_violations() for verdict in verdicts))
+        runs = pool.map(run, range(options.first_seed, options.first_seed + options.districts))
+        verdicts = [verdict for verdicts in runs for verdict in verdicts]
+    if options.plant:
+        print_plant_summary(verdicts)
+        is_missed = list_missed_targets(verdicts) or any(verdict.violations for verdict in verdicts)
+    else:
+        print_summary(verdicts)
+        is_missed = any(verdict.list_violations() for verdict in verdicts)
+    certified = [verdict.is_certified for verdict in verdicts if verdict.is_published]
+    is_healthy = options.fault == "none" and not options.round_ms
+    sys.exit(bool(is_missed) or (is_healthy and sum(certified) < MIN_CERTIFIED_SHARE * len(certified)))
 
 
 if __name__ == "__main__":

@@ -34,6 +34,8 @@ from tests.oracle.central import solve_central
 from tests.oracle.comparison import MAX_PRICE_ERROR
 from tests.oracle.meters import ExactMeters
 from tests.oracle.model import PlanInputs
+from tests.oracle.plant_history import PlantHistory
+from tests.oracle.plant_rules import find_commitment
 from tests.oracle.program import InfeasibleError
 from tests.scenario.random_districts import RandomDistrict
 from tests.site.builders import set_outage
@@ -41,7 +43,7 @@ from tests.site.builders import set_outage
 ROUND_MS = 50
 SHIFT_INTERVAL_COUNT = 8
 KINDS = {"c": "cold", "r": "roll", "d": "drift", "o": "outage"}
-VARIANT_OPTIONS = {"flat": "is_flat", "limits": "has_feeder_limits"}
+VARIANT_OPTIONS = {"flat": "is_flat", "limits": "has_feeder_limits", "plant": "has_plant"}
 FAULTS = {
     "none": "every site answers every round",
     "missing": "20% of the bids are lost at random",
@@ -80,6 +82,7 @@ class Driver:
         self.planners = [SitePlanner(site, scenario.forecast, start_interval) for site in scenario.sites]
         for planner in self.planners:
             planner.account_unit_value = self.genesis.parameters.account_unit.value
+        self.plant = PlantHistory(self.planners, start_interval)
         self.random = np.random.default_rng(scenario.seed)
         self.is_centre = np.array([site.kind == "energy_centre" for site in scenario.sites])
         self.is_grid = np.array([card.is_grid_connection for card in self.genesis.sites])
@@ -203,12 +206,25 @@ class Driver:
                 inputs.previous_kw[site.id] = self.previous_w[index] / 1000
         return inputs
 
+    def list_commitments(self, intervals=None):
+        """Return where each unit and batch is on, by site id and device index; by default, in the plan."""
+        sites, intervals = self.scenario.sites, intervals or range(self.interval, self.interval + HORIZON)
+        return {
+            (sites[site].id, index): find_commitment(sites[site].devices[index], power_kw)
+            for (site, index), power_kw in self.plant.list_set_points(intervals).items()
+        }
+
     def _describe_states(self, site):
         planner, descriptions = self.planners[site], []
-        states = planner.project_states(self.interval)
-        for device, state in zip(planner.specification.devices, states, strict=True):
+        states, plant_states = (
+            planner.project_states(self.interval),
+            self.plant.get_states(site, self.interval),
+        )
+        for index, (device, state) in enumerate(zip(planner.specification.devices, states, strict=True)):
             model = create_model(device, self.genesis.first_interval)
-            description = model.describe_state(planner.forecast, self.interval, state)
+            description = plant_states.get(
+                index, model.describe_state(planner.forecast, self.interval, state)
+            )
             descriptions.append(description | {"out_of_service": (site, device.type_name) in self.outages})
         return descriptions
 

@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.oracle.horizon import DT, INTERVAL_COUNT, INTERVAL_SECONDS, get_series, list_windows
+from tests.oracle.plant_model import add_batch, bound_switches, constrain_unit
+from tests.oracle.plant_rules import describe_unit, is_switchable, list_start_ranges
 from tests.oracle.program import Affine, sum_affines
 
-INTERVAL_COUNT = 96
-INTERVAL_SECONDS = 900
-DT = 0.25
 MARKETS = ("electricity", "heat")
 
 
@@ -33,6 +33,9 @@ class PlanInputs:
     """In a correction, by feeder id and market: the schedule's flow in the first interval."""
     account_unit_value: float = 1.0
     """In the scenario's currency. Only the cost of leaving `previous_kw` depends on it."""
+
+    def get_states(self, site):
+        return self.states.get(site.id) or [{}] * len(site.devices)
 
     def subtract_margins(self, feeder, market, limits_kw):
         """`limits_kw` has the largest supply and draw by interval. The grid's `feeder` is None."""
@@ -72,8 +75,10 @@ class SiteModel:
         self._device_index = 0
         self._trajectories = {}  # Device index to its state key and the value at each interval's end.
         self._windows = {}  # Device index to the power, and each window's start, end and undelivered kWh.
+        # By the device index of each switchable unit and batch.
+        self.on_vectors, self.power_vectors = {}, {}
 
-        states = inputs.states.get(site.id) or [{}] * len(site.devices)
+        states = inputs.get_states(site)
         in_service = [index for index, state in enumerate(states) if not state.get("out_of_service")]
         correction = inputs.correction["sites"][site.id] if inputs.correction else {}
         # The share of each interval in which the set-points apply.
@@ -137,9 +142,7 @@ class SiteModel:
         return {}
 
     def _get_series(self, series):
-        if not isinstance(series, str):
-            return np.full(INTERVAL_COUNT, series)
-        return self._forecast.get_series(series, self._first_interval, INTERVAL_COUNT)
+        return get_series(self._forecast, series, self._first_interval)
 
     def _add_variables(self, lower, upper, cost_per_hour=None, quadratic_cost=0.0, scale=1.0):
         vector = self._program.add_variables(INTERVAL_COUNT, lower, upper, scale)
@@ -164,8 +167,8 @@ class SiteModel:
         self._draws[device.market].append(Affine(demand) - shed)
 
     def _add_shiftable_load(self, device, state):
-        windows = [(start, end, device.energy_kwh) for start, end in self._list_windows(device)]
-        self._add_windows(device, state, device.market, windows)
+        windows = list_windows(device, self._forecast.timezone, self._first_interval)
+        self._add_windows(device, state, device.market, [(*item, device.energy_kwh) for item in windows])
 
     def _add_ev_charger(self, device, state):
         windows = []
@@ -195,20 +198,11 @@ class SiteModel:
         self._windows[self._device_index] = (power, windows)
         self._draws[market].append(power)
 
-    def _list_windows(self, device):
-        """Yield the start and end of each window that overlaps the plan, as indexes into the plan."""
-        timezone = self._forecast.timezone
-        first_date = datetime.datetime.fromtimestamp(self._first_interval * INTERVAL_SECONDS, timezone).date()
-
-        def get_index(day, time):
-            instant = datetime.datetime.combine(first_date + datetime.timedelta(days=day), time, timezone)
-            return int(instant.timestamp()) // INTERVAL_SECONDS - self._first_interval
-
-        for day in range(-1, 3):
-            start = get_index(day, device.window_start)
-            end = get_index(day + (device.window_end <= device.window_start), device.window_end)
-            if max(start, 0) < min(end, INTERVAL_COUNT):
-                yield start, end
+    def _add_batch_load(self, device, state):
+        start_ranges = list_start_ranges(device, state, self._forecast, self._first_interval)
+        on = add_batch(self._program, device, state, self._first_interval, start_ranges)
+        self.on_vectors[self._device_index], self.power_vectors[self._device_index] = on, on * device.power_kw
+        self._draws[device.market].append(on * device.power_kw)
 
     def _add_pv(self, device, state):
         power = self._add_variables(0, device.peak_kw * self._get_series(device.profile))
@@ -235,13 +229,30 @@ class SiteModel:
         self._trajectories[self._device_index] = ("stored_kwh", energy)
         self._draws[device.market].append(charge - discharge)
 
+    def _add_switched_power(self, device, state, cost_per_kwh=0.0, quadratic_cost=0.0):
+        unit, max_kw = describe_unit(device, state), self._get_series(device.max_kw)
+        on_bounds, start_bounds, stop_bounds = bound_switches(unit, max_kw, state.get("commitment"))
+        on = self.on_vectors[self._device_index] = self._add_power(
+            *on_bounds, device.running_cost_per_hour or 0.0
+        )
+        start = self._add_variables(*start_bounds, (device.start_cost or 0.0) / DT)
+        power = self.power_vectors[self._device_index] = self._add_power(
+            unit.min_on_kw * on_bounds[0], max_kw * on_bounds[1], cost_per_kwh, quadratic_cost
+        )
+        self._program.require_binary(on)
+        constrain_unit(self._program, unit, max_kw, power, on, start, self._add_variables(*stop_bounds))
+        return power
+
     def _add_output(self, device, state):
+        cost_per_kwh = self._get_series(device.cost_per_kwh)
+        if is_switchable(device):
+            return self._add_switched_power(device, state, cost_per_kwh, device.quadratic_cost)
         previous_kw = state.get("output_kw")
-        lower, upper = device.min_kw, device.max_kw
+        lower, upper = self._get_series(device.min_kw), self._get_series(device.max_kw)
         if device.ramp_kw is not None and previous_kw is not None:
             # After an outage, the nearest feasible plan ramps up to `min_kw` at the full rate.
             lower = np.minimum(lower, previous_kw + device.ramp_kw * np.arange(1, INTERVAL_COUNT + 1))
-        power = self._add_power(lower, upper, self._get_series(device.cost_per_kwh), device.quadratic_cost)
+        power = self._add_power(lower, upper, cost_per_kwh, device.quadratic_cost)
         if device.ramp_kw is not None:
             change = (power - power.delay(previous_kw or 0.0))[int(previous_kw is None) :]
             self._program.require_between(change, -device.ramp_kw, device.ramp_kw)
@@ -260,7 +271,10 @@ class SiteModel:
         self._draws["heat"].append(power * -device.heat_to_power_ratio)
 
     def _add_heat_pump(self, device, state):
-        power = self._add_variables(0, device.max_kw)
+        if is_switchable(device):
+            power = self._add_switched_power(device, state)
+        else:
+            power = self._add_variables(0, self._get_series(device.max_kw))
         self._draws["electricity"].append(power)
         self._draws["heat"].append(power * -self._get_series(device.cop))
 

@@ -1,4 +1,4 @@
-"""A sparse quadratic program with a diagonal Hessian, solved by Clarabel."""
+"""A sparse quadratic program with a diagonal Hessian, solved by Clarabel with its binaries relaxed."""
 
 from dataclasses import dataclass, field
 
@@ -96,6 +96,7 @@ class Program:
         self.variable_count = 0
         self._bounds = [np.zeros((3, 0))]
         self._costs = []
+        self._binaries = [np.zeros(0, dtype=int)]
         self._equalities = _Rows()
         self._inequalities = _Rows()
         # Of the last solution, by equality: the cost of adding 1 to its vector; NaN if it has no variable.
@@ -129,15 +130,47 @@ class Program:
         if lower is not None:
             self._inequalities.append(vector * -1.0 + lower, is_summed=False)
 
-    def solve(self, tolerance):
-        """Return the minimizer. Fixed variables and redundant rows are removed first, for speed."""
-        lower, upper, scale = np.concatenate(self._bounds, axis=1)
-        is_free = lower < upper
-        solution = np.where(is_free, 0.0, lower)
+    def require_binary(self, vector):
+        """`vector` is a result of `add_variables`, with bounds of 0 or 1."""
+        self._binaries.append(vector.terms[0][0])
+
+    @property
+    def is_binary(self):
+        """By variable: whether it is a binary that its bounds leave free."""
+        lower, upper, _ = self.get_bounds()
+        return np.isin(np.arange(self.variable_count), np.concatenate(self._binaries)) & (lower < upper)
+
+    def get_bounds(self):
+        """Return each variable's lower bound, upper bound and scale."""
+        return np.concatenate(self._bounds, axis=1)
+
+    def get_costs(self):
+        """Return each variable's linear and quadratic cost."""
         linear, quadratic = np.zeros((2, self.variable_count))
         for variables, linear_cost, quadratic_cost in self._costs:
             linear[variables] += linear_cost
             quadratic[variables] += quadratic_cost
+        return linear, quadratic
+
+    def get_rows(self):
+        """Return the matrix of all rows, and their lower and upper bounds."""
+        (equalities, equality_constant), (inequalities, inequality_constant) = (
+            rows.build(np.ones(self.variable_count, bool), np.zeros(self.variable_count))
+            for rows in (self._equalities, self._inequalities)
+        )
+        lower = np.r_[-equality_constant, np.full(len(inequality_constant), -np.inf)]
+        return (
+            sparse.vstack([equalities, inequalities]),
+            lower,
+            -np.r_[equality_constant, inequality_constant],
+        )
+
+    def solve(self, tolerance):
+        """Return the minimizer. Fixed variables and redundant rows are removed first, for speed."""
+        lower, upper, scale = self.get_bounds()
+        is_free = lower < upper
+        solution = np.where(is_free, 0.0, lower)
+        linear, quadratic = self.get_costs()
         lower, upper, scale = lower[is_free], upper[is_free], scale[is_free]
         scale = np.maximum(np.where(np.isfinite(upper), upper, scale), MIN_SCALE)
 

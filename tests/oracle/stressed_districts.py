@@ -25,6 +25,10 @@ DISTURBANCE_PROBABILITY = 0.24
 FAILING_DEVICE_TYPES = ("chp", "storage", "heat_pump", "pv")
 
 
+def draw_site_count(random, min_count, max_count):
+    return round(min_count * (max_count / min_count) ** random.random() ** SIZE_EXPONENT)
+
+
 class StressedDistrict:
     """A generated, random or rigid district, with a costly last resort for each market and direction.
 
@@ -36,8 +40,8 @@ class StressedDistrict:
         self._random = np.random.default_rng(seed)
         self._reserve_kw = self._draw_logarithmically(30, 500)
         self._capacities_kw = dict.fromkeys(MARKETS, 0.0)
-        size_ratio = (max_site_count / MIN_SITE_COUNT) ** self._random.random() ** SIZE_EXPONENT
-        scenario, start_interval, currency = self._create_base(seed, round(MIN_SITE_COUNT * size_ratio) - 2)
+        site_count = draw_site_count(self._random, MIN_SITE_COUNT, max_site_count)
+        scenario, start_interval, currency = self._create_base(seed, site_count - 2)
         sites = (*map(self._add_disturbance_loads, scenario.sites), *self._create_reserves(currency))
         self._forecast = scenario.forecast
         self.driver = Driver(replace(scenario, sites=sites, forecast=self._create_forecast()), start_interval)

@@ -186,7 +186,7 @@ class RigidDistrict(RandomDistrict):
 
 
 def _get_rating_kw(device, market):
-    power_kw = device.get("max_kw") or device.get("scale_kw") or device["peak_kw"]
+    power_kw = device.get("max_kw") or device.get("scale_kw") or device.get("power_kw") or device["peak_kw"]
     if market == device.get("market", "heat" if device["type"] == "heat_dump" else "electricity"):
         return power_kw
     return power_kw * {"chp": HEAT_TO_POWER_RATIO, "heat_pump": MAX_COP}.get(device["type"], 0)

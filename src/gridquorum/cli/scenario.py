@@ -21,11 +21,16 @@ def run_generate(
     has_feeder_limits: Annotated[
         bool, typer.Option("--feeder-limits", help="Give a fifth of the feeders a limit that binds.")
     ] = False,
+    has_plant: Annotated[
+        bool, typer.Option("--plant", help="Make engines and boilers switchable, and add batch processes.")
+    ] = False,
 ) -> None:
     """Generate a district. Existing files are never overwritten."""
     from gridquorum.simulation.generator import generate_scenario
 
-    generate_scenario(directory, site_count, season.lower(), day_count, seed, is_flat, has_feeder_limits)
+    generate_scenario(
+        directory, site_count, season.lower(), day_count, seed, is_flat, has_feeder_limits, has_plant
+    )
     typer.echo(f"Wrote a {site_count:,}-site, {day_count}-day {season.lower()} scenario to {directory}")
 
 

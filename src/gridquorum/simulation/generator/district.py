@@ -16,6 +16,7 @@ import numpy as np
 
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
 from gridquorum.simulation.generator.devices import DeviceGenerator
+from gridquorum.simulation.generator.plant import BATCH_FACTORY_SHARE, PlantGenerator
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site import specification as spec
 from gridquorum.site.inputs.input_limits import list_power_ranges
@@ -47,12 +48,21 @@ class _SiteDraft:
 
 
 def generate_sites(
-    site_count: int, columns: Mapping[str, FloatArray], rng: np.random.Generator, is_flat: bool
+    site_count: int,
+    columns: Mapping[str, FloatArray],
+    rng: np.random.Generator,
+    is_flat: bool,
+    has_plant: bool,
 ) -> tuple[spec.SiteSpecification, ...]:
     """Return the consumers, followed by the hospital, the energy centres and the grid connection."""
-    generator = DeviceGenerator(rng)
+    # Streams of their own, so that the other devices do not depend on them.
+    consent_rng, plant_rng = rng.spawn(2)
+    generator, plant_generator = DeviceGenerator(rng), PlantGenerator(plant_rng, columns)
     centre_count = math.ceil(site_count / FLAT_SITES_PER_CENTRE) if is_flat else 1
     drafts = _generate_consumers(site_count - 2 - centre_count, generator, rng)
+    factories = [draft for draft in drafts if draft.kind == "factory"]
+    for factory in factories[:: round(1 / BATCH_FACTORY_SHARE)] if has_plant else ():
+        factory.devices.append(plant_generator.generate_batch(factory.size_kw))
     hospital_kw = min(4000.0, 0.3 * sum(draft.size_kw for draft in drafts))
     hospital = _SiteDraft("hospital", hospital_kw, generator.generate_hospital(hospital_kw))
     drafts.append(hospital)
@@ -70,9 +80,7 @@ def generate_sites(
     pv_kw = sum(device.peak_kw for device in devices if isinstance(device, spec.Pv)) * columns["solar"]
     import_kw = float(math.ceil(GRID_LIMIT_SHARE * ((electricity_kw - pv_kw)[:HORIZON].max() - chp_kw)))
     standby_electricity_kw = STANDBY_MARGIN * float(electricity_kw.max()) - import_kw
-    factories = sorted(
-        (draft for draft in drafts if draft.kind == "factory"), key=lambda draft: -draft.size_kw
-    )
+    factories.sort(key=lambda draft: -draft.size_kw)
     hosts = [hospital, *factories[: math.ceil(STANDBY_FACTORY_SHARE * len(factories))]]
     if is_flat:
         hosts = centres
@@ -90,11 +98,12 @@ def generate_sites(
             share * standby_electricity_kw, share * standby_heat_kw
         )
 
-    # A stream of its own, so that the other devices do not depend on it.
-    consent_generator = DeviceGenerator(rng.spawn(1)[0])
+    consent_generator = DeviceGenerator(consent_rng)
     for draft in drafts:
         if draft.kind in _SITE_KINDS:
             draft.devices = consent_generator.offer_last_resort(draft.devices)
+        if has_plant:
+            draft.devices = [plant_generator.make_switchable(device, draft.kind) for device in draft.devices]
 
     feeder_count = math.ceil(len(drafts) / SITES_PER_FEEDER)
     digit_count = max(3, len(str(site_count - 1)))
@@ -187,6 +196,8 @@ def _estimate_demand_kw(
                 scale_kw_by_column[device.profile] += device.scale_kw
             case spec.ShiftableLoad() if device.market == market:
                 constant_kw += device.energy_kwh / 24
+            case spec.BatchLoad() if device.market == market:
+                constant_kw += device.power_kw * device.duration_minutes / spec.DAY_MINUTES
             case spec.ThermalZone() if device.market == market:
                 constant_kw += device.conductance_kw_per_k * device.initial_c / device.gain
                 scale_kw_by_column[device.ambient_c] -= device.conductance_kw_per_k / device.gain

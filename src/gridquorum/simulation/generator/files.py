@@ -41,6 +41,7 @@ def generate_scenario(
     seed: int = 1,
     is_flat: bool = False,
     has_feeder_limits: bool = False,
+    has_plant: bool = False,
 ) -> None:
     """Write `scenario.toml` and `profiles.csv` into `directory`, unless either exists."""
     _check_arguments(site_count, season, day_count, seed)
@@ -52,7 +53,7 @@ def generate_scenario(
     ]
     profile_rng, site_rng = np.random.default_rng(seed).spawn(2)
     columns = generate_profiles(timestamps, TIMEZONE, profile_rng)
-    sites = generate_sites(site_count, columns, site_rng, is_flat)
+    sites = generate_sites(site_count, columns, site_rng, is_flat, has_plant)
     file = ScenarioFile(
         name=f"birchmoor-{season}-{site_count}{'-flat' if is_flat else ''}",
         start=START_BY_SEASON[season],

@@ -1,0 +1,65 @@
+"""Bounds the cost of a district with switchable units and batches from below."""
+
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+
+from tests.oracle.central import SOLVER_TOLERANCE, build_central
+from tests.oracle.mixed_integer import solve_mixed
+from tests.oracle.plant_rules import count_starts, is_switchable
+
+# Of the absolute cost terms. HiGHS stops at this distance between its plan and its bound.
+SOLVER_GAP = 0.0005
+
+
+class PlantOptimum(NamedTuple):
+    lower_bound: float
+    # The sum of the absolute cost terms of the best plan, or of the relaxation if there is none.
+    absolute_cost: float
+    # Of the best plan; None without one. `commitments` is by site id and device index.
+    cost: float | None = None
+    commitments: dict | None = None
+
+
+def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
+    """Without `limits`, the bound is the relaxation's. Raises InfeasibleError if no plan exists."""
+    program, models, _ = build_central(scenario, inputs, imbalance_kw)
+
+    def sum_costs(solution):
+        terms = np.concatenate([model.compute_cost_terms(solution) for model in models.values()])
+        return float(terms.sum()), float(np.abs(terms).sum())
+
+    relaxed_solution = program.solve(SOLVER_TOLERANCE)
+    optimum = PlantOptimum(*sum_costs(relaxed_solution))
+    if limits is None:
+        return optimum
+    solution, lower_bound = solve_mixed(program, limits, SOLVER_GAP * optimum.absolute_cost, relaxed_solution)
+    lower_bound = max(lower_bound, optimum.lower_bound)
+    if solution is None:
+        return optimum._replace(lower_bound=lower_bound)
+    commitments = {
+        (site_id, index): on.evaluate(solution) > 0.5
+        for site_id, model in models.items()
+        for index, on in model.on_vectors.items()
+    }
+    cost, absolute_cost = sum_costs(solution)
+    return PlantOptimum(lower_bound, absolute_cost, cost, commitments)
+
+
+def fix_commitments(scenario, inputs, commitments):
+    """Return `inputs` with `commitments`, which are by site id and device index."""
+    states = {site.id: list(inputs.get_states(site)) for site in scenario.sites}
+    for (site_id, index), commitment in commitments.items():
+        states[site_id][index] = states[site_id][index] | {"commitment": commitment}
+    return replace(inputs, states=states)
+
+
+def count_unit_starts(scenario, inputs, commitments, interval_count=None):
+    """Return the starts of all switchable units in the plan's first `interval_count` intervals."""
+    return sum(
+        count_starts(device, state, commitments[site.id, index][:interval_count])
+        for site in scenario.sites
+        for index, (device, state) in enumerate(zip(site.devices, inputs.get_states(site), strict=True))
+        if is_switchable(device) and (site.id, index) in commitments
+    )
