@@ -6,7 +6,7 @@ import pytest
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
-from gridquorum.site.specification import Device, EvCharger
+from gridquorum.site.specification import BatchLoad, Device, EvCharger
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 
@@ -24,7 +24,7 @@ def test_grid_limit_binds_and_energy_centre_is_dispensable(tmp_path, season, sit
     assert (len(scenario.sites), scenario.warnings) == (site_count, ())
     assert {type(device) for site in scenario.sites for device in site.devices} == set(
         typing.get_args(Device)
-    ) - {EvCharger}
+    ) - {EvCharger, BatchLoad}
 
     optimum = solve_central(scenario)
     assert -optimum.draw_kw[grid.id][0].min() == pytest.approx(grid.electricity.max_supply_kw, abs=0.01)
