@@ -72,6 +72,8 @@ class Reason(IntEnum):
     INVALID_CHANGE = 20
     # A meter's first reading is dated before the intervals that are not settled yet.
     STALE_READING = 21
+    # The bid is relaxed, although its request has made every on/off decision due.
+    RELAXED_BID = 22
     # An earlier batch of payments has not taken effect.
     WRONG_BATCH = 30
     # A payout exceeds what has been collected for its site.
@@ -108,6 +110,8 @@ class Revision(IntEnum):
     # A correction has given up the later intervals, or a part of the relief.
     HORIZON = 9
     RELIEF = 10
+    # It has moved on to another stage of its on/off decisions.
+    COMMITMENT = 11
 
 
 class Rejection(Record, frozen=True):
@@ -396,6 +400,8 @@ class ScheduleSummary(Record, frozen=True):
     is_certified: bool | None = None
     # The held or late sites that have kept it from being certified. They trade at the worse of two prices.
     deniers: tuple[Index, ...] = ()
+    # The district's prices with fractional on/off decisions, which cap `prices`. None without such decisions.
+    relaxed_prices: Vector64 | None = None
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

@@ -17,7 +17,14 @@ from tests.promises.checker.lines import (
 from tests.promises.checker.wire import HORIZON, INFEASIBLE, QWH_PER_KWH, UNCONVERGED
 
 FEES_PER_DEPOSIT = 256
-VIOLATION_RULES = {"out_of_bounds", "beyond_limit", "missing_notice", "non_convex", "equivocation"}
+VIOLATION_RULES = {
+    "out_of_bounds",
+    "beyond_limit",
+    "missing_notice",
+    "non_convex",
+    "relaxed_bid",
+    "equivocation",
+}
 
 
 def compute_collateral_micros(district, site):

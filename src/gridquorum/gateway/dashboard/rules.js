@@ -67,6 +67,10 @@ export const RULES = {
     name: "Bid without notice",
     describe: () => "It bid an unusual power without announcing it.",
   },
+  relaxed_bid: {
+    name: "Undecided bid",
+    describe: () => "Its bid left on/off decisions open after they were due.",
+  },
   bad_signature: {
     name: "Invalid signature",
     describe: () => "Its bid had a signature that does not verify.",

@@ -40,6 +40,7 @@ export const REVISIONS = {
   request: { name: "New request", text: "A site's inputs changed during the solve, which took that in." },
   horizon: { name: "This interval only", text: "The correction left the later intervals as they were." },
   relief: { name: "Partial relief", text: "The sites could not cut enough, so the limit may still be passed." },
+  commitment: { name: "On/off decisions", text: "Sites decided in stages when their plant runs." },
 };
 
 export const CONDITIONS = {

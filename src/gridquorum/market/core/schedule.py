@@ -1,7 +1,7 @@
 """The result of a solve, and the schedule that publishes it."""
 
 from collections.abc import Container, Sequence
-from typing import Annotated, Any, Final
+from typing import Annotated, Any, Final, TypeVar
 
 import numpy as np
 from msgspec import field, structs
@@ -65,6 +65,18 @@ class Correction(Record, frozen=True):
         return (row_w - self.expected_w) * INTERVAL_MS // rest_ms
 
 
+class Relaxation(Record, frozen=True):
+    """The result of the latest stage with fractional on/off decisions; see `solve/commitment.py`."""
+
+    # The first interval of that stage's solve.
+    interval: int
+    # From the first interval of the plan, or the solve, that holds this record.
+    prices: Int64Array
+    premiums: Premiums
+    # Those with switchable devices.
+    sites: tuple[int, ...]
+
+
 class Plan(Record, frozen=True):
     """The result of a solve. Arrays end in VECTOR_SHAPE; power_w and rounds begin with the site."""
 
@@ -86,6 +98,8 @@ class Plan(Record, frozen=True):
     is_certified: bool | None = None
     # The sites that have kept it from being certified; see `settlement/uncertified_trades.py`.
     deniers: tuple[int, ...] = ()
+    # None in a district without switchable devices.
+    relaxation: Relaxation | None = None
 
     def list_traded_intervals(self, binding_interval: int) -> range:
         first, count = (
@@ -96,6 +110,9 @@ class Plan(Record, frozen=True):
     @property
     def amended_interval(self) -> int | None:
         return self.correction.interval if self.correction and self.correction.is_single_interval else None
+
+
+PricedT = TypeVar("PricedT", Plan, Relaxation)
 
 
 class Schedule(Record, frozen=True):
@@ -155,20 +172,30 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         values[..., new.first_interval - first_interval] = new_values[..., 0]
         return values
 
-    zeros, old_premiums, new_premiums = np.zeros_like(old.prices), dict(old.premiums), dict(new.premiums)
-    premiums = (
-        (feeder, merge_columns(old_premiums.get(feeder, zeros), new_premiums.get(feeder, zeros)))
-        for feeder in sorted(old_premiums.keys() | new_premiums.keys())
-    )
+    def merge_prices(old_item: PricedT, new_item: PricedT) -> PricedT:
+        zeros = np.zeros_like(old.prices)
+        old_premiums, new_premiums = dict(old_item.premiums), dict(new_item.premiums)
+        premiums = (
+            (feeder, merge_columns(old_premiums.get(feeder, zeros), new_premiums.get(feeder, zeros)))
+            for feeder in sorted(old_premiums.keys() | new_premiums.keys())
+        )
+        prices = merge_columns(old_item.prices, new_item.prices)
+        return structs.replace(
+            new_item, prices=prices, premiums=tuple(item for item in premiums if item[1].any())
+        )
+
+    relaxation = old.relaxation
+    if relaxation is not None:
+        merged = merge_prices(relaxation, new.relaxation or relaxation)
+        relaxation = structs.replace(merged, interval=relaxation.interval)
     is_cut = merge_columns(expand_cuts(old), expand_cuts(new))
     return structs.replace(
-        new,
+        merge_prices(old, new),
         first_interval=first_interval,
-        prices=merge_columns(old.prices, new.prices),
         shift_w=merge_columns(old.shift_w, new.shift_w),
         power_w=merge_columns(old.power_w, new.power_w),
-        premiums=tuple(item for item in premiums if item[1].any()),
         margins=old.margins,
+        relaxation=relaxation,
         is_certified=new.is_certified and old.is_certified,
         is_cut=is_cut if is_cut.any() else None,
     )

@@ -25,6 +25,7 @@ _VIOLATION_RULES: Final = frozenset(
         Reason.MISSING_NOTICE,
         Reason.OUT_OF_BOUNDS,
         Reason.NON_CONVEX,
+        Reason.RELAXED_BID,
         Reason.EQUIVOCATION,
     )
 )

@@ -63,6 +63,8 @@ class BidTable(Struct, frozen=True):
     # The round that the last accepted vector answers, and the round whose block held it.
     answered_rounds: Int64Array
     accepted_rounds: Int64Array
+    # Whether that vector's bid is relaxed.
+    is_relaxed: Mask
     violation_counts: Int64Array
     history: AnswerHistory
     rounds: dict[int, RoundRecord]
@@ -75,10 +77,17 @@ class BidTable(Struct, frozen=True):
     has_first: Mask
     # If so, a bid must be 0 after its first interval.
     is_single_interval: bool = False
+    # If so, no bid may be relaxed.
+    is_firm: bool = False
 
     @classmethod
     def create(
-        cls, bounds_w: Int64Array, held_w: Int64Array, limits: BidRanges, is_single_interval: bool = False
+        cls,
+        bounds_w: Int64Array,
+        held_w: Int64Array,
+        limits: BidRanges,
+        is_single_interval: bool = False,
+        is_firm: bool = False,
     ) -> "BidTable":
         zeros, held = np.zeros(len(held_w), np.int64), Answers.create_held(held_w)
         return cls(
@@ -89,6 +98,7 @@ class BidTable(Struct, frozen=True):
             entries=SiteEntries.create(len(held_w)),
             answered_rounds=zeros,
             accepted_rounds=zeros,
+            is_relaxed=zeros > 0,
             violation_counts=zeros,
             history=AnswerHistory(zeros),
             rounds={},
@@ -97,6 +107,7 @@ class BidTable(Struct, frozen=True):
             first=held,
             has_first=zeros > 0,
             is_single_interval=is_single_interval,
+            is_firm=is_firm,
         )
 
     def replace_rows(self, sites: Int64Array, answers: Answers) -> "BidTable":
@@ -168,6 +179,7 @@ class BidTable(Struct, frozen=True):
             held_w=terms.held_w,
             limits=terms.limits,
             is_single_interval=terms.is_single_interval,
+            is_firm=terms.is_firm,
             violation_counts=np.maximum(self.violation_counts, terms.violation_counts),
             has_first=self.has_first & ~is_revised,
         )
@@ -183,6 +195,7 @@ class BidTable(Struct, frozen=True):
             entries=self.entries.discard(~is_kept),
             answered_rounds=self.answered_rounds * is_kept,
             accepted_rounds=self.accepted_rounds * is_kept,
+            is_relaxed=self.is_relaxed & is_kept,
             history=self.history.discard(~is_kept),
             answers=self.answers.replace_rows(is_discarded, held),
         )
@@ -213,6 +226,7 @@ class Admission:
         self._entries = bids.entries
         self._answered_rounds = bids.answered_rounds.copy()
         self._accepted_rounds = bids.accepted_rounds.copy()
+        self._is_relaxed = bids.is_relaxed.copy()
         self._violation_counts = bids.violation_counts.copy()
         self._history, self._answers = bids.history, bids.answers
         self._rounds = dict(bids.rounds)
@@ -251,6 +265,7 @@ class Admission:
             entries=self._entries,
             answered_rounds=self._answered_rounds,
             accepted_rounds=self._accepted_rounds,
+            is_relaxed=self._is_relaxed,
             violation_counts=self._violation_counts,
             history=self._history,
             rounds=self._rounds,
@@ -316,7 +331,8 @@ class Admission:
             is_beyond_limit |= answers.power_w[rows, :, 1:].any((1, 2))
         # Voters may have seen only a MAC. One candidate per site bounds these checks, whatever a relay adds.
         is_signed = self._check_signatures(candidates.table, candidates.indexes, self._district)
-        is_valid = is_signed & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
+        is_undecided = candidates.is_relaxed & table.is_firm
+        is_valid = is_signed & ~(is_out_of_bounds | is_beyond_limit | is_unannounced | is_undecided)
         is_non_convex = np.zeros_like(is_valid)
         checked = sites[is_valid], rows[is_valid], answers, table.max_width_w[sites[is_valid]]
         is_non_convex[is_valid] = self._history.find_violations(*checked)
@@ -325,6 +341,7 @@ class Admission:
         self._entries, is_replaced[rows] = self._entries.add(accepted), is_valid
         self._answered_rounds[accepted.sites] = accepted.rounds
         self._accepted_rounds[accepted.sites] = self._round
+        self._is_relaxed[accepted.sites] = accepted.is_relaxed
         answers.assign(~is_replaced, table.answers.select(~is_replaced))
         self._history, self._answers = self._history.append(table.sites, answers, is_replaced), answers
         for row in np.flatnonzero(~is_valid).tolist():
@@ -336,6 +353,8 @@ class Admission:
                 self._count_violation(candidates, row, Reason.BEYOND_LIMIT, 1, is_flagged=not is_margin[row])
             elif is_unannounced[row]:
                 self._count_violation(candidates, row, Reason.MISSING_NOTICE, 1)
+            elif is_undecided[row]:
+                self._count_violation(candidates, row, Reason.RELAXED_BID, 1)
             elif is_non_convex[row]:
                 self._count_violation(candidates, row, Reason.NON_CONVEX, 1)
             else:

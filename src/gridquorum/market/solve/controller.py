@@ -3,10 +3,12 @@
 When a round has closed, the first of these that applies is done:
 
 1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
-2. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
-3. It gives up a constraint, or a retry contains the bids that stop it (see `releases.py`).
-4. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
-5. It has failed. A retry follows a halt of the ledger.
+2. A stage with relaxed bids has ended, and the next one commits devices (see `commitment.py`).
+3. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
+4. It gives up a constraint or its on/off decisions, or a retry contains the bids that stop it (see
+   `releases.py`).
+5. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
+6. It has failed. A retry follows a halt of the ledger.
 
 A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
 budget and the sites that set the pace.
@@ -22,6 +24,7 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
+from gridquorum.market.solve.commitment import plan_wave
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.deniers import update_missing_sites
@@ -39,9 +42,10 @@ from gridquorum.market.solve.rounds import close_round
 from gridquorum.market.solve.search_state import Verdict
 from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.solve.staging import create_staging
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
-from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.outcome import FailureCause, Reason, Revision, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
@@ -108,6 +112,9 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     if solve.pending_revisions:
         return take_in_pending(state, solve, block)
+    if task := plan_wave(solve):
+        task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, Revision.COMMITMENT))
+        return revise_solve(state, solve, block, task, is_continued=True)
     tolerance_w = state.roster.parameters.balance_tolerance_w
     if lost_sites := list_lost_suppliers(solve, state.membership.declarations, tolerance_w):
         # A restarted agent can answer only a solve with a new number.
@@ -223,7 +230,11 @@ def _open_solve(
     lagging_sites: tuple[int, ...] = (),
     paced_stage: Stage = Stage.BALANCE,
 ) -> State:
-    solve = create_solve(state, block, task)
+    staging = create_staging(state.schedule, task.trigger, task.first_interval, task.is_repeat)
+    if task.staging.number:
+        # Under a retry's number, the sites know none of their decisions.
+        staging = task.staging.relax()
+    solve = create_solve(state, block, replace(task, staging=staging))
     if lagging_sites:
         solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))
     return replace(state, solve=solve, solve_count=solve.number)

@@ -27,8 +27,10 @@ from gridquorum.market.solve.requests import encode_terms
 from gridquorum.market.solve.schedule_document import compute_held_vectors
 from gridquorum.market.solve.site_tracker import SiteTracker
 from gridquorum.market.solve.solve import Solve, Task, create_search
+from gridquorum.market.solve.staging import compute_expected_band, encode_stages
 from gridquorum.market.state import State
 from gridquorum.protocol.encoding import encode_power_vector
+from gridquorum.protocol.stages import StageKind
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 
@@ -73,7 +75,8 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
     apply_fallback_cuts(task, held_w)
     if correction is not None:
         held_w[..., 0] = correction.expected_w
-    bids = BidTable.create(bounds_w, held_w, limits, correction is not None and correction.is_single_interval)
+    is_single_interval = correction is not None and correction.is_single_interval
+    bids = BidTable.create(bounds_w, held_w, limits, is_single_interval, task.staging.kind == StageKind.FIRM)
     bids = bids.contain_sites(contained_sites)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     margins_w = {site: encode_power_vector(margins.grid_margins_w) for site in grid_sites}
@@ -91,11 +94,18 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
         time_ms=block.time_ms,
         term_start_ms=block.time_ms,
         terms=encode_terms(
-            limits, [standing.salt for standing in state.membership.declarations], margins_w, correction
+            limits,
+            [standing.salt for standing in state.membership.declarations],
+            margins_w,
+            correction,
+            encode_stages(topology.tree, task.staging),
         ),
         margins=margins,
         correction=correction,
         grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
+        expected_band=compute_expected_band(
+            topology.tree, task.staging, state.warm_start, task.first_interval
+        ),
         missing_sites={
             site: item for site, item in state.missing_sites.items() if item.end_ms > block.time_ms
         },

@@ -9,6 +9,7 @@ from gridquorum.market.core.schedule import Plan, amend_plan, keep_cuts
 from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.settlement.relaxation_caps import cap_prices
 from gridquorum.market.solve.correction_shortages import describe_shortage
 from gridquorum.market.solve.deniers import list_deniers
 from gridquorum.market.solve.failures import describe_failure
@@ -27,7 +28,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
     if (result := limit_relief_prices(state.roster.topology, solve).get_result()) is None:
         raise ValueError(f"solve {solve.number} has not ended in balance")
     (plan, warm_start), max_imbalance_w = result, solve.max_imbalance_w
-    plan = replace(plan, deniers=list_deniers(solve))
+    plan = cap_prices(state.roster.topology, state.settlement, replace(plan, deniers=list_deniers(solve)))
     if state.schedule is not None:
         plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)
     if plan.correction is not None and (position := state.settlement.positions.get(plan.first_interval)):

@@ -18,6 +18,7 @@ from gridquorum.market.credit.ranges import find_failing_ranges, find_suspended_
 from gridquorum.market.exchange.infeasibility import find_proven_scarcity
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.attendance import find_held_sites
+from gridquorum.market.solve.commitment import plan_repair
 from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
 from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
 from gridquorum.market.solve.failures import find_failing_excesses
@@ -121,6 +122,16 @@ def _extend_ranges(state: State, solve: Solve) -> Task | None:
     return replace(task, range_extensions_w=(*task.range_extensions_w, extension_w))
 
 
+def _repair_decisions(state: State, solve: Solve) -> Task | None:
+    """A site can make any decisions scarce, so repairs leave time for the rows after this one."""
+    is_early = solve.task.budget.defer().is_early(solve.time_ms) and solve.has_search_time()
+    return plan_repair(state.roster.topology, solve) if is_early else None
+
+
+def _repair_failure(state: State, solve: Solve) -> Task | None:
+    return plan_repair(state.roster.topology, solve)
+
+
 def _cut_margins(state: State, solve: Solve) -> Task | None:
     plan_cuts = plan_margin_reduction if solve.failure_cause is None else plan_margin_removal
     cuts = plan_cuts(state.roster.topology, solve)
@@ -185,6 +196,12 @@ RELEASES: Final = (
     Release(Revision.RANGES, Result.BALANCED | Result.INFEASIBLE, _extend_ranges, is_for_corrections=True),
     Release(Revision.SHIFT, Result.BALANCED, _drop_harmful_shifts),
     Release(Revision.SHIFT, Result.OPEN, _drop_scarce_shifts),
+    Release(
+        Revision.COMMITMENT,
+        Result.BALANCED | Result.INFEASIBLE | Result.OPEN,
+        _repair_decisions,
+        is_for_corrections=True,
+    ),
     Release(Revision.MARGINS, Result.BALANCED | Result.INFEASIBLE, _cut_margins),
     Release(Revision.RAMPS, Result.INFEASIBLE, _relax_ramps),
     Release(None, Result.INFEASIBLE, _contain_excesses),
@@ -195,4 +212,5 @@ RELEASES: Final = (
         Revision.HORIZON, Result.BALANCED | Result.INFEASIBLE, drop_later_intervals, is_for_corrections=True
     ),
     Release(Revision.RELIEF, Result.BALANCED | Result.INFEASIBLE, reduce_relief, is_for_corrections=True),
+    Release(Revision.COMMITMENT, Result.INFEASIBLE, _repair_failure, is_for_corrections=True),
 )

@@ -21,10 +21,15 @@ class RequestTerms(Struct, frozen=True):
 
     limits_and_salts: Encoded
     margins_and_corrections: Encoded
+    stages: Encoded
 
 
 def encode_terms(
-    limits: BidRanges, salts: Sequence[bytes], margins_w: dict[int, bytes], correction: Correction | None
+    limits: BidRanges,
+    salts: Sequence[bytes],
+    margins_w: dict[int, bytes],
+    correction: Correction | None,
+    stages: Encoded,
 ) -> RequestTerms:
     """`margins_w` is by grid connection."""
     columns: list[Numbers | Encoded] = []
@@ -44,7 +49,7 @@ def encode_terms(
             for expected_w in correction.expected_w.tolist()
         )
     return RequestTerms(
-        join_columns(*columns, Encoded.from_values(salts)), join_columns(margins, corrections)
+        join_columns(*columns, Encoded.from_values(salts)), join_columns(margins, corrections), stages
     )
 
 
@@ -67,6 +72,6 @@ def build_request_document(
         Numbers(tracker.skipped_rounds[sites]),
         terms.margins_and_corrections.select(sites),
         Numbers(tracker.terms_rounds[sites]),
-        Encoded.from_values([None]).select(np.zeros_like(sites)),
+        terms.stages.select(sites),
     )
     return Document(leaves, hash_leaves(leaves))

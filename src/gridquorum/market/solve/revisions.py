@@ -27,6 +27,7 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
+from gridquorum.market.solve.commitment import list_staged_sites
 from gridquorum.market.solve.opening import create_solve
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import SiteState
@@ -195,7 +196,7 @@ def _find_revised_sites(state: State, old: Solve, new: Solve) -> Mask:
         for bids in (old.bids, new.bids)
     )
     is_revised: Mask = (old_w != new_w).any((0, 2, 3)) | (new.bids.is_contained & ~old.bids.is_contained)
-    is_revised[list(old.withdrawn_sites)] = True
+    is_revised[[*old.withdrawn_sites, *list_staged_sites(old, new.task.staging)]] = True
     # Only the grid connection's costs depend on the direction of the shift.
     old_w, new_w = (
         np.vstack((np.sign(item.task.shift_w[ELECTRICITY]), item.margins.grid_margins_w))

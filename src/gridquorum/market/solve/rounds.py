@@ -26,6 +26,7 @@ from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.stages import StageKind
 from gridquorum.protocol.units import Int64Array
 
 
@@ -94,6 +95,8 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
         return deferred
     if sites := _list_obstructing_sites(search, solve.bids.held_w):
         return _discard_bids(solve, sites)
+    # Other on/off decisions might be feasible.
+    is_proven &= solve.task.staging.kind == StageKind.RELAX
     return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
 
 

@@ -41,6 +41,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         plan.amended_interval,
         plan.is_certified,
         plan.deniers,
+        None if plan.relaxation is None else encode_vector64(plan.relaxation.prices),
     )
     site_count = len(plan.rounds)
     cells = (pack_indexes(np.flatnonzero(expand_cuts(plan)[site]).tolist()) for site in cut_sites)

@@ -28,6 +28,7 @@ from gridquorum.market.solve.site_tracker import (
     SiteState,
     SiteTracker,
 )
+from gridquorum.market.solve.staging import Staging
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Revision, Trigger
@@ -104,12 +105,13 @@ class Task(Struct, frozen=True):
     drift_time_ms: int | None = None
     # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
-    # The overdue search that it resumes, instead of starting from the last plan.
+    # The overdue search that it resumes, or the relaxed one that it repairs, instead of the last plan.
     search: WarmStart | None = None
     # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.
     min_allowed_w: Int64Array | None = None
     # How many published solves in a row before this repeat were provisional.
     overdue_count: int = 0
+    staging: Staging = field(default_factory=Staging)
 
 
 def create_search(
@@ -144,6 +146,8 @@ class Solve(Struct, frozen=True, dict=True):
     margins: Margins
     correction: Correction | None
     grid_offer: GridOffer | None
+    # See `staging.compute_expected_band`.
+    expected_band: Int64Array | None
     # The last round that `grid_offer` has answered; 0 if none.
     offer_round: int = 0
     # The round that sites are to answer now.
@@ -339,7 +343,7 @@ class Solve(Struct, frozen=True, dict=True):
     def get_result(self) -> tuple[Plan, WarmStart] | None:
         """Return None unless the solve has ended in balance."""
         task, prices, power_w = self.task, self.search.prices, self.bids.answers.power_w
-        if prices is None or not self.is_published:
+        if prices is None or not self.is_published or self.bids.is_relaxed.any():
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
@@ -352,7 +356,15 @@ class Solve(Struct, frozen=True, dict=True):
         overdue_count = (task.overdue_count + 1) * (not self.is_certified)
         return (
             Plan(
-                self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms
+                self.number,
+                task.first_interval,
+                prices[0],
+                task.shift_w,
+                power_w,
+                rounds,
+                premiums,
+                *terms,
+                relaxation=task.staging.get_relaxation(),
             ),
             WarmStart(
                 task.first_interval,

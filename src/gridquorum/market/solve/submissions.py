@@ -27,6 +27,7 @@ class Submissions(Struct, frozen=True):
     solves: Int64Array
     rounds: Int64Array
     has_notice: Mask
+    is_relaxed: Mask
 
     def __len__(self) -> int:
         return len(self.indexes)

@@ -93,7 +93,9 @@ def _sort_entries(state: State, block: BlockInput, findings: Findings) -> _Sorte
     for index in (*block.forged_indexes, *bids.indexes[is_signed[bids.indexes] & ~has_key].tolist()):
         reason = Reason.WRONG_KEY if is_signed[index] else Reason.BAD_SIGNATURE
         findings.reject(index, roster.get_site(table[index].public_key), reason)
-    submissions = Submissions(table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice)
+    submissions = Submissions(
+        table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice, bids.is_relaxed
+    )
     if block.forged_indexes:
         readings = readings.select(is_signed[readings.indexes])
     is_own = is_signed[bids.indexes] & has_key

@@ -13,7 +13,7 @@ from gridquorum.protocol.outcome import ScheduleReference
 def _migrate_schedule(old: layout_3.Schedule) -> Schedule:
     item = old.plan.correction
     correction = item and copy_record(item, Correction, set_points_w=item.power_w)
-    plan = copy_record(old.plan, Plan, correction=correction, is_certified=None, deniers=())
+    plan = copy_record(old.plan, Plan, correction=correction, is_certified=None, deniers=(), relaxation=None)
     reference = copy_record(old.reference, ScheduleReference, is_certified=None)
     return copy_record(old, Schedule, plan=plan, reference=reference)
 

@@ -1,0 +1,28 @@
+"""The prices that on/off decisions may cause: up to about twice those of the same plan without them.
+
+A plan beyond its band is repaired (see `solve/commitment.py`), and no price beyond it is published (see
+`settlement/relaxation_caps.py`).
+"""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.core.schedule import Premiums
+from gridquorum.protocol.units import HORIZON, PRICE_SCALE, Int64Array
+
+BAND_FACTOR: Final = 2
+BAND_MARGIN: Final = PRICE_SCALE // 10
+
+
+def compute_band(*references: Int64Array) -> Int64Array:
+    """Return the lowest and the highest price that any of `references` allows. They must broadcast."""
+    prices = np.stack(np.broadcast_arrays(*references))
+    lowest, highest = prices.min(0, initial=0), prices.max(0, initial=0)
+    return np.stack((BAND_FACTOR * lowest - BAND_MARGIN, BAND_FACTOR * highest + BAND_MARGIN))
+
+
+def align_prices(prices: Int64Array, premiums: Premiums, elapsed_count: int) -> tuple[Int64Array, Premiums]:
+    """Move a plan's prices by `elapsed_count` intervals. One that it lacks gets those of the nearest."""
+    columns = (np.arange(HORIZON) + elapsed_count).clip(0, HORIZON - 1)
+    return prices.take(columns, -1), tuple((feeder, item.take(columns, -1)) for feeder, item in premiums)

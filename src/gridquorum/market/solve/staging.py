@@ -1,0 +1,97 @@
+"""A solve's stage of on/off decisions, and what it asks of each site. `commitment.py` advances it."""
+
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from gridquorum.market.core.price_bands import align_prices, compute_band
+from gridquorum.market.core.schedule import Relaxation, Schedule
+from gridquorum.market.exchange.update import WarmStart
+from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.protocol.column_encoding import Encoded
+from gridquorum.protocol.encoding import MAX_COUNTER, encode_vector64
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.stages import CommitmentStage, RoundingCosts, StageKind
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+
+# The sites keep their on/off decisions for this many intervals, unless something changes.
+KEPT_INTERVAL_COUNT: Final = 4
+
+
+class Staging(Struct, frozen=True):
+    # None while the sites keep their decisions.
+    kind: StageKind | None = StageKind.RELAX
+    # As in `CommitmentStage`.
+    number: int = 0
+    repair_count: int = 0
+    # The waves since the relaxation or the latest repair.
+    wave_count: int = 0
+    # By site that the wave may commit.
+    thresholds_w: dict[int, int] = field(default_factory=dict)
+    # Of this solve or else the last plan, from the solve's first interval. None if no site has been relaxed.
+    relaxation: Relaxation | None = None
+    # Where this solve's relaxed stage has ended; None until then.
+    relaxed_search: WarmStart | None = None
+    # The two fields of `RoundingCosts`, each by node.
+    rounding_costs: Int64Array | None = None
+
+    @property
+    def switching_sites(self) -> tuple[int, ...]:
+        return self.relaxation.sites if self.relaxation else ()
+
+    def get_relaxation(self) -> Relaxation | None:
+        """Return the one to publish. A relaxed stage that gives the plan has found no switchable device."""
+        return None if self.kind == StageKind.RELAX else self.relaxation
+
+    def relax(self) -> "Staging":
+        """Return the stage in which every device is relaxed."""
+        return replace(self, kind=StageKind.RELAX, number=self.number + 1, wave_count=0)
+
+
+def create_staging(
+    schedule: Schedule | None, trigger: Trigger, first_interval: int, is_repeat: bool
+) -> Staging:
+    """Return a solve's first stage. Without any switchable device, a relaxed stage is the whole solve."""
+    if schedule is None or (relaxation := schedule.plan.relaxation) is None:
+        return Staging()
+    elapsed_count = first_interval - schedule.plan.first_interval
+    prices, premiums = align_prices(relaxation.prices, relaxation.premiums, elapsed_count)
+    is_due = first_interval >= relaxation.interval + KEPT_INTERVAL_COUNT and trigger != Trigger.CORRECTION
+    is_relaxed = is_due or (trigger == Trigger.REQUEST and not is_repeat)
+    relaxation = replace(relaxation, prices=prices, premiums=premiums)
+    return Staging(StageKind.RELAX if is_relaxed else None, relaxation=relaxation)
+
+
+def compute_expected_band(
+    tree: FeederTree, staging: Staging, published: WarmStart | None, first_interval: int
+) -> Int64Array | None:
+    """Return by node the prices beyond which on/off decisions are to blame; None while there are none.
+
+    It includes the `published` search's band, so that scarcity which repairs have left is not repaired again.
+    """
+    if (relaxation := staging.relaxation) is None or staging.kind == StageKind.RELAX:
+        return None
+    references = [(relaxation.prices, relaxation.premiums)]
+    if published is not None and not published.overdue_count:
+        elapsed_count = first_interval - published.first_interval
+        references.append(align_prices(published.prices, published.premiums, elapsed_count))
+    return compute_band(*(tree.get_node_prices(*item) for item in references))
+
+
+def encode_stages(tree: FeederTree, staging: Staging) -> Encoded:
+    """Return each site's `Request.stage`."""
+    indexes = np.zeros(len(tree.site_nodes), np.int64)
+    if staging.kind is None:
+        return Encoded.from_values([None]).select(indexes)
+    max_threshold_w = MAX_COUNTER * (staging.kind == StageKind.WAVE)
+    common = CommitmentStage(staging.number, staging.kind, staging.repair_count, max_threshold_w)
+    stages = {common: 0}
+    for site in staging.switching_sites:
+        stage = replace(common, threshold_w=staging.thresholds_w.get(site, max_threshold_w))
+        if staging.rounding_costs is not None:
+            costs = staging.rounding_costs[:, tree.site_nodes[site], np.arange(MARKET_COUNT)]
+            stage = replace(stage, rounding_costs=RoundingCosts(*map(encode_vector64, costs)))
+        indexes[site] = stages.setdefault(stage, len(stages))
+    return Encoded.from_values(stages).select(indexes)
