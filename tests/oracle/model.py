@@ -72,6 +72,7 @@ class SiteModel:
         self._draws = {market: [] for market in MARKETS}
         self._costs = []
         self._grids = []  # Each one's net export, and its export and import limits.
+        self._connection, self._excess_export = site.electricity, 0.0
         self._device_index = 0
         self._trajectories = {}  # Device index to its state key and the value at each interval's end.
         self._windows = {}  # Device index to the power, and each window's start, end and undelivered kWh.
@@ -114,7 +115,7 @@ class SiteModel:
         margins_kw = limits_kw - inputs.subtract_margins(None, 0, limits_kw)
         exported = sum_affines((draw for draw, _ in self._grids), INTERVAL_COUNT)
         for draw, (export_kw, import_kw) in (
-            (exported, contract_kw - margins_kw),
+            (exported - self._excess_export, contract_kw - margins_kw),
             (self.draw_kw[0], connection_kw - margins_kw),
         ):
             self._program.require_between(draw, -import_kw, export_kw)
@@ -304,18 +305,23 @@ class SiteModel:
         limits_kw = np.array(
             [self._get_series(item) for item in (device.max_export_kw, device.max_import_kw)]
         )
+        max_import_kw = limits_kw[1].max()
+        if surcharge := device.excess_price_per_kwh:
+            max_import_kw = self._connection.max_supply_kw
+            excess_import = self._add_variables(0, max_import_kw, import_price + surcharge)
+            excess_export = self._add_variables(0, self._connection.max_draw_kw, surcharge - export_price)
+            self._excess_export = excess_export - excess_import
+            imported, exported = imported + excess_import, exported + excess_export
         self._grids.append((exported - imported, limits_kw))
         if device.peak_charge_per_kw:
-            self._add_peak_charge(device, imported, state.get("peak_kw") or 0.0)
+            self._add_peak_charge(device, imported, state.get("peak_kw") or 0.0, max_import_kw)
 
-    def _add_peak_charge(self, grid, imported, peak_kw):
+    def _add_peak_charge(self, grid, imported, peak_kw, max_import_kw):
         times = ((self._first_interval + index) * INTERVAL_SECONDS for index in range(INTERVAL_COUNT))
         months = [datetime.datetime.fromtimestamp(time, self._forecast.timezone).month for time in times]
         first_indexes = np.array([months.index(month) for month in months])
         is_first = first_indexes == np.arange(INTERVAL_COUNT)
-        excess = self._add_variables(
-            0, is_first * self._get_series(grid.max_import_kw).max(), grid.peak_charge_per_kw / DT
-        )
+        excess = self._add_variables(0, is_first * max_import_kw, grid.peak_charge_per_kw / DT)
         paid_kw = np.maximum(np.where(first_indexes == 0, peak_kw, 0), grid.base_peak_kw)
         self._program.require_between(imported - excess[first_indexes], upper=paid_kw)
 

@@ -12,6 +12,8 @@ MAX_PAYMENT_COUNT: Final = 200
 MAX_PAYMENT_MICROS: Final = 1 << 53
 # Of the maximum price: the most that a peak charge makes an import cost. The search needs room above that.
 MAX_PEAK_PRICE_SIXTEENTHS: Final = 15
+# An excess price counts up to this fraction of the maximum price, near which a solve finds a shortage.
+MAX_EXCESS_PRICE_DIVISOR: Final = 2
 MAX_OFFER_STEP_COUNT: Final = 16
 MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
@@ -105,6 +107,8 @@ class Tariff(Record, frozen=True, tag=31):
     # With several grids, the two prices above are the widest. An offer uses these steps before them.
     offer_steps: Annotated[tuple[OfferStep, ...], Meta(max_length=MAX_OFFER_STEP_COUNT)] = ()
     outage: GridOutage | None = None
+    # The surcharge on a flow beyond `limits_w`, up to the site's connection. With 0, no plan passes them.
+    excess_price_micros_per_kwh: Annotated[int, Meta(ge=0, le=MAX_PRICE_MICROS_PER_KWH)] = 0
 
 
 class UtilityInvoice(Record, frozen=True, tag=32):

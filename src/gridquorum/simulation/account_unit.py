@@ -32,7 +32,8 @@ def find_highest_price(scenario: Scenario) -> float:
     grids = [device for site in scenario.sites for device in site.devices if isinstance(device, Grid)]
     import_price, *others = (float(prices.max(initial=0)) for prices in _list_prices(scenario))
     peak_price = max((grid.peak_charge_per_kw or 0.0 for grid in grids), default=0.0) / INTERVAL_HOURS
-    return max(import_price + peak_price, *others)
+    excess_price = max((grid.excess_price_per_kwh or 0.0 for grid in grids), default=0.0)
+    return max(import_price + peak_price + excess_price, *others)
 
 
 def _list_prices(scenario: Scenario) -> list[FloatArray]:

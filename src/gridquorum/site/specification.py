@@ -271,6 +271,8 @@ class Grid(_Device, frozen=True, tag="grid"):
     peak_charge_per_kw: NonNegative = 0.0
     # The peak that a month reaches anyway, below which shaving saves nothing.
     base_peak_kw: PowerKw | None = None
+    # If set, the flow may pass the two limits at this surcharge, up to the site's connection limits.
+    excess_price_per_kwh: Positive | None = None
 
     def __post_init__(self) -> None:
         if self.peak_charge_per_kw and self.base_peak_kw is None:
@@ -325,6 +327,14 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     def feeders(self) -> tuple[str | None, str | None]:
         """The feeders in market order."""
         return (self.feeder, self.heat_feeder or self.feeder)
+
+    def __post_init__(self) -> None:
+        grids = [device for device in self.devices if isinstance(device, Grid)]
+        if len(grids) > 1 and any(grid.excess_price_per_kwh for grid in grids):
+            raise ValueError(
+                "`excess_price_per_kwh` needs a site with one `grid` device, since its one meter does not "
+                "show which contract is exceeded"
+            )
 
     @property
     def limits(self) -> tuple[ConnectionLimits, ConnectionLimits]:

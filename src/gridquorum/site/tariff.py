@@ -107,6 +107,7 @@ def create_tariff(
         is_offer=True,
         own_flows_w=encode_power_vector(own_flows_w) if own_flows_w.any() else None,
         outage=outage,
+        excess_price_micros_per_kwh=_convert_excess_price(planner, grids[0]),
     )
     if len(grids) == 1:
         return tariff
@@ -205,6 +206,13 @@ def _create_peak_charge(
         (int(month_start.timestamp()) // INTERVAL_SECONDS, int(next_start.timestamp()) // INTERVAL_SECONDS),
         mask_w + int(_convert_limits(np.array(grid.base_peak_kw or 0.0))),
     )
+
+
+def _convert_excess_price(planner: SitePlanner, grid: Grid) -> int:
+    if grid.excess_price_per_kwh is None:
+        return 0
+    price_micros = round(grid.excess_price_per_kwh * MICROS_PER_CURRENCY / planner.account_unit_value)
+    return min(max(price_micros, 1), MAX_PRICE_MICROS_PER_KWH)
 
 
 def _stack_terms(forecast: Forecast, grids: list[Grid], first_interval: int, count: int) -> FloatArray:

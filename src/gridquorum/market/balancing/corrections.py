@@ -33,7 +33,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import Balancing, BalancingInput, stack_shifts_w
 from gridquorum.market.balancing.drift import plan_shift
-from gridquorum.market.balancing.limits import list_current_limits
+from gridquorum.market.balancing.limits import list_current_limits, list_watched_limits
 from gridquorum.market.balancing.margins import Margins, clip_margins
 from gridquorum.market.balancing.projection import (
     LimitMeters,
@@ -299,7 +299,7 @@ def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMet
         or inputs.rolled_interval <= interval
     ):
         return None
-    limits_w = list_current_limits(inputs, interval)
+    limits_w = list_watched_limits(inputs, interval)
     limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
@@ -312,7 +312,7 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
     deviations_w, power_deviations_w, is_unknown = project_site_deviations(inputs, time_ms)
     own = project_limit_meters(inputs, interval)
     site_w = position.power_w + deviations_w
-    own_w, limits_w = own.flows_w, list_current_limits(inputs, interval)
+    own_w, limits_w = own.flows_w, list_watched_limits(inputs, interval)
     if time_ms >= get_reading_deadline_ms(inputs.balancing):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
         added_w = sum_by_limit(topology, deviations_w)

@@ -1,6 +1,7 @@
 """The grid contract and the feeder limits, by limit and direction as in `topology/limit_flows.py`."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.balancing.balancing import BalancingInput
 from gridquorum.market.core.tariffs import GridTerms, get_terms
@@ -28,12 +29,8 @@ def list_current_limits(inputs: BalancingInput, interval: int) -> Int64Array:
     """
     topology, position = inputs.topology, inputs.positions[interval]
     limits_w = np.full((topology.tree.node_count, MARKET_COUNT, 2), UNLIMITED_W, np.int64)
-    if traded_terms := position.get_grid_terms(grid := max(topology.grid_sites, default=-1)):
-        tariff, terms = inputs.tariffs.get(grid), traded_terms
-        if tariff and tariff.first_interval <= interval:
-            terms = get_terms(tariff, interval)
-        elif tariff and tariff.first_interval == interval + 1 and tariff.current_limits_w:
-            terms = GridTerms(0, 0, *tariff.current_limits_w)
+    if terms := get_current_terms(inputs, interval):
+        traded_terms = position.get_grid_terms(topology.grid_sites[-1]) or terms
         traded_w, contract_w = _stack_contract(topology, [traded_terms, terms]).T
         scheduled_w = sum_by_limit(topology, position.power_w.astype(np.int64))[GRID_LIMIT]
         if (drift := inputs.balancing.drift).interval == interval:
@@ -44,6 +41,37 @@ def list_current_limits(inputs: BalancingInput, interval: int) -> Int64Array:
     for limit, feeder_w in _list_feeder_limits(inputs, interval).items():
         limits_w[limit] = feeder_w[..., 0]
     return limits_w
+
+
+def list_watched_limits(inputs: BalancingInput, interval: int) -> Int64Array:
+    """Return the flows past which a correction is due.
+
+    Once the price includes the excess price, a correction would find no relief that is cheaper than the
+    excess. So only the connection then limits the flow.
+    """
+    limits_w, topology = list_current_limits(inputs, interval), inputs.topology
+    if terms := get_current_terms(inputs, interval):
+        price = inputs.positions[interval].shadow_prices[ELECTRICITY]
+        is_priced = [terms.is_excess_priced(price, is_import) for is_import in (False, True)]
+        grid_w, connection_w = (
+            limits_w[GRID_LIMIT, ELECTRICITY],
+            topology.connections_w[topology.grid_sites[-1], ELECTRICITY, ::-1],
+        )
+        np.maximum(grid_w, connection_w, out=grid_w, where=is_priced)
+    return limits_w
+
+
+def get_current_terms(inputs: BalancingInput, interval: int) -> GridTerms | None:
+    """Return the grid connection's latest terms for the current interval, if it has traded under any."""
+    grid = max(inputs.topology.grid_sites, default=-1)
+    tariff, terms = inputs.tariffs.get(grid), inputs.positions[interval].get_grid_terms(grid)
+    if terms and tariff and tariff.first_interval <= interval:
+        return get_terms(tariff, interval)
+    if terms and tariff and tariff.first_interval == interval + 1 and tariff.current_limits_w:
+        return replace(
+            terms, max_import_w=tariff.current_limits_w[0], max_export_w=tariff.current_limits_w[1]
+        )
+    return terms
 
 
 def _stack_contract(topology: Topology, terms: list[GridTerms]) -> Int64Array:

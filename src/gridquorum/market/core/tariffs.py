@@ -1,6 +1,7 @@
 """A grid connection's signed tariff, as the terms of single intervals."""
 
 from collections.abc import Iterable
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +12,8 @@ from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
 
 # By grid connection: its latest.
 Tariffs = dict[int, Tariff]
+# A price within this fraction of the tariff differs from it only by the solve's accuracy.
+TARIFF_TOLERANCE_DIVISOR: Final = 64
 
 
 class GridTerms(Record, frozen=True):
@@ -28,14 +31,29 @@ class GridTerms(Record, frozen=True):
     # Of the tariff's `own_flows_w`.
     own_supply_w: int = 0
     own_draw_w: int = 0
+    # As in the tariff.
+    excess_price: int = 0
+
+    def compute_excess_w(self, power_w: int) -> int:
+        """Return how much of the connection's `power_w` pays the excess price."""
+        excess_w = max(-power_w - self.max_import_w, power_w - self.max_export_w, 0)
+        return excess_w if self.excess_price else 0
+
+    def is_excess_priced(self, price: int, is_import: bool) -> bool:
+        """Whether `price` includes the excess price, so that the contract limits no flow at the margin."""
+        surcharge = price - self.import_price if is_import else self.export_price - price
+        tolerance = (abs(price) + self.excess_price) // TARIFF_TOLERANCE_DIVISOR
+        return self.excess_price > 0 and surcharge >= max(self.excess_price - tolerance, 1)
 
 
-def get_import_prices(tariffs: Iterable[Tariff], intervals: range) -> Int64Array:
-    """Return the highest import price of each interval."""
+def get_import_prices(tariffs: Iterable[Tariff], intervals: range, power_w: Int64Array) -> Int64Array:
+    """Return the highest import price of each interval, given a plan's electricity by site and interval."""
     prices = np.zeros(len(intervals), np.int64)
     for tariff in tariffs:
         columns = (np.array(intervals, np.int64) - tariff.first_interval) % HORIZON
-        prices = np.maximum(prices, decode_vector32(tariff.prices_micros_per_kwh)[0, columns])
+        is_exceeded = -power_w[tariff.site] > decode_power_vector(tariff.limits_w)[0, columns]
+        surcharges = tariff.excess_price_micros_per_kwh * is_exceeded
+        prices = np.maximum(prices, decode_vector32(tariff.prices_micros_per_kwh)[0, columns] + surcharges)
     return prices
 
 
@@ -44,6 +62,7 @@ def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
     limits_w = decode_power_vector(tariff.limits_w)[:, column].clip(0, MAX_POWER_W).tolist()
     terms = GridTerms(import_price, export_price, *limits_w)
+    terms = replace(terms, excess_price=tariff.excess_price_micros_per_kwh)
     if tariff.own_flows_w is not None:
         supply_w, draw_w = decode_power_vector(tariff.own_flows_w)[:, column].clip(0, MAX_POWER_W).tolist()
         terms = replace(terms, own_supply_w=supply_w, own_draw_w=draw_w)

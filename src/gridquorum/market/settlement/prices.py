@@ -10,7 +10,7 @@ from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
-from gridquorum.market.settlement.rent import TARIFF_TOLERANCE_DIVISOR
+from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters

@@ -4,15 +4,13 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.core.tariffs import GridTerms, Tariffs
+from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, GridTerms, Tariffs
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import QWH_PER_KWH
 
-# A price within this fraction of the tariff differs from it only by the solve's accuracy.
-TARIFF_TOLERANCE_DIVISOR: Final = 64
 # A tariff that its relay drops is resent within seconds, in which few plans are published.
 MAX_REVISABLE_TRADE_COUNT: Final = 8
 
@@ -51,7 +49,12 @@ def trade_rent(
         solve, price_micros_per_kwh, old_w, new_w, old.amount_micros if old else 0, old.terms if old else None
     )
     old = old or Rent(0, terms)
-    old_terms = replace(old.terms, import_price=terms.import_price, export_price=terms.export_price)
+    old_terms = replace(
+        old.terms,
+        import_price=terms.import_price,
+        export_price=terms.export_price,
+        excess_price=terms.excess_price,
+    )
     change_micros = compute_rent_micros(terms, price_micros_per_kwh, new_w)
     change_micros -= compute_rent_micros(old_terms, price_micros_per_kwh, old_w)
     return Rent(old.amount_micros + change_micros, terms, (*old.trades, trade)[-MAX_REVISABLE_TRADE_COUNT:])
@@ -79,5 +82,9 @@ def compute_rent_micros(terms: GridTerms, price_micros_per_kwh: int, power_w: in
         tariff_price, margin = terms.import_price, price_micros_per_kwh - terms.import_price
     else:
         tariff_price, margin = terms.export_price, terms.export_price - price_micros_per_kwh
-    energy_qwh = compute_utility_flow_w(terms, power_w)
-    return energy_qwh * margin // QWH_PER_KWH if TARIFF_TOLERANCE_DIVISOR * margin > abs(tariff_price) else 0
+    parts = (compute_utility_flow_w(terms, power_w), 0), (terms.compute_excess_w(power_w), terms.excess_price)
+    return sum(
+        energy_qwh * (margin - surcharge) // QWH_PER_KWH
+        for energy_qwh, surcharge in parts
+        if TARIFF_TOLERANCE_DIVISOR * (margin - surcharge) > abs(tariff_price) + surcharge
+    )

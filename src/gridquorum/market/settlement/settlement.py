@@ -60,7 +60,7 @@ from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int64Array
 
 
 class Settlement(Record, frozen=True):
@@ -122,7 +122,11 @@ def book_plan(
         plan.first_interval,
         stack_caps(old_positions, plan),
         compute_shadow_prices(topology.tree, plan) * is_traded,
-        get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
+        get_import_prices(
+            current_tariffs,
+            range(plan.first_interval, plan.first_interval + HORIZON),
+            plan.power_w[:, ELECTRICITY],
+        ),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
     corrected_w = {}

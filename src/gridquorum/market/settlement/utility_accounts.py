@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.arithmetic import PPM, clip_magnitude
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
-from gridquorum.market.core.tariffs import GridTerms
+from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, GridTerms
 from gridquorum.market.metering.network import MeterNetwork
 from gridquorum.market.metering.series import Series
 from gridquorum.market.reconciliation.residuals import get_band_ppm
@@ -29,7 +29,7 @@ from gridquorum.market.settlement.peak_charges import (
     open_month,
     record_import,
 )
-from gridquorum.market.settlement.rent import TARIFF_TOLERANCE_DIVISOR, compute_utility_flow_w
+from gridquorum.market.settlement.rent import compute_utility_flow_w
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
@@ -88,14 +88,8 @@ def record_imports(
             QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY]),
             terms.position.prices_micros_per_kwh[ELECTRICITY],
         )
-        import_qwh, export_qwh = (
-            compute_utility_flow_w(rent.terms, limit(power_w, 0)) for limit in (min, max)
-        )
-        import_micros = import_qwh * min(rent.terms.import_price, price) // QWH_PER_KWH
-        export_micros = export_qwh * max(rent.terms.export_price, price) // QWH_PER_KWH
-        rows.append(
-            (site, interval, advances_micros[site], import_qwh, import_micros, export_qwh, export_micros)
-        )
+        values = (*_value_import(rent.terms, power_w, price), *_value_export(rent.terms, power_w, price))
+        rows.append((site, interval, advances_micros[site], *values))
     is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
@@ -169,6 +163,30 @@ def settle_invoice(
     amounts_micros[invoice.site] -= sum_amounts(amounts_micros)
     invoiced_intervals = old.invoiced_intervals | {invoice.site: invoice.end_interval}
     return replace(old, flows=old.flows[~is_ended], invoiced_intervals=invoiced_intervals), amounts_micros
+
+
+def _value_import(terms: GridTerms, power_w: int, price: int) -> tuple[int, int]:
+    """Return the energy that the utility bills, and what the connection has kept of `price` for it."""
+    contracted_qwh, excess_qwh = (
+        compute_utility_flow_w(terms, min(power_w, 0)),
+        terms.compute_excess_w(min(power_w, 0)),
+    )
+    value = contracted_qwh * min(terms.import_price, price) + excess_qwh * min(
+        terms.import_price + terms.excess_price, price
+    )
+    return contracted_qwh + excess_qwh, value // QWH_PER_KWH
+
+
+def _value_export(terms: GridTerms, power_w: int, price: int) -> tuple[int, int]:
+    """Like `_value_import`, with what the connection has paid."""
+    contracted_qwh, excess_qwh = (
+        compute_utility_flow_w(terms, max(power_w, 0)),
+        terms.compute_excess_w(max(power_w, 0)),
+    )
+    value = contracted_qwh * max(terms.export_price, price) + excess_qwh * max(
+        terms.export_price - terms.excess_price, price
+    )
+    return contracted_qwh + excess_qwh, value // QWH_PER_KWH
 
 
 def _compute_excess_micros(

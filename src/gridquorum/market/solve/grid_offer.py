@@ -32,26 +32,38 @@ class GridOffer(Struct, frozen=True):
     # The import that raises no peak.
     paid_peak_w: Int64Array
     month_start_intervals: Int64Array
+    # The surcharge on a flow beyond the largest export and import of `contract_w`.
+    excess_price: int
+    contract_w: Int64Array
 
     def get_marginal_costs(self, import_w: Int64Array) -> Int64Array:
         """Without the peak charge."""
-        return np.asarray(
-            np.where(import_w <= self.step_limits_w, self.step_prices, self.import_prices).min(0)
-        )
+        costs = np.where(import_w <= self.step_limits_w, self.step_prices, self.import_prices).min(0)
+        excess_w = import_w - import_w.clip(-self.contract_w[0], self.contract_w[1])
+        return np.asarray(costs + self.excess_price * np.sign(excess_w))
 
     def compute_answer(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> Int64Array:
         """Return the electricity of the local step, as defined in `exchange/update.py`."""
         # The product of a step and a price can exceed int64.
         exact_step_w = step_w.clip(1).astype(object)
 
-        def compute_import(costs: Int64Array) -> NDArray[Any]:
+        def compute_unlimited(costs: Int64Array) -> NDArray[Any]:
             change_w = (exact_step_w * (prices - costs) + PRICE_SCALE // 2) // PRICE_SCALE
             return np.asarray(change_w - reference_w)
+
+        def compute_import(costs: Int64Array) -> NDArray[Any]:
+            import_w = compute_unlimited(costs)
+            if not self.excess_price:
+                return import_w
+            lower_w = np.minimum(compute_unlimited(costs - self.excess_price), -self.contract_w[0])
+            upper_w = np.maximum(compute_unlimited(costs + self.excess_price), self.contract_w[1])
+            return np.asarray(import_w.clip(lower_w, upper_w))
 
         import_w = compute_import(self.import_prices)
         if self.peak_price:
             surcharged_w = compute_import(self.import_prices + self.max_surcharges)
-            import_w = self._compute_peaks(import_w, exact_step_w).clip(surcharged_w, import_w)
+            peaks_w = self._compute_peaks(compute_unlimited(self.import_prices), exact_step_w)
+            import_w = peaks_w.clip(surcharged_w, import_w)
         import_w = np.maximum(
             import_w, np.minimum(compute_import(self.step_prices), self.step_limits_w).max(0)
         )
@@ -62,7 +74,9 @@ class GridOffer(Struct, frozen=True):
         peak_w = self.paid_peak_w.copy()
 
         def is_sufficient(rise_w: int) -> bool:
-            surcharges = ((import_w - peak_w - rise_w) * PRICE_SCALE // step_w).clip(0, self.max_surcharges)
+            surcharges = (import_w - peak_w - rise_w) * PRICE_SCALE // step_w
+            surcharges -= self.excess_price * (peak_w + rise_w >= self.contract_w[1])
+            surcharges = surcharges.clip(0, self.max_surcharges)
             return bool(
                 surcharges[is_in_month & (peak_w + rise_w < self.max_import_w)].sum() <= self.peak_price
             )

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridquorum.market.balancing.limits import get_current_terms
 from gridquorum.market.balancing.margins import Margins
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.tariffs import GridTerms, get_terms
@@ -12,12 +13,12 @@ from gridquorum.market.state import State
 from gridquorum.market.topology.limit_flows import GRID_LIMIT
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import decode_power_vector
-from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS, Tariff
+from gridquorum.protocol.payments import MAX_EXCESS_PRICE_DIVISOR, MAX_PEAK_PRICE_SIXTEENTHS, Tariff
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, PRICE_SCALE, QWH_PER_WH, Int64Array
 
 
 def create_grid_offer(
-    state: State, first_interval: int, bids: BidTable, margins: Margins
+    state: State, first_interval: int, bids: BidTable, margins: Margins, is_correction: bool
 ) -> GridOffer | None:
     """Return None unless the grid connection's latest tariff is an offer."""
     site = max(state.roster.topology.grid_sites, default=-1)
@@ -29,11 +30,19 @@ def create_grid_offer(
     export_prices = np.minimum(export_prices, import_prices)
     intervals = first_interval + np.arange(HORIZON)
     step_prices, step_limits_w = _sort_steps(tariff, terms, intervals, import_prices, export_prices)
-    limits_w = _compute_limits(tariff, intervals, margins)
+    limits_w = contract_w = _compute_limits(tariff, intervals, margins)
     allowed_w = bids.limits.allowed_w[site, ELECTRICITY, :, None]
+    if tariff.excess_price_micros_per_kwh:
+        if is_correction and (current := get_current_terms(state.balancing_input, first_interval)):
+            # The limit of a correction also contains the excess of the rows in force.
+            free_w = np.array([current.max_export_w, current.max_import_w]) - margins.grid_margins_w[:, 0]
+            contract_w[:, 0] = np.minimum(contract_w[:, 0], free_w.clip(0))
+        connection_w = (allowed_w[::-1] - margins.grid_margins_w.clip(0)).clip(0)
+        limits_w = np.where(_find_outage(tariff, intervals), contract_w, connection_w)
     limits_w = limits_w.clip(-allowed_w, allowed_w[::-1])
     limits_w[:, 1:] *= not bids.is_single_interval
     max_price = state.roster.parameters.infeasible_price * MAX_PEAK_PRICE_SIXTEENTHS // 16
+    excess_price = tariff.excess_price_micros_per_kwh * PRICE_SCALE // MICROS_PER_CURRENCY
     return GridOffer(
         site,
         import_prices,
@@ -45,6 +54,8 @@ def create_grid_offer(
         max_surcharges=(max_price - import_prices).clip(0),
         paid_peak_w=_compute_paid_peaks(state, site, first_interval, terms),
         month_start_intervals=np.array([item.month_start_interval for item in terms], np.int64),
+        excess_price=min(excess_price, state.roster.parameters.infeasible_price // MAX_EXCESS_PRICE_DIVISOR),
+        contract_w=contract_w,
     )
 
 

@@ -102,7 +102,7 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
         ),
         margins=margins,
         correction=correction,
-        grid_offer=create_grid_offer(state, task.first_interval, bids, margins),
+        grid_offer=create_grid_offer(state, task.first_interval, bids, margins, correction is not None),
         expected_band=compute_expected_band(
             topology.tree, task.staging, state.warm_start, task.first_interval
         ),

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.payments import MAX_PEAK_PRICE_SIXTEENTHS
+from gridquorum.protocol.payments import MAX_EXCESS_PRICE_DIVISOR, MAX_PEAK_PRICE_SIXTEENTHS
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.devices.model import (
     Coupling,
@@ -33,7 +33,7 @@ class GridModel(DeviceModel[Grid]):
         return [Coupling(0, ELECTRICITY, -1.0), Coupling(1, ELECTRICITY, 1.0)]
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        grid, builder = self.device, context.builder
+        grid = self.device
         import_price = context.get_series(grid.import_price)
         # One connection cannot import and export at once, which a higher export price would pay for.
         export_price = np.minimum(context.get_series(grid.export_price), import_price)
@@ -42,8 +42,8 @@ class GridModel(DeviceModel[Grid]):
         margins_kw = np.minimum(context.grid_margins_kw, limits_kw)
         context.grid_margins_kw = context.grid_margins_kw - margins_kw
         max_export_kw, max_import_kw = limits_kw - margins_kw
-        imported = builder.add_variable(0.0, max_import_kw, import_price)
-        exported = builder.add_variable(0.0, max_export_kw, -export_price)
+        imported = self._add_flow(context, max_import_kw, import_price)
+        exported = self._add_flow(context, max_export_kw, -export_price)
         if grid.peak_charge_per_kw:
             self._add_peak_charge(context, imported, import_price, require_state(state))
         return [imported, exported]
@@ -66,6 +66,18 @@ class GridModel(DeviceModel[Grid]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
     ) -> State:
         return self.advance_state(forecast, interval, state, controls_kw)
+
+    def _add_flow(self, context: PlanContext, limit_kw: FloatArray, price: FloatArray) -> int:
+        """With an excess price, only the site's connection limits the flow."""
+        builder, excess_price = context.builder, self.device.excess_price_per_kwh
+        if excess_price is None:
+            return builder.add_variable(0.0, limit_kw, price)
+        flow, contracted = builder.add_variable(0.0, np.inf, price), builder.add_variable(0.0, limit_kw)
+        excess = builder.add_variable(
+            0.0, np.inf, min(excess_price, context.max_price / MAX_EXCESS_PRICE_DIVISOR)
+        )
+        builder.add_row([Term(flow, 1.0), Term(contracted, -1.0), Term(excess, -1.0)], 0.0)
+        return flow
 
     def _add_peak_charge(
         self, context: PlanContext, imported: int, import_price: FloatArray, peak_kw: float

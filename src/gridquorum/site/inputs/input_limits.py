@@ -109,6 +109,8 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
             yield PowerRange("heat", -device.max_kw, 0.0, device.cop)
         case spec.HeatDump():
             yield PowerRange("heat", 0.0, device.max_kw)
+        case spec.Grid() if device.excess_price_per_kwh:
+            yield PowerRange("electricity", -spec.MAX_POWER_KW, spec.MAX_POWER_KW)
         case spec.Grid():
             for sign, limit_kw in ((-1, device.max_import_kw), (1, device.max_export_kw)):
                 factor, series = (sign, limit_kw) if isinstance(limit_kw, str) else (sign * limit_kw, 1.0)

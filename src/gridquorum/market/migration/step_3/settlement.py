@@ -6,11 +6,13 @@ from gridquorum.market.credit.ranges import SUPPLY
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_3.open_days import migrate_open_days
+from gridquorum.market.migration.step_3.utility_accounts import migrate_grid_terms
 from gridquorum.market.settlement.calls import Calls
 from gridquorum.market.settlement.clearing import Clearing, create_clearing
 from gridquorum.market.settlement.final_bills_log import FinalBillsLog
 from gridquorum.market.settlement.penalties import Penalties
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.rent import Rent, RentTrade
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.settlement.utility_invoices import UtilityInvoices
 from gridquorum.market.topology.topology import Topology
@@ -35,12 +37,9 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
     return copy_record(
         accounts,
         Settlement,
-        positions={
-            interval: copy_record(item, Position, baselines=None, provisional=None, packed_late_w=None)
-            for interval, item in accounts.positions.items()
-        },
+        positions={interval: _migrate_position(item) for interval, item in accounts.positions.items()},
         tariffs={
-            site: copy_record(item, Tariff, offer_steps=(), outage=None)
+            site: copy_record(item, Tariff, offer_steps=(), outage=None, excess_price_micros_per_kwh=0)
             for site, item in accounts.tariffs.items()
         },
         days=days,
@@ -51,3 +50,26 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         peaks=days.history.utility.peaks,
         deadline_ms=accounts.settlement_deadline_ms,
     )
+
+
+def _migrate_position(old: layout_3.Position) -> Position:
+    rents = {
+        site: copy_record(
+            rent, Rent, terms=migrate_grid_terms(rent.terms), trades=tuple(map(_migrate_trade, rent.trades))
+        )
+        for site, rent in old.rents.items()
+    }
+    trades = tuple(map(_migrate_trade, old.tariffless_trades))
+    return copy_record(
+        old,
+        Position,
+        rents=rents,
+        tariffless_trades=trades,
+        baselines=None,
+        provisional=None,
+        packed_late_w=None,
+    )
+
+
+def _migrate_trade(old: layout_3.RentTrade) -> RentTrade:
+    return copy_record(old, RentTrade, old_terms=old.old_terms and migrate_grid_terms(old.old_terms))

@@ -26,6 +26,10 @@ _W_PER_KW: Final = 1000
 _MID_MONTH_INTERVAL_COUNT: Final = 14 * HORIZON
 
 
+def migrate_grid_terms(old: layout_3.GridTerms) -> GridTerms:
+    return copy_record(old, GridTerms, excess_price=0)
+
+
 def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tuple[UtilityAccounts, Posting]:
     """Also return the advances for the imports that awaited other meters' readings."""
     old, advances_micros = accounts.peak_charges, np.zeros(topology.site_count, np.int64)
@@ -40,7 +44,7 @@ def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tup
         amount_micros = advance_peak_charge(
             peaks,
             item.interval,
-            copy_record(item.terms, GridTerms),
+            migrate_grid_terms(item.terms),
             item.power_w if is_confirmed else item.limits.drawn_w,
             item.limits.approved_micros_per_kw,
         )
