@@ -27,5 +27,7 @@ def list_windows(device, timezone, first_interval):
     for day in range(-1, 3):
         start = get_index(day, device.window_start)
         end = get_index(day + (device.window_end <= device.window_start), device.window_end)
-        if max(start, 0) < min(end, INTERVAL_COUNT):
+        weekday = f"{first_date + datetime.timedelta(days=day):%a}".lower()
+        is_active = not device.weekdays or weekday in [name[:3].lower() for name in device.weekdays]
+        if is_active and max(start, 0) < min(end, INTERVAL_COUNT):
             yield start, end

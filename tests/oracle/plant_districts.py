@@ -123,5 +123,5 @@ def _relax_device(device):
         return replace(device, **dict.fromkeys(SWITCHING_KEYS))
     energy_kwh = device.power_kw * device.duration_minutes / 60
     return spec.ShiftableLoad(
-        device.market, energy_kwh, device.power_kw, device.window_start, device.window_end
+        device.market, energy_kwh, device.power_kw, device.window_start, device.window_end, device.weekdays
     )

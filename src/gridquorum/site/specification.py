@@ -5,6 +5,7 @@ district. Every number has a finite range, so decoding also refuses NaN and infi
 """
 
 import datetime
+import functools
 import itertools
 from typing import Annotated, Literal, NamedTuple
 
@@ -19,6 +20,7 @@ MAX_DEVICE_COUNT = 64
 MAX_SESSION_COUNT = 4096
 INTERVAL_MINUTES = 15
 DAY_MINUTES = 1440
+WEEKDAY_NAMES = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 
 Market = Literal["electricity", "heat"]
 Name = Annotated[str, Meta(min_length=1, max_length=128)]
@@ -33,6 +35,7 @@ PowerSeries = PowerKw | Name
 PositivePowerKw = Annotated[float, Meta(gt=0, le=MAX_POWER_KW)]
 Minutes = Annotated[int, Meta(ge=INTERVAL_MINUTES, multiple_of=INTERVAL_MINUTES)]
 MinutesOfDay = Annotated[int, Meta(ge=INTERVAL_MINUTES, le=DAY_MINUTES, multiple_of=INTERVAL_MINUTES)]
+Weekdays = Annotated[tuple[Name, ...], Meta(min_length=1, max_length=len(WEEKDAY_NAMES))]
 
 
 class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
@@ -60,17 +63,36 @@ class CurtailableLoad(_Device, frozen=True, tag="curtailable_load"):
     quadratic_cost: NonNegative = 0.0
 
 
+class DailyWindow(NamedTuple):
+    """Local times. Equal ones mean 24 hours."""
+
+    start: datetime.time
+    end: datetime.time
+    # The days on which a window starts, from 0 for Monday.
+    weekdays: frozenset[int]
+
+    @property
+    def nominal_minutes(self) -> int:
+        start, end = (60 * time.hour + time.minute for time in (self.start, self.end))
+        return (end - start) % DAY_MINUTES or DAY_MINUTES
+
+
 class ShiftableLoad(_Device, frozen=True, tag="shiftable_load"):
-    """Receives `energy_kwh` in each daily window. Equal start and end times mean a 24-hour window."""
+    """Receives `energy_kwh` in each daily window."""
 
     market: Market
     energy_kwh: NonNegative
     max_kw: PowerKw
     window_start: datetime.time
     window_end: datetime.time
+    weekdays: Weekdays | None = None
 
     def __post_init__(self) -> None:
-        _check_window_times(self.window_start, self.window_end)
+        _parse_window(self.window_start, self.window_end, self.weekdays)
+
+    @property
+    def window(self) -> DailyWindow:
+        return _parse_window(self.window_start, self.window_end, self.weekdays)
 
 
 class BatchLoad(_Device, frozen=True, tag="batch_load"):
@@ -81,15 +103,18 @@ class BatchLoad(_Device, frozen=True, tag="batch_load"):
     duration_minutes: MinutesOfDay
     window_start: datetime.time
     window_end: datetime.time
+    weekdays: Weekdays | None = None
 
     def __post_init__(self) -> None:
-        _check_window_times(self.window_start, self.window_end)
-        start, end = (60 * time.hour + time.minute for time in (self.window_start, self.window_end))
-        if self.duration_minutes > (window_minutes := (end - start) % DAY_MINUTES or DAY_MINUTES):
+        if self.duration_minutes > (window_minutes := self.window.nominal_minutes):
             raise ValueError(
                 f"`duration_minutes` = {self.duration_minutes} exceeds the {window_minutes} minutes "
                 "from `window_start` to `window_end`"
             )
+
+    @property
+    def window(self) -> DailyWindow:
+        return _parse_window(self.window_start, self.window_end, self.weekdays)
 
     @property
     def interval_count(self) -> int:
@@ -342,7 +367,20 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
         return (self.electricity, self.heat)
 
 
-def _check_window_times(window_start: datetime.time, window_end: datetime.time) -> None:
+@functools.lru_cache(MAX_DEVICE_COUNT)
+def _parse_window(
+    window_start: datetime.time, window_end: datetime.time, weekdays: Weekdays | None
+) -> DailyWindow:
     for key, time in (("window_start", window_start), ("window_end", window_end)):
         if time.tzinfo is not None or time.minute % INTERVAL_MINUTES or time.second or time.microsecond:
             raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")
+    return DailyWindow(window_start, window_end, frozenset(map(_parse_weekday, weekdays or WEEKDAY_NAMES)))
+
+
+def _parse_weekday(name: str) -> int:
+    for index, full_name in enumerate(WEEKDAY_NAMES):
+        if len(name) >= 3 and full_name.startswith(name.lower()):
+            return index
+    raise ValueError(
+        f'`weekdays` has {name!r}; expected one day in each item, as in ["mon", "tue", "friday"]'
+    )

@@ -265,8 +265,7 @@ class SiteChecker:
         self._check_price("export_price", grid.export_price)
 
     def _check_window(self, load: spec.ShiftableLoad) -> None:
-        start, end = (time.hour + time.minute / 60 for time in (load.window_start, load.window_end))
-        window_hours = (end - start) % 24 or 24
+        window_hours = load.window.nominal_minutes / 60
         if load.energy_kwh > load.max_kw * window_hours + 1e-6:
             problem = (
                 f"`energy_kwh` = {load.energy_kwh:g} exceeds the {load.max_kw * window_hours:g} kWh that "
