@@ -14,9 +14,13 @@ its range is marked as cut, and more supply there pays no fee.
 
 **Cost:** A shell can bid firm supply and have a partner provoke the cut, and so withdraw free of charge. Until its interval
 it has the honest plant's entries. A charge by the meter would fall on an honest plant that fails after its cut.
-The final run [charges a shell](bug-phantom-supply-pays.md) whose meter shows no supply while it keeps bidding. One that reports an outage after the cut is still not charged, so that case of
-`test_phantom_supply_that_a_provoked_cut_removes_is_charged` is expected to fail. Ranges by interval would end that, but
+The final run [charges a shell](bug-phantom-supply-pays.md) whose meter shows no supply while it keeps bidding.
+
+**An outage after the cut** was still free. The exemption only asked whether the meter had ever shown what the cut left, which was 10 kW of 400, and the plant had run before its outage.
+A cut now excuses a site only while it also keeps bidding the cut row. One that withdraws that too pays what it would have paid without the cut, as does an honest plant that fails.
+
+**Inherent:** A plant of 10 kW that has sold 400 kW, and follows its cut row, has the entries of the honest one. Ranges by interval would avoid the cut, but
 change every request and the site's solver, and were not built.
 
-**Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar` and
+**Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar`, `test_cut_excuses_no_part_of_a_later_outage` and
 `test_imposed_cut_of_supply_is_marked_and_not_charged`.

@@ -31,6 +31,6 @@ The same holds for a shell whose partner [provokes a cut](bug-false-surplus-cuts
 
 **Closed** by that comparison. The final run judges each interval once, against its last plan that was not scarce. The honest plant is no obstacle after all: it already paid this charge if it failed before its first run, and a metered test run exempts it.
 The tests are `test_phantom_supply_that_is_withdrawn_during_a_brief_outage_is_charged` and `test_phantom_supply_that_a_provoked_cut_removes_is_charged`.
-The second passes only for a shell that keeps bidding. Its original input, an outage after the cut, is [still open](bug-false-surplus-cuts-standby-plant.md).
+An outage after the cut needed [a further rule](bug-false-surplus-cuts-standby-plant.md).
 
 **Test.** `test_phantom_supply_gains_the_shell_and_its_partner_nothing` and `test_outage_of_metered_supply_pays_only_for_its_own_energy`.

@@ -13,7 +13,6 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
-from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -92,10 +91,7 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
     assert sum_lines(district, STANDBY, LineKind.DEVIATION_ADDER, bills=slice(1, 2)) == 0
 
 
-@pytest.mark.parametrize(
-    "has_outage",
-    [False, pytest.param(True, marks=mark_known_bug("an outage after a provoked cut is not charged"))],
-)
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_phantom_supply_that_a_provoked_cut_removes_is_charged(has_outage):
     """The shell bids like the plant of the previous test, but never supplies anything."""
     events = [DeviceOutage(("standby",), "generator", at_minute=8)] if has_outage else []
@@ -105,6 +101,21 @@ def test_phantom_supply_that_a_provoked_cut_removes_is_charged(has_outage):
     change_forecast(district, 5, WORKS, "load", 30)
     district.run_until(34)
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) > 0
+
+
+@pytest.mark.parametrize("outage_minute", [7, 13])
+def test_cut_excuses_no_part_of_a_later_outage(outage_minute):
+    """The plant runs until its outage, and so shows more supply than the cut leaves it."""
+    charges_micros = []
+    for is_cut in (False, True):
+        outage = DeviceOutage(("standby",), "generator", at_minute=outage_minute)
+        district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1], events=[outage])
+        if is_cut:
+            change_forecast(district, 5, WORKS, "load", 30)
+        district.run_until(34)
+        charges_micros.append(sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY))
+    assert charges_micros[1] == pytest.approx(charges_micros[0], rel=0.1)
+    assert charges_micros[0] > 0
 
 
 def test_repaired_standby_plant_without_credit_ends_a_shortage():

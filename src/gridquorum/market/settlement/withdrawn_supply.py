@@ -104,8 +104,10 @@ def charge_withdrawals(
     baselines = _unpack_baselines(table, position.power_w)
     # Unlike a metered range, this has no share of the connection, whose size a shell chooses.
     shown_w = max_supply_w * (100 + MARGIN_PERCENT) // 100
-    # A plant cannot show more than its row, so one that follows a cut row is real.
-    is_exempt = ~network.is_member[:, None] | (baselines.is_cut > 0) & (shown_w >= baselines.uncut_w)
+    # A plant cannot show more than its row, so one that follows a cut row is real. One that withdraws even
+    # that row would have withdrawn the rest without the cut.
+    kept_w = np.minimum(shown_w, (-position.power_w).clip(0) * (100 + MARGIN_PERCENT) // 100)
+    is_exempt = ~network.is_member[:, None] | (baselines.is_cut > 0) & (kept_w >= baselines.uncut_w)
     charges_micros = np.zeros_like(results_micros)
     for base_w, base_prices, is_counted in (
         (baselines.ordinary_w, baselines.ordinary_prices, True),
