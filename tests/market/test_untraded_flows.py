@@ -11,7 +11,6 @@ from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Generator
-from tests.known_bugs import mark_known_bug
 from tests.market.final_days import finalize_days
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
@@ -187,12 +186,12 @@ def test_grid_connection_earns_its_import_price_beside_a_reversed_feeder(export_
     assert sum_lines(bill) == pytest.approx(200 * bill.metered_wh[ELECTRICITY], rel=0.02)
 
 
-def run_false_reading(kind, is_billed):
+def run_false_reading(kind, is_billed, last_kw=0, factor=3):
     """Return the plant's supply in kW. The departed site's meter is dead, and the limit's reads high."""
     site, mode = ("grid", "meter_scale") if kind == "grid" else ("factory", "check_meter_scale")
     events = [
-        LoadStep(("office",), "electricity", -400, at_minute=10),
-        SiteAttack((site,), mode, 3, at_minute=15.5, duration_seconds=12),
+        LoadStep(("office",), "electricity", last_kw - 400, at_minute=10),
+        SiteAttack((site,), mode, factor, at_minute=15.5, duration_seconds=12),
     ]
     district = start_district(kind, 700, 1500, has_departure=True, events=events)
     district.run_until(11)
@@ -205,11 +204,20 @@ def run_false_reading(kind, is_billed):
 
 
 @pytest.mark.parametrize("kind", ["feeder", "grid"])
-@pytest.mark.parametrize(
-    "is_billed", [False, pytest.param(True, marks=mark_known_bug("a departed site buys no attributed flow"))]
-)
+@pytest.mark.parametrize("is_billed", [False, True])
 def test_departed_site_without_readings_confirms_no_false_flow(kind, is_billed):
     assert run_false_reading(kind, is_billed) < 1
+
+
+@pytest.mark.parametrize("kind", ["feeder", "grid"])
+@pytest.mark.parametrize(("last_kw", "factor"), [(300, 1), (300, 3), (700, 1), (700, 2)])
+def test_departed_site_without_readings_is_relieved_up_to_its_last_power(kind, last_kw, factor):
+    """The factory draws 600 kW of the limit's 700 kW. The relief also covers the interval's first 35 s."""
+    excess_kw = 600 + last_kw - 700
+    tolerance_kw = 0.08 * (600 + last_kw)
+    assert (
+        excess_kw <= run_false_reading(kind, True, last_kw, factor) <= (excess_kw + tolerance_kw) * 900 / 865
+    )
 
 
 @pytest.mark.parametrize("has_departure", [True, False])

@@ -151,6 +151,10 @@ class Members:
         """In the order of `get_meter_index`."""
         return [*(card.meter for card in self.sites), *(card.check_meter for card in self.feeders)]
 
+    def get_exited_sites(self, interval: int) -> set[int]:
+        """Return the sites whose exit has taken effect by `interval`, so that their rows are 0."""
+        return {site for site, last in self.final_intervals.items() if last - HORIZON <= interval}
+
     def get_meter_index(self, number: int) -> int:
         """Numbers count meters in the order of their addition. Indexes put all sites first."""
         if number >= len(self._meter_locations):

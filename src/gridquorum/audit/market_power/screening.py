@@ -150,9 +150,7 @@ class Screen:
             is_grid[self._grid_sites] = True
             for site in self._grid_sites:
                 capacities_w[site] = self._get_import_limit_w(plan.published, site, interval)
-        departed_sites = [
-            site for site, end in self._members.final_intervals.items() if end - HORIZON <= interval
-        ]
+        departed_sites = list(self._members.get_exited_sites(interval))
         capacities_w[departed_sites] = usual_supply_w[departed_sites] = 0
         is_scarce = prices > get_scarcity_cap(parameters.billing)
         spare_w = (capacities_w - supply_w).clip(0) * ~is_scarce

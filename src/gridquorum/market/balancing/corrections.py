@@ -327,7 +327,7 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
         own_w = cancelled_w.clip(own_w, own.unchanged_w)
     proved_w, guards_w = own_w - own.errors_w, (own.energy_errors_w - MIN_TOLERANCE_W).clip(0) // 2
     errors_w = limit_flows.add_unknown_errors(
-        topology, site_w, is_unknown, project_site_errors(inputs, interval)
+        topology, site_w, is_unknown, project_site_errors(inputs, time_ms)
     )
     flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, errors_w)
     deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, errors_w)

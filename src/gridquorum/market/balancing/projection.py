@@ -84,13 +84,38 @@ def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
     return LimitMeters(unchanged_w, flows_w, errors_w, upper_errors_w, energy_errors_w, is_known, is_mixed)
 
 
-def project_site_errors(inputs: BalancingInput, interval: int) -> Int64Array:
-    """Return by site and direction how far a coarse meter's projected mean may be below the true one."""
+def project_site_errors(inputs: BalancingInput, time_ms: int) -> Int64Array:
+    """Return by site and direction how far its projected mean may be below the true one.
+
+    That is a coarse meter's error, or the last power of a site that has left and has no readings.
+    """
+    interval = time_ms // INTERVAL_MS
     sites, errors_w, powers = _bound_site_powers(inputs, interval)
     rest_ms = ((interval + 1) * INTERVAL_MS - inputs.metering.reported_until_ms[sites]).clip(0, INTERVAL_MS)
     errors_w[sites] = errors_w[sites] * rest_ms[:, None, None] // INTERVAL_MS
     errors_w[sites] += (powers.energy_errors_qwh * powers.is_coarse)[..., None]
+    errors_w[sites] += _bound_departed_powers(inputs, time_ms, sites, powers)
     return errors_w
+
+
+def _bound_departed_powers(
+    inputs: BalancingInput, time_ms: int, sites: Int64Array, powers: MeterPowers
+) -> Int64Array:
+    """Such a site can buy no flow, so a limit's meter alone must not raise its power beyond its last one."""
+    topology, interval = inputs.topology, time_ms // INTERVAL_MS
+    billed_sites = topology.members.get_exited_sites(interval) - topology.get_departed_sites(interval)
+    is_bounded = np.isin(sites, list(billed_sites)) & _find_unread_sites(inputs, time_ms)[sites]
+    power_w = powers.measured_w.clip(powers.lower_w, powers.upper_w)
+    return np.asarray(split_directions(power_w).clip(0) * is_bounded[:, None, None])
+
+
+def _find_unread_sites(inputs: BalancingInput, time_ms: int) -> Mask:
+    """Return by site whether it is a member whose meter is silent or flagged."""
+    until_ms = inputs.metering.reported_until_ms[: inputs.topology.site_count]
+    is_unread = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
+    is_unread[list(get_flagged_sites(inputs.credit.cases))] = True
+    is_unread[inputs.topology.grid_sites] = False
+    return np.asarray(is_unread)
 
 
 def _get_site_powers(inputs: BalancingInput, interval: int) -> Int64Array:
@@ -134,12 +159,10 @@ def project_site_deviations(inputs: BalancingInput, time_ms: int) -> tuple[Int64
     """
     topology, metering = inputs.topology, inputs.metering
     drift, until_ms = inputs.balancing.drift, metering.reported_until_ms[: topology.site_count]
-    is_unknown = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
-    is_unknown[list(get_flagged_sites(inputs.credit.cases))] = True
-    is_unknown[topology.grid_sites] = False
-    is_zero = is_unknown.copy()
-    # After its final bill a site can buy no flow, so it must not explain one that a limit's meter invents.
-    is_unknown[list(topology.get_departed_sites(time_ms // INTERVAL_MS))] = False
+    is_zero = _find_unread_sites(inputs, time_ms)
+    is_unknown = is_zero.copy()
+    # A site that has left can buy no flow, so `project_site_errors` bounds what it may explain.
+    is_unknown[list(topology.members.get_exited_sites(time_ms // INTERVAL_MS))] = False
     parts = inputs.list_parts(topology.member_sites, time_ms // INTERVAL_MS)
     deviations_qwh = sum_deviations_qwh(drift, parts) + drift.projected_qwh
     # These assume the corrected power from the latest reading on, or the row if the interval has no reading.

@@ -21,7 +21,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree, get_node
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
 _LAST_PRICES: Final = 0
 
@@ -92,9 +92,7 @@ def freeze_claim(
         claim.feeder,
         claim.is_secondary,
         claim.moving_sites,
-        tuple(
-            site for site, last in members.final_intervals.items() if claim.first_interval >= last - HORIZON
-        ),
+        tuple(sorted(members.get_exited_sites(claim.first_interval))),
         members.parameters.balance_tolerance_w,
         members.parameters.billing.price_cap_micros_per_kwh,
     )
