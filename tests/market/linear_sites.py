@@ -4,13 +4,13 @@ import numpy as np
 
 from gridquorum.market.exchange.convexity import Answers, derive_answers
 from gridquorum.market.exchange.update import start_exchange
-from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search import evaluate_round, open_round, save_search, start_search
 from gridquorum.market.solve.search_state import RoundInput
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import expand_steps
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from tests.market.flat_zones import create_flat_zones
 
 SEGMENT_COUNT = 4
 MAX_ROUND_COUNT = 600
@@ -71,7 +71,7 @@ class SearchRun:
     def __init__(self, sites, zones=None, **parameter_values):
         self.sites, site_count = sites, len(sites.base_w)
         self.parameters = MarketParameters(**parameter_values)
-        zones = zones or Zones.create(np.full(site_count, -1), {})
+        zones = zones or create_flat_zones([None] * site_count)
         limits_w, held_w = sites.limits_w, np.zeros((site_count, *VECTOR_SHAPE), np.int64)
         exchange = start_exchange(self.parameters, limits_w.sum(2, keepdims=True), None, 0, zones)
         answers = Answers.create_held(held_w)
@@ -100,7 +100,9 @@ class SearchRun:
         self.round += 1
         self.asked_counts.append(len(search.sites))
         requests, is_answering = search.exchange.requests, ~self.is_silent[search.sites]
-        prices = requests.zone_prices[search.exchange.zones.site_zones]
+        prices = np.broadcast_to(
+            search.exchange.zones.spread(requests.zone_prices), requests.reference_w.shape
+        )
         terms = requests.reference_w, expand_steps(requests.step_bits), prices / PRICE_SCALE
         power_w = self.falsify_answers(self.sites.compute_answers(search.sites, *terms))
         answers = derive_answers(power_w, requests.reference_w, requests.step_bits, prices)

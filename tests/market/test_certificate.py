@@ -6,12 +6,13 @@ import numpy as np
 import pytest
 
 from gridquorum.market.exchange import certificate
+from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.convexity import derive_answers
 from gridquorum.market.exchange.update import MAX_PRICE
-from gridquorum.market.exchange.zones import Congestion, Zones
 from gridquorum.protocol.change_rules import MAX_SITE_COUNT
 from gridquorum.protocol.steps import MAX_STEP_BITS, expand_steps
 from gridquorum.protocol.units import MAX_POWER_W, PRICE_SCALE, VECTOR_SHAPE
+from tests.market.flat_zones import create_flat_zones
 from tests.market.linear_sites import LinearSites
 from tests.market.test_exchange import create_answers, draw_answers, draw_extremes, draw_prices, draw_vectors
 
@@ -21,7 +22,7 @@ CLOSING_COST_UNIT = 2**14
 
 
 def create_tolerances(prices, answers):
-    zones = Zones.create(np.full(len(answers.power_w), -1), {})
+    zones = create_flat_zones([None] * len(answers.power_w))
     congestion = Congestion(zones, np.zeros(zones.shape, np.int64))
     volume_w = zones.sum_magnitudes(answers.power_w)
     return certificate.create_tolerances(congestion, prices[None], volume_w, TOLERANCE_W)
@@ -102,7 +103,7 @@ def test_sums_of_the_largest_district_fit_int64(price):
     tolerances = create_tolerances(np.full(VECTOR_SHAPE, price), answers)
     limits_w, is_tested = np.full((1, 2, 2), MAX_POWER_W), np.ones(1, bool)
     regrets, site_regrets = certificate.sum_regrets(
-        tolerances, np.zeros(1, int), answers, limits_w, is_tested
+        tolerances, np.zeros((1, 2), int), answers, limits_w, is_tested
     )
     expected = 192 * (price + certificate.PRICE_FLOOR) * 2 * MAX_POWER_W
     assert regrets.total == pytest.approx(expected, rel=1e-6)
@@ -142,7 +143,7 @@ def test_only_a_site_with_much_room_can_fail_the_tests_by_a_false_value(width_w,
 @pytest.mark.parametrize(("premium", "is_negligible"), [(0, True), (PRICE_SCALE // 5, False)])
 def test_feeder_that_leaves_its_limit_is_priced_at_its_premium(premium, is_negligible):
     limits_w = np.broadcast_to(np.array([-(10**6), 10**6])[:, None, None], (2, *VECTOR_SHAPE))
-    zones = Zones.create(np.array([-1, 0]), {0: limits_w})
+    zones = create_flat_zones([None, 0], {0: limits_w})
     by_zone = np.ones(zones.shape, np.int64)
     congestion = Congestion(zones, by_zone * [[[0]], [[1]]])
     prices = by_zone * [[[PRICE_SCALE // 5]], [[PRICE_SCALE // 5 + premium]]]

@@ -16,16 +16,16 @@ from gridquorum.market.exchange.convexity import (
 )
 from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.infeasibility import is_infeasibility_proven
-from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
 from tests.market import exact_exchange
 from tests.market.exact_exchange import MAX_POWER_W
+from tests.market.flat_zones import create_flat_zones
 
 
 def start_exchange(parameters, width_w, warm_start, first_interval):
-    zones = Zones.create(np.full(len(width_w), -1), {})
+    zones = create_flat_zones([None] * len(width_w))
     return exchange.start_exchange(parameters, width_w, warm_start, first_interval, zones)
 
 

@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.exchange.zones import Zones, find_congestion
+from gridquorum.market.exchange.congestion import find_congestion
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.generator import generate_scenario
+from tests.market.flat_zones import create_flat_zones
 from tests.oracle.driver import Driver, load_district
 from tests.oracle.feeders import run_district
 
@@ -18,7 +19,7 @@ def test_clearing_finds_the_feeders_that_bisection_clips():
         feeder: np.array([-1, 1])[:, None, None] * random.integers(10**5, 10**6, VECTOR_SHAPE)
         for feeder in range(feeder_count)
     }
-    zones = Zones.create(np.arange(-1, feeder_count), limits_w)
+    zones = create_flat_zones([None, *range(feeder_count)], limits_w)
     flow_w, step_w = random.integers(-(10**6), 10**6, shape), 1 << random.integers(16, 24, shape)
     prices = random.integers(0, PRICE_SCALE, shape)
 
@@ -36,7 +37,7 @@ def test_clearing_finds_the_feeders_that_bisection_clips():
 
 def test_sums_by_zone_allow_an_empty_feeder():
     limits_w = dict.fromkeys((4, 1, 2), np.ones((2, *VECTOR_SHAPE), np.int64))
-    zones = Zones.create(np.array([4, -1, 1, 0, 4]), limits_w)
+    zones = create_flat_zones([4, None, 1, 0, 4], limits_w)
     rows = np.broadcast_to(10 ** np.arange(5)[:, None, None], (5, *VECTOR_SHAPE))
     assert zones.sum_rows(rows)[:, 0, 0].tolist() == [1010, 100, 0, 10001]
 

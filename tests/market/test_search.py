@@ -5,12 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.exchange import certificate
-from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve import proofs
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search import open_round
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from tests.market.flat_zones import create_flat_zones
 from tests.market.linear_sites import LinearSites, SearchRun
 from tests.oracle.comparison import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, MIN_REFERENCE_PRICE
 
@@ -19,9 +19,9 @@ FEEDER_SITE_COUNT = 4
 
 
 def create_zones(sites, limit_w):
-    site_feeders = np.where(np.arange(len(sites.base_w)) < FEEDER_SITE_COUNT, 0, -1)
+    site_feeders = [0 if site < FEEDER_SITE_COUNT else None for site in range(len(sites.base_w))]
     limits_w = np.broadcast_to(np.array([-limit_w, limit_w])[:, None, None], (2, *VECTOR_SHAPE))
-    return Zones.create(site_feeders, {0: limits_w})
+    return create_flat_zones(site_feeders, {0: limits_w})
 
 
 def compute_feeder_limit_w(sites):
@@ -40,7 +40,7 @@ def compute_price_errors(sites, prices, total_w, rows=slice(None)):
 def is_accurate(run):
     search = include_all_sites(run.search)
     power_w, prices = search.answers.power_w, search.prices / PRICE_SCALE
-    site_prices = prices[search.exchange.zones.site_zones]
+    site_prices = np.broadcast_to(search.exchange.zones.spread(prices), power_w.shape)
     regret = run.sites.compute_regrets(power_w, site_prices)[~run.is_silent].sum()
     has_small_regret = regret <= MAX_LOST_OPPORTUNITY * np.abs(site_prices * power_w).sum() / 2
     if search.exchange.zones.feeders:

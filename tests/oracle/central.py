@@ -1,5 +1,7 @@
 """Solves a whole district's plan as one program."""
 
+import itertools
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
@@ -45,11 +47,30 @@ def get_feeder_limits(scenario, first_interval):
     return limits_by_feeder
 
 
+def list_path(scenario, site, market):
+    """Return the ids of the feeders that carry the site's flow."""
+    parents, path = {feeder.id: feeder.parent for feeder in scenario.feeders}, []
+    feeder = site.heat_feeder if market and site.heat_feeder else site.feeder
+    while feeder is not None:
+        path.append(feeder)
+        feeder = parents.get(feeder)
+    return path
+
+
+def sum_flows(scenario, rows_kw):
+    """Return by feeder id its flow by market and interval, given the rows by site id."""
+    flows_kw = defaultdict(lambda: np.zeros((2, INTERVAL_COUNT)))
+    for site, market in itertools.product(scenario.sites, (0, 1)):
+        for feeder in list_path(scenario, site, market):
+            flows_kw[feeder][market] += rows_kw[site.id][market]
+    return flows_kw
+
+
 def compute_overloads(scenario, first_interval, rows_kw):
     """Return by feeder id the most by which the rows, which are by site id, pass one of its limits."""
-    overloads_kw = {}
+    overloads_kw, flows_kw = {}, sum_flows(scenario, rows_kw)
     for feeder, (lowest_kw, highest_kw) in get_feeder_limits(scenario, first_interval).items():
-        flow_kw = sum(rows_kw[site.id] for site in scenario.sites if site.feeder == feeder)
+        flow_kw = flows_kw[feeder]
         overloads_kw[feeder] = np.abs(
             flow_kw - flow_kw.clip(lowest_kw.clip(max=-MIN_LIMIT_KW), highest_kw.clip(MIN_LIMIT_KW))
         ).max()
@@ -58,12 +79,13 @@ def compute_overloads(scenario, first_interval, rows_kw):
 
 def list_feeder_flows(scenario, inputs, models, feeder):
     """Return the feeder's flow in each market."""
-    site_ids = [site.id for site in scenario.sites if site.feeder == feeder]
-    held_kw = sum((inputs.held_kw.get(site_id, 0) for site_id in site_ids), np.zeros((2, INTERVAL_COUNT)))
-    draws = [models[site_id].draw_kw for site_id in site_ids if site_id in models]
-    return [
-        sum_affines((draw[market] for draw in draws), INTERVAL_COUNT) + held_kw[market] for market in (0, 1)
-    ]
+    flows_kw = []
+    for market in (0, 1):
+        site_ids = [site.id for site in scenario.sites if feeder in list_path(scenario, site, market)]
+        held_kw = sum((inputs.held_kw[item][market] for item in site_ids if item in inputs.held_kw), 0.0)
+        draws_kw = (models[item].draw_kw[market] for item in site_ids if item in models)
+        flows_kw.append(sum_affines(draws_kw, INTERVAL_COUNT) + held_kw)
+    return flows_kw
 
 
 def _add_site(program, site, forecast, inputs):

@@ -11,7 +11,7 @@ import numpy as np
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
-from tests.oracle.central import compute_overloads, solve_best_response, solve_central
+from tests.oracle.central import compute_overloads, solve_best_response, solve_central, sum_flows
 from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, PlanInputs
 from tests.oracle.program import InfeasibleError
 from tests.oracle.run_files import (
@@ -187,10 +187,9 @@ class RunChecker:
                 raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
             inputs.states, inputs.margins = state["sites"], state.get("margins", [])
             inputs.correction = state.get("correction")
-            for site in scenario.sites if inputs.correction else ():
-                inputs.first_flows_kw[site.feeder] = (
-                    inputs.first_flows_kw.get(site.feeder, 0) + schedule.rows_kw[site.id][:, 0]
-                )
+            if inputs.correction:
+                flows_kw = sum_flows(scenario, schedule.rows_kw)
+                inputs.first_flows_kw = {feeder: flow_kw[:, 0] for feeder, flow_kw in flows_kw.items()}
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
             for site in scenario.sites:
                 if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(

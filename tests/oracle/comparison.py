@@ -7,8 +7,8 @@ import numpy as np
 
 from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import PRICE_SCALE
-from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, solve_central
-from tests.oracle.model import DT
+from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, list_path, solve_central
+from tests.oracle.model import DT, INTERVAL_COUNT
 from tests.oracle.plant_optimum import fix_commitments
 from tests.oracle.program import InfeasibleError
 from tests.oracle.site_fit import fit_site
@@ -56,7 +56,7 @@ def measure_schedule(driver):
     optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
     imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
     for site, row_w in zip(scenario.sites, plan.power_w, strict=True):
-        imbalance_value += DT * np.sum(premiums.get(site.feeder, 0) * row_w / 1000)
+        imbalance_value += DT * np.sum(_sum_premiums(scenario, site, premiums) * row_w / 1000)
     lost_opportunity = cost + imbalance_value - _compute_dual_bound(scenario, inputs, prices, premiums)
     return Comparison(
         (cost - optimal_cost) / optimum.absolute_cost,
@@ -81,7 +81,7 @@ def _fit_sites(driver, inputs):
     scenario, prices, premiums = driver.scenario, _get_prices(driver), _get_premiums(driver)
     return {
         site.id: fit_site(
-            site, scenario.forecast, inputs, row_w / 1000, prices + premiums.get(site.feeder, 0)
+            site, scenario.forecast, inputs, row_w / 1000, prices + _sum_premiums(scenario, site, premiums)
         )
         for site, row_w in zip(scenario.sites, driver.state.schedule.plan.power_w, strict=True)
         if site.id not in inputs.held_kw
@@ -127,6 +127,14 @@ def _get_premiums(driver):
     scale = driver.genesis.parameters.account_unit.value / PRICE_SCALE
     premiums = driver.state.schedule.plan.premiums
     return {driver.genesis.feeders[feeder].feeder: premium * scale for feeder, premium in premiums}
+
+
+def _sum_premiums(scenario, site, premiums):
+    total = np.zeros((2, INTERVAL_COUNT))
+    for market in (0, 1):
+        for feeder in premiums.keys() & list_path(scenario, site, market):
+            total[market] += premiums[feeder][market]
+    return total
 
 
 def _compare_prices(driver, optimum):

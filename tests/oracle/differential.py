@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tests.oracle.central import compute_overloads
 from tests.oracle.comparison import (
     MAX_COST_GAP,
     MAX_LOST_OPPORTUNITY,
@@ -31,6 +32,7 @@ from tests.oracle.comparison import (
 )
 from tests.oracle.driver import FAULTS, KINDS, STOPPING_FAULTS
 from tests.oracle.mixed_integer import Limits
+from tests.oracle.nested_feeders import count_binding_levels
 from tests.oracle.plant_differential import list_missed_targets, print_plant_summary, run_plant_district
 from tests.oracle.plant_districts import FAMILIES, Variant
 from tests.oracle.program import InfeasibleError
@@ -57,6 +59,8 @@ class Verdict(NamedTuple):
     # The price error if the sites that have stopped after a bid had gone on.
     stall_error: float = 0.0
     fault: str = "none"
+    # The most limits that bind on one path at once.
+    binding_level_count: int = 0
 
     def list_violations(self):
         checks = {
@@ -79,6 +83,12 @@ def judge_solve(driver, is_published):
     if not is_published:
         return is_feasible(driver), True
     is_certified = driver.state.schedule.plan.is_certified
+    rows_kw = {
+        site.id: row_w / 1000
+        for site, row_w in zip(driver.scenario.sites, driver.state.schedule.plan.power_w, strict=True)
+    }
+    if max(compute_overloads(driver.scenario, driver.interval, rows_kw).values(), default=0) > 1e-6:
+        return True, False
     try:
         cost_gap, lost_opportunity, errors = measure_schedule(driver)
     except InfeasibleError:
@@ -89,9 +99,11 @@ def judge_solve(driver, is_published):
     return True, True, *errors, is_certified, float(stall_error)
 
 
-def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none", round_ms=None):
+def run_district(
+    seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none", round_ms=None, is_nested=False
+):
     logging.disable(logging.WARNING)
-    district, verdicts = StressedDistrict(seed, max_site_count), []
+    district, verdicts = StressedDistrict(seed, max_site_count, is_nested), []
     driver = district.driver
     driver.fault, driver.round_ms = fault, round_ms
     for index in range(solve_count):
@@ -100,6 +112,8 @@ def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT, fault="none",
         judgement = judge_solve(driver, result.is_published)
         terms = seed, index, len(driver.keys), kind, result.round_count, result.is_published
         verdicts.append(Verdict(*terms, *judgement, fault="slow" if round_ms and fault == "none" else fault))
+        if result.is_published:
+            verdicts[-1] = verdicts[-1]._replace(binding_level_count=count_binding_levels(driver))
         if violations := verdicts[-1].list_violations():
             print(f"{', '.join(violations)}: {verdicts[-1]}", flush=True)
     logging.disable(logging.NOTSET)
@@ -125,6 +139,8 @@ def print_summary(verdicts):
     )
     published = [verdict for verdict in verdicts if verdict.is_published]
     print(f"certified: {sum(verdict.is_certified for verdict in published)} of {len(published)} published")
+    if any(level_counts := [verdict.binding_level_count for verdict in published]):
+        print(f"published with limits that bind on 0, 1, ... levels at once: {np.bincount(level_counts)}")
     violations = [name for verdict in verdicts for name in verdict.list_violations()]
     print(f"violations: { ({name: violations.count(name) for name in sorted(set(violations))} or 'none') }")
 
@@ -138,6 +154,7 @@ def parse_options():
     parser.add_argument("--fault", choices=FAULTS, default="none")
     parser.add_argument("--round-ms", type=int, help="a round's simulated time, to reach the deadlines")
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--nested", action="store_true", help="four levels of feeders, with limits that bind")
     plant = parser.add_argument_group("districts with plant")
     plant.add_argument("--plant", choices=FAMILIES, help="\n".join(map(": ".join, FAMILIES.items())))
     plant.add_argument("--min-sites", type=int, default=MIN_SITE_COUNT)
@@ -152,6 +169,8 @@ def parse_options():
         parser.error("--outages and --no-drift need --plant")
     if options.identical_units and options.plant not in ("generated", "parks"):
         parser.error("--identical-units needs --plant generated or --plant parks")
+    if options.nested and options.plant:
+        parser.error("--nested excludes --plant")
     if options.feeders and options.plant != "generated":
         parser.error("--feeders needs --plant generated")
     return options
@@ -159,7 +178,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    run = partial(run_district, max_site_count=options.max_sites)
+    run = partial(run_district, max_site_count=options.max_sites, is_nested=options.nested)
     if options.plant:
         sizes = options.min_sites, max(options.min_sites, options.max_sites)
         flags = options.outages, options.identical_units, options.feeders, not options.no_drift

@@ -11,21 +11,16 @@ from functools import partial
 
 import numpy as np
 
-from tests.oracle.central import compute_overloads, solve_central
+from tests.oracle.central import solve_central, sum_flows
 from tests.oracle.differential import Verdict, judge_solve, print_summary
 from tests.oracle.driver import Driver, load_district
-
-
-def sum_flows(driver, draw_kw):
-    """Return the electricity by feeder and interval, for draws by site."""
-    feeder_sites = driver.state.roster.topology.feeder_sites
-    return np.array([np.asarray(draw_kw)[sites, 0].sum(0) for sites in feeder_sites])
 
 
 def limit_feeders(driver, peak_share):
     """Limit a fifth of the feeders to a share of their peak without limits."""
     optimum = solve_central(driver.scenario, driver.describe_inputs())
-    peaks_kw = np.abs(sum_flows(driver, list(optimum.draw_kw.values()))).max(1)
+    flows_kw = sum_flows(driver.scenario, optimum.draw_kw)
+    peaks_kw = [np.abs(flows_kw[card.feeder][0]).max() for card in driver.genesis.feeders]
     for feeder in driver.random.permutation(len(peaks_kw))[: -(-len(peaks_kw) // 5)].tolist():
         driver.limit_feeder(feeder, peak_share * peaks_kw[feeder])
 
@@ -40,11 +35,6 @@ def run_district(name, steps, peak_share, fault="none", **parameter_values):
         judgement = judge_solve(driver, result.is_published)
         fields = len(driver.keys), result.kind, result.round_count, result.is_published
         verdicts.append(Verdict(driver.scenario.seed, index, *fields, *judgement))
-        if result.is_published:
-            site_ids = (site.id for site in driver.scenario.sites)
-            rows_kw = dict(zip(site_ids, driver.state.schedule.plan.power_w / 1000, strict=True))
-            if max(compute_overloads(driver.scenario, driver.interval, rows_kw).values(), default=0) > 1e-6:
-                verdicts[-1] = verdicts[-1]._replace(is_tolerable=False)
         if violations := verdicts[-1].list_violations():
             print(f"{', '.join(violations)}: {verdicts[-1]} {driver.solve_end.failure or ''}", flush=True)
     logging.disable(logging.NOTSET)

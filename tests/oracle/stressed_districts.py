@@ -13,6 +13,7 @@ from gridquorum.simulation.generator.files import START_BY_SEASON
 from gridquorum.site import specification as spec
 from tests.oracle.central import SOLVER_TOLERANCE, build_district
 from tests.oracle.driver import Driver, load_district
+from tests.oracle.nested_feeders import nest_feeders
 from tests.oracle.program import InfeasibleError
 from tests.scenario.random_districts import RandomDistrict, RigidDistrict
 
@@ -36,7 +37,7 @@ class StressedDistrict:
     a shortage and negative for a surplus. Its size is drawn around the most that the district can balance.
     """
 
-    def __init__(self, seed, max_site_count=MAX_SITE_COUNT):
+    def __init__(self, seed, max_site_count=MAX_SITE_COUNT, is_nested=False):
         self._random = np.random.default_rng(seed)
         self._reserve_kw = self._draw_logarithmically(30, 500)
         self._capacities_kw = dict.fromkeys(MARKETS, 0.0)
@@ -44,7 +45,10 @@ class StressedDistrict:
         scenario, start_interval, currency = self._create_base(seed, site_count - 2)
         sites = (*map(self._add_disturbance_loads, scenario.sites), *self._create_reserves(currency))
         self._forecast = scenario.forecast
-        self.driver = Driver(replace(scenario, sites=sites, forecast=self._create_forecast()), start_interval)
+        scenario = replace(scenario, sites=sites, forecast=self._create_forecast())
+        self.driver = Driver(
+            nest_feeders(scenario, start_interval, seed) if is_nested else scenario, start_interval
+        )
         self._disturbed_solve_count = 0
 
     @property

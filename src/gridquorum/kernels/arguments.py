@@ -29,8 +29,8 @@ class Input:
 class Indexes(Input):
     """An input whose values are indexes along `target_axis`."""
 
-    def __init__(self, axis: str, target_axis: str) -> None:
-        super().__init__(np.int64, axis)
+    def __init__(self, axis: str, target_axis: str, *lengths: int) -> None:
+        super().__init__(np.int64, axis, *lengths)
         self.target_axis = target_axis
 
 

@@ -55,7 +55,7 @@ class Margins(Struct, frozen=True):
     def create_zones(self, topology: Topology) -> Zones:
         ranges_w = (self.limits_w - self.margins_w) * DIRECTION_SIGNS[:, None]
         by_feeder = dict(zip((self.limits[1:] - 1).tolist(), ranges_w[1:].swapaxes(1, 2), strict=True))
-        return Zones.create(topology.tree.flatten(), by_feeder, self.full_feeders)
+        return Zones.create(topology.tree, by_feeder, self.full_feeders)
 
     def find_excesses(self, topology: Topology, power_w: Int64Array) -> Int64Array:
         """Return how far the sites' vectors reach into each margin; negative where they leave room."""

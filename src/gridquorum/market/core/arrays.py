@@ -23,7 +23,7 @@ NewStepRows = Annotated[StepBits, Output(np.uint8, "row", *VECTOR_SHAPE)]
 RowWidths = Annotated[Int64Array, Input(np.int64, "row", MARKET_COUNT, 1)]
 RowMask = Annotated[Mask, Input(np.bool_, "row")]
 NewRowValues = Annotated[Int64Array, Output(np.int64, "row")]
-RowZones = Annotated[Int64Array, Indexes("row", "zone")]
+RowZones = Annotated[Int64Array, Indexes("row", "zone", MARKET_COUNT)]
 ZoneValues = Annotated[Int64Array, Input(np.int64, "zone", *VECTOR_SHAPE)]
 ZoneSums = Annotated[Int64Array, Sum(np.int64, "zone", *VECTOR_SHAPE)]
 

@@ -33,7 +33,7 @@ def _read_answers(
     stop: int,
     rows: Annotated[Int64Array, Indexes("row", "answer")],
     request_rows: Annotated[Int64Array, Indexes("row", "request")],
-    zones: Annotated[Int64Array, Indexes("answer", "zone")],
+    zones: Annotated[Int64Array, Indexes("answer", "zone", MARKET_COUNT)],
     power_w: Annotated[Int64Array, Input(np.int64, "answer", *VECTOR_SHAPE)],
     reference_w: Annotated[Int64Array, Input(np.int64, "request", *VECTOR_SHAPE)],
     request_step_bits: Annotated[StepBits, Input(np.uint8, "request", *VECTOR_SHAPE)],
@@ -45,8 +45,8 @@ def _read_answers(
 ) -> None:
     for bid in range(start, stop):
         row, request_row, largest = rows[bid], request_rows[bid], 0
-        zone = zones[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             min_w = max_w = 0
             for interval in range(HORIZON):
                 index, request_index = (row, market, interval), (request_row, market, interval)

@@ -22,8 +22,8 @@ Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summe
 5. Per price with an |r| beyond the balance tolerance, c <= s |r| / 4. Otherwise r has hidden a shortage.
 6. The remaining imbalance is worth at most V / 16384, and at most V / 128 at MAX_REMOVAL_PRICE.
 
-A congested feeder has its own prices, and its limit as the target (see `zones.py`). Rounding is subtracted
-from e and from r. Values are in W times the unit of a price.
+A congested feeder has its own prices, and its limit as the target (see `congestion.py`). Rounding is
+subtracted from e and from r. Values are in W times the unit of a price.
 journal/certificate.md has the evidence for the constants.
 """
 
@@ -45,9 +45,10 @@ from gridquorum.market.core.arrays import (
     ZoneValues,
     clamp,
 )
+from gridquorum.market.exchange.congestion import Congestion, multiply_by_total_steps
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, SCARCITY_PRICE
-from gridquorum.market.exchange.zones import Congestion, Zones, multiply_by_total_steps
+from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits, expand_steps
 from gridquorum.protocol.units import (
     HORIZON,
@@ -308,8 +309,9 @@ def _sum_regrets(
     site_regrets: NewRowValues,
 ) -> None:
     for row in range(start, stop):
-        zone, site_regret = zones[row], 0
+        site_regret = 0
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             max_supply_w, max_draw_w = limits_w[row, market, 0], limits_w[row, market, 1]
             for interval in range(HORIZON * (is_tested[row] & (step_bits[row, market, 0] > 0))):
                 index, zone_index = (row, market, interval), (zone, market, interval)
@@ -338,8 +340,9 @@ def _sum_closing_costs(
     costs: ZoneSums,
 ) -> None:
     for row in range(start, stop):
-        zone, site = zones[row], sites[row]
+        site = sites[row]
         for market in range(MARKET_COUNT * is_tested[row]):
+            zone = zones[row, market]
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 offset = clamp(gradient[index] + prices[zone_index], _MAX_CLOSING_OFFSET)

@@ -29,8 +29,9 @@ def is_infeasibility_proven(exchange: Exchange, observation: Observation, tolera
     )
     # Any price suits a cleared pool without a step, so its residual must not override its feeders' prices.
     is_cleared = (observation.free_step_w[0] == 0) & (np.abs(imbalance_w[0]) <= exchange.max_residual_w)
-    lowest_prices = prices.max(0, where=congestion.sides < 0, initial=-max_price)
-    highest_prices = prices.min(0, where=congestion.sides > 0, initial=max_price)
+    sides = congestion.sides * ~congestion.find_feeder_pools()[exchange.zones.tree.parents]
+    lowest_prices = prices.max(0, where=sides < 0, initial=-max_price)
+    highest_prices = prices.min(0, where=sides > 0, initial=max_price)
     pool_prices = exchange.requests.zone_prices[0].clip(lowest_prices, highest_prices)
     prices[0] = np.where(is_cleared, pool_prices, prices[0])
     prices, imbalance_w = congestion.order_prices(prices), congestion.count_pool_once(imbalance_w)

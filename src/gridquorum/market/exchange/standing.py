@@ -11,10 +11,11 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
 from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows
+from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.weights import Weights
-from gridquorum.market.exchange.zones import ArrayT, Congestion
+from gridquorum.market.exchange.zones import ArrayT
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
@@ -99,8 +100,9 @@ def _sum_step_shares(
     shares: NewRowValues,
 ) -> None:
     for row in range(start, stop):
-        zone, share = zones[row], 0
+        share = 0
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             for interval in range(HORIZON):
                 bits: Any = np.int64(total_bits[zone, market, interval]) - step_bits[row, market, interval]
                 share += _WHOLE_SHARE >> max(bits, 0)

@@ -56,16 +56,15 @@ from gridquorum.market.core.arrays import (
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.core.schedule import Premiums
 from gridquorum.market.exchange import weights as weight_rules
-from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.weights import Logarithms, Weights
-from gridquorum.market.exchange.zones import (
+from gridquorum.market.exchange.congestion import (
     MAX_IMBALANCE_W,
-    ArrayT,
     Congestion,
-    Zones,
     find_congestion,
     multiply_by_total_steps,
 )
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.weights import Logarithms, Weights
+from gridquorum.market.exchange.zones import ArrayT, Zones
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits, expand_steps
@@ -347,7 +346,9 @@ def update_exchange(
     correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
     if is_anchored:  # Some sites cannot move, and the price no longer makes up for them.
         correction = correction * 6 // 5
-    max_probe_w = free_step_w >> np.where(congestion.sides, FEEDER_PROBE_SHIFT, exchange.probe_shift)
+    max_probe_w = free_step_w >> np.where(
+        congestion.find_feeder_pools(), FEEDER_PROBE_SHIFT, exchange.probe_shift
+    )
     request_bits = weight_rules.add_probes(
         step_bits, weights.is_rigid, width_w, max_probe_w, step_scale, prices, zones
     )
@@ -408,8 +409,8 @@ def _sum_responses(
     for row in range(start, stop):
         if not is_counted[row]:
             continue
-        zone = zones[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             site_width_w = width_w[row, market, 0]
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
@@ -438,7 +439,7 @@ def _sum_assumed_changes(
                 change_w = _assume_change(
                     power_w[index], reference_w[index], step_bits[index], request_bits[index]
                 )
-                flow_w[zones[row], market, interval] += change_w
+                flow_w[zones[row, market], market, interval] += change_w
 
 
 @kernel
@@ -463,8 +464,9 @@ def _compute_references(
 ) -> None:
     """`width_w` is 0 where the pace adds no term."""
     for row in range(start, stop):
-        zone, follows = zones[row], is_following[row]
+        follows = is_following[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             site_width_w, is_free = (
                 width_w[row, market, 0],
                 not is_held[row] and step_bits[row, market, 0] > 0,

@@ -157,8 +157,8 @@ def _compute_steps(
     step_bits: NewStepRows,
 ) -> None:
     for row in range(start, stop):
-        zone = zones[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             width, max_bits = width_logarithms[row, market, 0], MAX_STEP_BITS * (width_w[row, market, 0] != 0)
             for interval in range(HORIZON):
                 logarithm = width + weights[row, market, interval] + offsets[zone, market, interval]
@@ -178,8 +178,8 @@ def _add_probes(
     request_bits: NewStepRows,
 ) -> None:
     for row in range(start, stop):
-        zone = zones[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             width, can_trade = width_logarithms[row, market, 0], step_bits[row, market, 0] > 0
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
@@ -290,8 +290,9 @@ def _adapt_weights(
     """Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`."""
     offset_factor, rigid_change = (0, 0) if is_anchored else (3, _RIGID_WEIGHT_CHANGE)
     for row in range(start, stop):
-        zone, adapts, is_compared = zones[row], is_adapted[row], has_previous[row]
+        adapts, is_compared = is_adapted[row], has_previous[row]
         for market in range(MARKET_COUNT):
+            zone = zones[row, market]
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = np.int64(step_bits[index])

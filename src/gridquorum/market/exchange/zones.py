@@ -1,9 +1,8 @@
-"""Feeder limits, which each round clears exactly.
+"""The limited feeders of a solve, as a tree of *zones*.
 
-Zone 0 has the sites without a limited feeder, and each limited feeder is a further zone. In a market and
-interval, a zone is *congested* if its sites would pass its limit at the common price. It then has its own
-price, and that limit as its target. All other zones form one *pool*, with the rest of the district's target.
-Arrays by zone begin with the zone, and a pool's value stands in each of its zones.
+Zone 0 is the district, and each limited feeder is a further zone. In each market, a site belongs to the first
+zone on its path to the district. Arrays by zone begin with the zone. Their sums are over a zone's own sites,
+but its limits apply to those of its descendants too.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -17,15 +16,15 @@ from gridquorum.kernels import kernel
 from gridquorum.market.core.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
 from gridquorum.market.core.schedule import Premiums
 from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.feeder_tree import FeederTree, get_feeder, get_node
 from gridquorum.protocol.steps import StepBits, expand_steps
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 # A retry divides that slack by this where it has set the price.
 SLACK_REDUCTION_DIVISOR: Final = 8
 # It aims at least this far below. The rounding of the rows may pass a smaller limit, such as 0, by the rest.
 MIN_TOLERANCE_W: Final = 100
-MAX_CLEARING_ITERATION_COUNT: Final = 16
-MAX_IMBALANCE_W: Final = 1 << 37
+_MARKETS: Final = np.arange(MARKET_COUNT)
 
 ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
 
@@ -33,6 +32,9 @@ ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
 class Zones(Struct, frozen=True):
     # Of zone 1 and the later ones.
     feeders: tuple[int, ...]
+    # Its nodes are the zones, and it has no sites.
+    tree: FeederTree
+    # By site and market.
     site_zones: Int64Array
     # By zone: the range of flows at which a solve aims, and by how much it may miss that.
     lower_w: Int64Array
@@ -42,12 +44,9 @@ class Zones(Struct, frozen=True):
 
     @classmethod
     def create(
-        cls, site_feeders: Int64Array, limits_w: Mapping[int, Int64Array], full_feeders: Collection[int] = ()
+        cls, tree: FeederTree, limits_w: Mapping[int, Int64Array], full_feeders: Collection[int] = ()
     ) -> "Zones":
-        """`limits_w` has each limited feeder's lowest and highest flow. A site without a feeder has -1.
-
-        `full_feeders` get the reduced slack.
-        """
+        """`limits_w` has each limited feeder's lowest and highest flow. `full_feeders` get less slack."""
         feeders = tuple(sorted(limits_w))
         unlimited_w = np.broadcast_to(
             np.array([-UNLIMITED_W, UNLIMITED_W])[:, None, None], (2, *VECTOR_SHAPE)
@@ -57,10 +56,11 @@ class Zones(Struct, frozen=True):
         slack_w[:, np.array([False, *(item in full_feeders for item in feeders)])] //= SLACK_REDUCTION_DIVISOR
         slack_w = np.maximum(slack_w, MIN_TOLERANCE_W * (bounds_w != 0))
         slack_w = np.minimum(slack_w, np.abs(bounds_w))
-        zone_by_feeder = np.zeros(max((int(site_feeders.max()), *feeders)) + 2, np.int64)
-        zone_by_feeder[list(feeders)] = np.arange(1, len(feeders) + 1)
+        node_zones = tree.find_zones(feeders)
+        parents = node_zones[tree.parents[list(map(get_node, feeders))]].tolist()
+        zones = FeederTree(list(map(get_feeder, parents)), ()), node_zones[tree.site_nodes]
         lower_w, upper_w = bounds_w[0] + slack_w[0], bounds_w[1] - slack_w[1]
-        return cls(feeders, zone_by_feeder[site_feeders], lower_w, upper_w, *slack_w.clip(MIN_TOLERANCE_W))
+        return cls(feeders, *zones, lower_w, upper_w, *slack_w.clip(MIN_TOLERANCE_W))
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -68,16 +68,22 @@ class Zones(Struct, frozen=True):
 
     def select(self, sites: Mask | Int64Array, standing_w: Int64Array) -> "Zones":
         """Return the zones of `sites` alone, while the others draw `standing_w`, which is by zone."""
+        standing_w = self.tree.accumulate_subtrees(standing_w)
         lower_w, upper_w = self.lower_w - standing_w, self.upper_w - standing_w
         return structs.replace(self, site_zones=self.site_zones[sites], lower_w=lower_w, upper_w=upper_w)
 
-    def spread(self, values: ArrayT, sites: slice | Mask = slice(None)) -> ArrayT:
+    def spread(self, values: ArrayT, sites: slice | Mask | Int64Array = slice(None)) -> ArrayT:
         """Return each site's value, in a shape that broadcasts against the rows of `sites`."""
-        return cast(ArrayT, values[self.site_zones[sites]] if self.feeders else values[0])
+        return cast(ArrayT, values[self.site_zones[sites], _MARKETS] if self.feeders else values[0])
 
     def spread_signs(self, signs: Int64Array) -> Int64Array:
-        """Give each site its feeder's sign or, where that is 0, the district's."""
-        return self.spread(np.where(signs, signs, signs[0]))
+        """Give each site the first sign on its path to the district that is not 0."""
+        return self.spread(self.tree.inherit_values(signs, signs == 0))
+
+    def find_sites(self, zone: int) -> Mask:
+        """Return by site and market whether the limits of `zone` cover it."""
+        is_zone: Mask = np.arange(len(self.lower_w)) == zone
+        return self.tree.reduce_paths(np.logical_or, is_zone)[self.site_zones]
 
     def sum_rows(self, rows: Int64Array, is_selected: Mask | None = None) -> Int64Array:
         """Return each zone's sum, of all sites by default."""
@@ -93,8 +99,8 @@ class Zones(Struct, frozen=True):
         """Like `sum_rows`, but reads only the limited feeders' rows, given the `total` of all."""
         if not self.feeders:
             return total[None]
-        sums = self.sum_rows(rows, self.site_zones > 0)
-        sums[0] = total - sums.sum(0)
+        sums = self.sum_rows(rows, (self.site_zones[:, ELECTRICITY] | self.site_zones[:, HEAT]) > 0)
+        sums[0] = total - sums[1:].sum(0)
         return sums
 
     def _sum_selected(
@@ -108,8 +114,25 @@ class Zones(Struct, frozen=True):
         return sums
 
     def find_excesses(self, flow_w: Int64Array) -> Int64Array:
-        """Return how far each flow is above its range, or below it if negative."""
+        """Return how far each subtree's flow is above its range, or below it if negative."""
+        flow_w = self.tree.accumulate_subtrees(flow_w)
         return np.asarray(flow_w - flow_w.clip(self.lower_w, self.upper_w))
+
+    def find_own_excesses(self, flow_w: Int64Array, sides: Int64Array | None = None) -> Int64Array:
+        """Return the excesses that remain once those of each zone's descendants are removed.
+
+        Where `sides` is not 0, the zone's flow is its limit on that side.
+        """
+        flow_w, excess_w = flow_w.copy(), np.zeros_like(flow_w)
+        for parent, zones in reversed(self.tree.families):
+            subtree_w, lower_w, upper_w = flow_w[zones], self.lower_w[zones], self.upper_w[zones]
+            clipped_w = subtree_w.clip(lower_w, upper_w)
+            if sides is not None:
+                np.copyto(clipped_w, np.where(sides[zones] > 0, upper_w, lower_w), where=sides[zones] != 0)
+                np.copyto(subtree_w, clipped_w, where=sides[zones] != 0)
+            excess_w[zones] = subtree_w - clipped_w
+            flow_w[parent] += clipped_w.sum(0)
+        return excess_w
 
     def find_overloads(self, flow_w: Int64Array) -> Int64Array:
         """Return the excesses, or 0 within the tolerance."""
@@ -120,11 +143,19 @@ class Zones(Struct, frozen=True):
         return overload_w
 
     def add_premiums(self, prices: Int64Array, premiums: Premiums) -> Int64Array:
-        premium_by_feeder = dict(premiums)
-        return np.stack([prices, *(prices + premium_by_feeder.get(feeder, 0) for feeder in self.feeders)])
+        by_feeder = dict(premiums)
+        items = (
+            (index, by_feeder[feeder]) for index, feeder in enumerate(self.feeders) if feeder in by_feeder
+        )
+        return self.tree.get_node_prices(prices, items)
+
+    def compute_premiums(self, zone_prices: Int64Array) -> Int64Array:
+        """Return each zone's price less its parent's."""
+        premiums: Int64Array = zone_prices - zone_prices[self.tree.parents]
+        return premiums
 
     def list_premiums(self, zone_prices: Int64Array) -> Premiums:
-        premiums = zip(self.feeders, zone_prices[1:] - zone_prices[0], strict=True)
+        premiums = zip(self.feeders, self.compute_premiums(zone_prices)[1:], strict=True)
         return tuple((feeder, premium) for feeder, premium in premiums if premium.any())
 
 
@@ -134,8 +165,8 @@ def _sum_rows(
 ) -> None:
     for row in range(start, stop):
         if is_selected[row]:
-            zone = zones[row]
             for market in range(MARKET_COUNT):
+                zone = zones[row, market]
                 for interval in range(HORIZON):
                     value = rows[row, market, interval]
                     sums[zone, market, interval] += abs(value) if is_absolute else value
@@ -147,82 +178,7 @@ def _sum_steps(
 ) -> None:
     for row in range(start, stop):
         if is_selected[row]:
-            zone = zones[row]
             for market in range(MARKET_COUNT):
+                zone = zones[row, market]
                 for interval in range(HORIZON):
                     sums_w[zone, market, interval] += expand_steps(step_bits[row, market, interval])
-
-
-class Congestion(Struct, frozen=True):
-    zones: Zones
-    # By zone: 1 at the upper limit, -1 at the lower one, and 0 in the pool.
-    sides: Int64Array
-
-    def sum_pool(self, values: Int64Array) -> Int64Array:
-        if not self.zones.feeders:
-            return values
-        return np.where(self.sides, values, values.sum(0, where=self.sides == 0))
-
-    def share_pool(self, values: Int64Array) -> Int64Array:
-        """Give the whole pool the value of zone 0."""
-        return np.where(self.sides, values, values[0]) if self.zones.feeders else values
-
-    def count_pool_once(self, values: Int64Array) -> Int64Array:
-        """Keep the pool's value in zone 0 only, so that a sum over the zones has it once."""
-        return np.concatenate((values[:1], values[1:] * (self.sides[1:] != 0)))
-
-    def compute_imbalances(self, flow_w: Int64Array, target_w: Int64Array) -> Int64Array:
-        if not self.zones.feeders:
-            return flow_w - target_w
-        limit_w = np.where(self.sides > 0, self.zones.upper_w, self.zones.lower_w) * (self.sides != 0)
-        pool_target_w: Int64Array = np.where(self.sides, limit_w, target_w - limit_w.sum(0))
-        return self.sum_pool(flow_w) - pool_target_w
-
-    def order_prices(self, zone_prices: Int64Array) -> Int64Array:
-        """A limit on draw can only raise a zone's price, and one on supply only lower it."""
-        ordered: Int64Array = zone_prices[0] + self.sides * (
-            self.sides * (zone_prices - zone_prices[0])
-        ).clip(0)
-        return ordered
-
-
-def find_congestion(
-    zones: Zones,
-    flow_w: Int64Array,
-    step_w: Int64Array,
-    zone_prices: Int64Array,
-    target_w: Int64Array,
-    max_residual_w: int = 0,
-) -> Congestion:
-    """Clear zones that draw `flow_w` at `zone_prices`, and `step_w` less for each unit that these rise.
-
-    Each iteration clears the pool, and fixes the side whose limits are passed by more in total. Fixing those
-    moves the pool's price so that they stay passed, which makes the result exact (Bitran and Hax, 1981).
-    A pool without a step counts as cleared within `max_residual_w`. No cost determines its price, so a few
-    watts in a held row would otherwise replace that price by a congested feeder's.
-    """
-    if not zones.feeders:
-        return Congestion(zones, np.zeros(zones.shape, np.int64))
-    flow_w = flow_w - multiply_by_total_steps(zone_prices[0] - zone_prices, step_w)
-    congestion = Congestion(zones, np.sign(flow_w - flow_w.clip(zones.lower_w, zones.upper_w)))
-    is_cleared = np.abs(congestion.compute_imbalances(flow_w, target_w)[0]) <= max_residual_w
-    congestion = Congestion(zones, congestion.sides * (is_cleared & (congestion.sum_pool(step_w)[0] == 0)))
-    for _ in range(MAX_CLEARING_ITERATION_COUNT):
-        imbalance_w = congestion.compute_imbalances(flow_w, target_w)[0].clip(
-            -MAX_IMBALANCE_W, MAX_IMBALANCE_W
-        )
-        change = (imbalance_w << PRICE_BITS) // congestion.sum_pool(step_w)[0].clip(1)
-        cleared_w = flow_w - multiply_by_total_steps(change, step_w)
-        excess_w = (cleared_w - cleared_w.clip(zones.lower_w, zones.upper_w)) * (congestion.sides == 0)
-        if not excess_w.any():
-            break
-        side = np.where(excess_w.sum(0) < 0, -1, 1)
-        congestion = Congestion(zones, congestion.sides + side * (side * excess_w > 0))
-    return congestion
-
-
-def multiply_by_total_steps(prices: Int64Array, step_w: Int64Array) -> Int64Array:
-    """Return the power in W. It saturates at twice MAX_IMBALANCE_W."""
-    limit = (MAX_IMBALANCE_W << PRICE_BITS + 1) // step_w.clip(1)
-    power_w: Int64Array = prices.clip(-limit, limit) * step_w >> PRICE_BITS
-    return power_w

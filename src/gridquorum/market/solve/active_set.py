@@ -18,12 +18,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.exchange.certificate import find_wide_sites
+from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
 from gridquorum.market.exchange.weights import compute_steps
-from gridquorum.market.exchange.zones import Congestion
 from gridquorum.market.solve.search_state import Evaluation, Search
 from gridquorum.market.solve.site_tracker import MAX_ACTIVE_ROUND_COUNT
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at
 # most one in the second. The regrets select a third more than they do.
@@ -60,7 +60,8 @@ def include_all_sites(search: Search) -> Search:
 def _select_sites(search: Search, evaluation: Evaluation, congestion: Congestion) -> Int64Array:
     exchange, round_input = search.exchange, evaluation.input
     zones, prices = exchange.zones, exchange.requests.zone_prices
-    is_selected = np.asarray(congestion.sides.any((1, 2)))[zones.site_zones]
+    is_congested = np.asarray(congestion.find_feeder_pools().any(2))
+    is_selected = np.asarray(is_congested[zones.site_zones, range(MARKET_COUNT)].any(1))
     # An offer answers only the rounds that ask its site.
     is_selected |= (round_input.answered_rounds < round_input.round) | round_input.is_at_offer
     is_selected |= find_wide_sites(exchange.width_w[..., 0]).any(1)

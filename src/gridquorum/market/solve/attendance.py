@@ -233,7 +233,7 @@ def _answer_for_grid(solve: Solve) -> Solve:
         return solve
     is_grid = bids.sites == offer.site
     request = solve.exchange.requests.select(is_grid)
-    prices = request.zone_prices[solve.exchange.zones.site_zones[is_grid]]
+    prices = request.prices[None]
     terms = request.reference_w, expand_steps(request.step_bits), prices
     power_w = bids.held_w[[offer.site]]
     power_w[0, ELECTRICITY] = offer.compute_answer(*(item[0, ELECTRICITY] for item in terms))

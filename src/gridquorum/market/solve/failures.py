@@ -115,6 +115,6 @@ def find_failing_excesses(solve: Solve, tolerance_w: int) -> Int64Array:
     excess_w = solve.find_excesses(tolerance_w)
     is_scarce = solve.exchange.requests.zone_prices * np.sign(excess_w) >= SCARCITY_PRICE
     excess_w = excess_w * is_scarce if is_scarce.any() else excess_w
-    # What a feeder cannot carry is also missing from the district's balance.
-    excess_w[0] *= ~excess_w[1:].any(0)
-    return excess_w
+    # What a feeder cannot carry also overloads its ancestors, and is missing from the district's balance.
+    is_failing = np.abs(np.sign(excess_w))
+    return np.where(solve.exchange.zones.tree.accumulate_subtrees(is_failing) > is_failing, 0, excess_w)

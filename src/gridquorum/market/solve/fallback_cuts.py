@@ -33,7 +33,7 @@ def plan_fallback_cuts(solve: Solve, grid_sites: Sequence[int], covered_count: i
         return None
     excess_w = find_failing_excesses(solve, 0)
     # A store also spreads an overload into the feeder's slack, where it fails nothing but sets the price.
-    excess_w[1:] = zones.find_excesses(zones.sum_rows(bids.answers.power_w))[1:]
+    excess_w[1:] = zones.find_own_excesses(zones.sum_rows(bids.answers.power_w))[1:]
     excess_w *= 2 * solve.exchange.requests.zone_prices * np.sign(excess_w) > solve.exchange.max_price
     # The shift gives way first.
     excess_w[0] = (excess_w[0] + task.shift_w).clip(excess_w[0].clip(max=0), excess_w[0].clip(0))
@@ -44,8 +44,9 @@ def plan_fallback_cuts(solve: Solve, grid_sites: Sequence[int], covered_count: i
     is_eligible[list(grid_sites)] = False
     cuts_w, is_cut = dict(task.fallback_cuts_w), False
     for zone in np.flatnonzero(excess_w.any((1, 2))).tolist():
-        sites = np.flatnonzero(is_eligible & ((zones.site_zones == zone) | (zone == 0)))
-        fallbacks_w = bids.held_w[sites] * (np.arange(HORIZON) >= covered_count)
+        is_covered = zones.find_sites(zone) & is_eligible[:, None]
+        sites = np.flatnonzero(is_covered.any(1))
+        fallbacks_w = bids.held_w[sites] * is_covered[sites, :, None] * (np.arange(HORIZON) >= covered_count)
         for site, cut_w in zip(sites.tolist(), _share_excess(excess_w[zone], fallbacks_w), strict=True):
             if cut_w.any():
                 cuts_w[site], is_cut = cuts_w.get(site, 0) + cut_w, True

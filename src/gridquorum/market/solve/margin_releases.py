@@ -42,7 +42,7 @@ def _plan_slack_reduction(topology: Topology, solve: Solve, prices: Int64Array) 
     # A real cost could otherwise cause a release in every solve.
     if solve.warm_start and any(np.abs(item).max() > threshold for _, item in solve.warm_start.premiums):
         threshold = cap
-    excess_w *= (prices - prices[0]) * np.sign(excess_w) > threshold
+    excess_w *= zones.compute_premiums(prices) * np.sign(excess_w) > threshold
     if cuts.full_feeders or not excess_w.any():
         return None
     feeders = tuple(zones.feeders[zone - 1] for zone in np.flatnonzero(excess_w.any((1, 2))).tolist())

@@ -62,7 +62,7 @@ def find_failure(state: State, solve: Solve) -> SolveFailure | None:
 def charge_failure(state: State, solve: Solve, failure: SolveFailure) -> State:
     """Record the claims on the sites that have left `solve` infeasible."""
     zones, bids = solve.exchange.zones, solve.bids
-    prices = solve.exchange.requests.zone_prices[zones.site_zones]
+    prices = np.broadcast_to(zones.spread(solve.exchange.requests.zone_prices), bids.held_w.shape)
     zone = 0 if failure.feeder is None else zones.feeders.index(failure.feeder) + 1
     imbalances_w = solve.find_excesses(state.roster.parameters.balance_tolerance_w)[zone, failure.market]
     terms = solve.task.first_interval, bids.answers.power_w, bids.held_w, prices, imbalances_w

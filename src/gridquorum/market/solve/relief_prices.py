@@ -36,16 +36,19 @@ def limit_relief_prices(topology: Topology, solve: Solve) -> Solve:
     task, values, prices = solve.task.correction, solve.first_values, solve.search.prices
     if task is None or values is None or prices is None:
         return solve
-    prices, site_zones = prices.copy(), solve.exchange.zones.site_zones
+    prices, zones = prices.copy(), solve.exchange.zones
     scarcity_price, _ = compute_price_thresholds(topology)
     for market in np.flatnonzero(task.is_threatened.any((0, 2))).tolist():
         for sign in (1, -1):
             zone_prices = sign * prices[:, market, 0]
             is_scarce = zone_prices > scarcity_price
             limits = np.full_like(zone_prices, sign * solve.first_prices[market, 0])
-            np.maximum.at(limits, site_zones, sign * values.prices[:, market])
+            np.maximum.at(limits, zones.site_zones[:, market], sign * values.prices[:, market])
             limits = np.where(is_scarce, np.minimum(limits, zone_prices), zone_prices)
             # No feeder's premium may change its sign.
-            limits = np.maximum(limits, limits.max() if is_scarce[0] else limits[0])
+            for parent, children in reversed(zones.tree.families):
+                if is_scarce[parent]:
+                    limits[parent] = max(limits[parent], limits[children].max())
+            limits = zones.tree.reduce_paths(np.maximum, limits)
             prices[is_scarce, market, 0] = sign * np.minimum(limits, zone_prices)[is_scarce]
     return replace(solve, search=replace(solve.search, prices=prices))

@@ -53,22 +53,30 @@ def encode_terms(
     )
 
 
+def _encode_premiums(exchange: Exchange) -> Encoded:
+    """Encode by site how far its prices are from the district's, once for each distinct pair of zones."""
+    premiums = exchange.requests.zone_prices - exchange.requests.prices
+    shape, site_zones = (len(premiums),) * MARKET_COUNT, exchange.zones.site_zones
+    if not premiums.any():
+        return Encoded.from_values([None]).select(np.zeros(len(site_zones), np.int64))
+    pairs, site_pairs = np.unique(np.ravel_multi_index(tuple(site_zones.T), shape), return_inverse=True)
+    vectors = premiums[np.transpose(np.unravel_index(pairs, shape)), range(MARKET_COUNT)]
+    return Encoded.from_values(encode_vector64(item) if item.any() else None for item in vectors).select(
+        site_pairs
+    )
+
+
 def build_request_document(
     sites: Int64Array, exchange: Exchange, tracker: SiteTracker, terms: RequestTerms
 ) -> Document:
     requests = exchange.requests
-    premiums = requests.zone_prices - requests.prices
-    zone_premiums = Encoded.from_values(
-        encode_vector64(premium) if is_congested else None
-        for premium, is_congested in zip(premiums, np.asarray(premiums.any((1, 2))), strict=True)
-    )
     leaves = join_columns(
         Numbers(sites, [len(Request.__struct_fields__)]),
         Numbers(tracker.heard_rounds[sites]),
         PowerVectors(requests.reference_w),
         Encoded.from_rows(requests.step_bits),
         terms.limits_and_salts.select(sites),
-        zone_premiums.select(exchange.zones.site_zones),
+        _encode_premiums(exchange),
         Numbers(tracker.skipped_rounds[sites]),
         terms.margins_and_corrections.select(sites),
         Numbers(tracker.terms_rounds[sites]),

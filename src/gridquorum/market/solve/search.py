@@ -229,14 +229,16 @@ def _adapt_weights(
 def _find_failing_signs(search: Search, observation: Observation) -> Int64Array:
     """A feeder that cannot meet its limit counts only once it is congested, and has its own price.
 
-    The district's imbalance counts without the part that congested feeders' prices can still remove.
+    An imbalance or overload counts without the part that the prices of the pools below it can still remove.
     """
     if not observation.is_exhausted.any():
         return np.zeros(observation.is_exhausted.shape, np.int64)
     signs: Int64Array = np.sign(search.find_excesses()) * observation.is_exhausted
-    if signs[0].any() and not _has_smallest_steps(search):
-        removable_w = observation.congestion.count_pool_once(observation.accepted_imbalance_w).sum(0)
-        signs[0] *= signs[0] * (search.imbalance_w - removable_w) > search.balance_tolerance_w
+    if signs.any() and not _has_smallest_steps(search):
+        removable_w = observation.congestion.count_pool_once(observation.accepted_imbalance_w)
+        signs[0] *= signs[0] * (search.imbalance_w - removable_w.sum(0)) > search.balance_tolerance_w
+        overload_w = search.exchange.zones.find_overloads(observation.accepted_flow_w - removable_w)
+        signs[1:] *= (signs * overload_w > 0)[1:]
     return observation.congestion.count_pool_once(signs)
 
 

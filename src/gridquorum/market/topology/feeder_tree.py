@@ -40,6 +40,12 @@ class FeederTree:
         self._site_cells = self.site_nodes * MARKET_COUNT + np.arange(MARKET_COUNT)
         # The nodes of each depth from 1 on.
         self.levels = _list_levels(self.parents)
+        # Each node that has children, with those. It follows its own parent.
+        self.families = [
+            (parent, nodes[self.parents[nodes] == parent])
+            for nodes in self.levels
+            for parent in np.unique(self.parents[nodes]).tolist()
+        ]
 
     def get_ancestors(self, node: int) -> list[int]:
         """Return the nodes above `node`, from its parent to ROOT."""
@@ -76,12 +82,22 @@ class FeederTree:
         """Return by node the sum over the sites whose flows pass through it. ROOT's has every site."""
         return self.accumulate_subtrees(self.sum_attached(site_values))
 
-    def accumulate_subtrees(self, node_values: Int64Array) -> Int64Array:
-        """Add to each node's value those of its descendants. `node_values` needs no market axis."""
+    def accumulate_subtrees(self, node_values: Int64Array, is_joined: Mask | None = None) -> Int64Array:
+        """Add to each node's value those of its descendants. `node_values` needs no market axis.
+
+        A node passes its sum to its parent only where it `is_joined`.
+        """
         sums = node_values.copy()
-        for nodes in reversed(self.levels):
-            np.add.at(sums, self.parents[nodes], sums[nodes])
+        for parent, nodes in reversed(self.families):
+            sums[parent] += sums[nodes].sum(0, where=True if is_joined is None else is_joined[nodes])
         return sums
+
+    def inherit_values(self, node_values: ArrayT, is_joined: Mask) -> ArrayT:
+        """Give each node, where it `is_joined`, the result of its parent."""
+        results = node_values.copy()
+        for nodes in self.levels:
+            results[nodes] = np.where(is_joined[nodes], results[self.parents[nodes]], results[nodes])
+        return results
 
     def reduce_paths(self, operation: np.ufunc, node_values: ArrayT) -> ArrayT:
         """Combine each node's value with its ancestors'. `node_values` needs no market axis."""
@@ -98,9 +114,7 @@ class FeederTree:
         """Return by node 1 plus the index in `feeders` of the first one on its path to ROOT, or else 0."""
         zones = np.zeros(self.node_count, np.int64)
         zones[list(map(get_node, feeders))] = range(1, 1 + len(feeders))
-        for nodes in self.levels:
-            zones[nodes] = np.where(zones[nodes], zones[nodes], zones[self.parents[nodes]])
-        return zones
+        return self.inherit_values(zones, zones == 0)
 
     def get_node_prices(self, prices: Int64Array, premiums: Iterable[tuple[int, Int64Array]]) -> Int64Array:
         """Return by node the district's `prices`, which begin with the market, plus its path's premiums."""
