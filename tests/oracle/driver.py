@@ -30,6 +30,7 @@ from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimi
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
+from gridquorum.site.staged_commitment import StagedCommitment
 from tests.oracle.central import solve_central
 from tests.oracle.comparison import MAX_PRICE_ERROR
 from tests.oracle.meters import ExactMeters
@@ -233,6 +234,7 @@ class Driver:
         plans, arrivals, execution_ms, asked_shares = {}, defaultdict(list), [], []
         self.problems, histories = [None] * len(self.keys), {}
         self.solve_end, self.stop_rounds = None, np.full(len(self.keys), np.inf)
+        commitments = [StagedCommitment(planner) for planner in self.planners]
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
             solve = outcome.open_solve
@@ -242,7 +244,7 @@ class Driver:
                 self.shift_w = self.state.solve.task.shift_w
                 for site in np.flatnonzero(self.state.solve.tracker.terms_rounds == solve.round).tolist():
                     self.problems[site] = self.create_problem(site)
-                    histories[site] = SolveHistory(solve.solve, self.problems[site])
+                    histories.pop(site, None)
             asked_shares.append(len(self.state.solve.bids.sites) / len(self.keys))
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
@@ -251,12 +253,23 @@ class Driver:
                 request = decode(inclusion.leaf, Request)
                 vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
                 prices = request.decode_prices(outcome)
-                plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
                 step = StepInput(*vectors, prices)
+                if site not in histories:
+                    self.problems[site] = commitments[site].apply_stage(
+                        self.problems[site], request.stage, step
+                    )
+                    histories[site] = SolveHistory(solve.solve, self.problems[site])
+                plan = plans[site, solve.round] = self.solve_step(site, *step)
                 if not histories[site].try_add(solve.round, request.last_heard_round, step, plan):
                     raise RuntimeError(f"site {site} would withhold a non-convex bid in round {solve.round}")
                 busy_until[site] = solve.round + delays[site]
-                bid = Bid(site, solve.solve, solve.round, encode_power_vector(plan.power_w))
+                bid = Bid(
+                    site,
+                    solve.solve,
+                    solve.round,
+                    encode_power_vector(plan.power_w),
+                    is_relaxed=plan.problem.is_relaxed,
+                )
                 arrivals[busy_until[site]].append(self._sign(bid))
             outcome, elapsed_ms = self._commit(arrivals.pop(solve.round, []), closes_round=True)
             execution_ms.append(elapsed_ms)

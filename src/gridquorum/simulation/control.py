@@ -9,6 +9,7 @@ from enum import StrEnum
 import msgspec
 
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.site.devices.model import State
 from gridquorum.validator.node import NodeStatus
 
 
@@ -248,7 +249,7 @@ class DeviceStates(Message, frozen=True):
 
 
 class ProjectedStates(Message, frozen=True):
-    by_site: dict[int, list[float | None]]
+    by_site: dict[int, list[State]]
     # Each site's encoded `DayPlan` records.
     day_plans: dict[int, list[bytes]]
 

@@ -24,6 +24,7 @@ STEP_COST_BY_DEVICE_TYPE: Final = {
     "thermal_zone": 3.0,
     "storage": 3.0,
     "shiftable_load": 2.0,
+    "batch_load": 2.0,
     "generator": 2.0,
     "chp": 2.0,
 }

@@ -37,6 +37,7 @@ from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
 from gridquorum.site.problem import W_PER_KW, Remainder
+from gridquorum.site.staged_commitment import StagedCommitment
 from gridquorum.site.tariff import create_tariff, has_changed_controls, has_own_devices, select_own_controls
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
@@ -83,7 +84,8 @@ class AgentCore:
         self._answered_request_ids: set[RequestId] = set()
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
-        # The shift of the solve in `_history`.
+        # The commitments and the shift of the solve in `_history`.
+        self._commitment = StagedCommitment(planner)
         self._shift_w = np.zeros(VECTOR_SHAPE, np.int64)
         self._unsigned_plan: tuple[RequestId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
@@ -164,11 +166,18 @@ class AgentCore:
             return None
         self._min_round_id = round_id
         self._shift_w = decode_power_vector(solve.shift_w)
+        reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
+        step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
         if history is None or history.terms_round != request.terms_round:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
             self.record_site_count(header.outcome.site_count)
+            if history is None:
+                self._commitment = StagedCommitment(self.planner)
             problem = self._create_problem(solve, request, header)
+            problem = self._commitment.apply_stage(problem, request.stage, step)
+            if problem.patterns and not problem.is_relaxed:
+                self.controller.record_bid_patterns(problem.first_interval, problem.patterns)
             first_round = solve.round if history is None else history.first_round
             self._history = history = SolveHistory(solve.solve, problem, first_round, request.terms_round)
             self._tariff_solve = 0  # The new inputs may have another tariff.
@@ -182,8 +191,6 @@ class AgentCore:
                     CorrectionBid(solve.solve, problem.first_fraction, uncontrolled_w)
                 )
         if self._unsigned_plan is None or self._unsigned_plan[0] != solve.request_id:
-            reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
-            step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
             self._unsigned_plan = (solve.request_id, step, history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 
@@ -201,7 +208,9 @@ class AgentCore:
             self._unsigned_plan is not None
             and 2 * int(self._unsigned_plan[1].prices.max()) >= self._infeasible_price
         )
-        bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice, solve.view)
+        is_relaxed = self._history is not None and self._history.problem.is_relaxed
+        vector = encode_power_vector(power_w)
+        bid = Bid(self.site, solve.solve, solve.round, vector, has_notice, solve.view, is_relaxed)
         return [self.sign_payload(bid)]
 
     def sign_payload(self, payload: Payload) -> Entry:

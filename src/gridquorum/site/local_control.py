@@ -17,7 +17,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.protocol.units import HEAT, HORIZON, VECTOR_SHAPE, FloatArray
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.solver.program import Term
 
@@ -52,3 +52,10 @@ def add_penalties(
     unsupplied = builder.add_variable(0.0, np.inf, UNSUPPLIED_HEAT_PENALTIES * scale)
     parts = [Term(variable, -1.0) for variable in (repeated, shortfall, unsupplied)]
     builder.add_row([Term(heat_exchange, 1.0), Term(surplus, 1.0), *parts], 0.0)
+
+
+def compute_rounding_costs(account_unit_value: float) -> FloatArray:
+    """Return what a pattern pays per kWh for missing heat and for surplus heat, by market and interval."""
+    costs = np.zeros((2, *VECTOR_SHAPE))
+    costs[0, HEAT], costs[1, HEAT] = UNSUPPLIED_HEAT_PENALTIES, TRADE_PENALTY
+    return costs * (MIN_MARGINAL_COST * account_unit_value)

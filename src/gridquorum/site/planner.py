@@ -18,10 +18,13 @@ from gridquorum.protocol.units import (
     Int64Array,
 )
 from gridquorum.site.devices import create_model
-from gridquorum.site.devices.model import PlanContext, State
+from gridquorum.site.devices.model import Pattern, PlanContext, State
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast, ForecastError
+from gridquorum.site.local_control import compute_rounding_costs
 from gridquorum.site.problem import (
     FALLBACK_STEP_PER_WIDTH,
+    MAX_TRACKING_ERROR_W,
     W_PER_KW,
     DeviceInput,
     LocalPlan,
@@ -29,6 +32,15 @@ from gridquorum.site.problem import (
     Remainder,
     Rescheduling,
 )
+from gridquorum.site.rounding import (
+    Patterns,
+    PlanFunction,
+    RoundingGoal,
+    continue_patterns,
+    solve_committed,
+    solve_nearest,
+)
+from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import Chp, Generator, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
@@ -37,6 +49,8 @@ __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "rotate_
 HISTORY_INTERVAL_COUNT = HORIZON  # How long past intervals stay accessible.
 # A shorter part of an interval would magnify the rounding of its mean.
 MIN_PLANNED_FRACTION = 0.02
+# By interval, of an error in following a row. Later solves can still plan the later intervals.
+ERROR_WEIGHTS = 1 / np.arange(1.0, HORIZON + 1)
 
 
 class _PricedRow(NamedTuple):
@@ -81,6 +95,8 @@ class SitePlanner:
         )
         # Gets an interval, and returns the latest row that has bound by then, repeated daily from there.
         self.repeat_row: Callable[[int], Int64Array | None] = lambda _: None
+        # Returns the first interval and the patterns of the site's latest committed bid, which is stored.
+        self.get_bid_patterns: Callable[[], tuple[int, Patterns]] = lambda: (0, {})
         # Behind the latest adopted row, if the site has bid for that with its present devices.
         self.bid_problem: LocalProblem | None = None
         self._trading_limits_w: Int64Array | None = None
@@ -102,6 +118,8 @@ class SitePlanner:
         self.first_interval = self.end_interval = start_interval  # The range that has set-points.
         self._last_plan: LocalPlan | None = None
         self._last_priced_row: _PricedRow | None = None
+        # The first interval and the patterns of the latest fallback.
+        self._fallback_patterns: tuple[int, Patterns] = (start_interval, {})
         self._unshifted_row: _PricedRow | None = None
         # By first interval.
         self._problems: dict[int, tuple[_ProblemInputs, LocalProblem]] = {}
@@ -148,6 +166,28 @@ class SitePlanner:
             for timeline, frozen in zip(self.timelines, problem.devices, strict=True)
         )
 
+    def list_published_patterns(self, problem: LocalProblem) -> dict[int, Pattern]:
+        """Return the patterns that `problem` may keep. It lacks those that were planned around an outage."""
+        first_interval = problem.first_interval
+        if not problem.is_relaxed or (self._last_plan is None and self.repeat_row(first_interval) is None):
+            return {}
+        patterns = self._list_patterns(first_interval)
+        last = problem if self._last_plan is None else self._last_plan.problem
+        for index, (old, new) in enumerate(zip(last.devices, problem.devices, strict=True)):
+            elapsed_count = max(first_interval - last.first_interval, 0)
+            if old.outage_length - elapsed_count > new.outage_length:
+                patterns.pop(index, None)
+        return patterns
+
+    def _list_patterns(self, first_interval: int) -> dict[int, Pattern]:
+        """Return by device index where the set-points are on, from `first_interval` to the plan's end."""
+        end_interval = min(self.end_interval, first_interval + HORIZON)
+        return {
+            index: timeline.list_controls(self.forecast, first_interval, end_interval)[0] > 0
+            for index, timeline in enumerate(self.timelines)
+            if isinstance(timeline.model, SwitchableModel) and first_interval < end_interval
+        }
+
     def has_available_grids(self, interval: int) -> bool:
         """Whether the site has `grid` devices, and all of them are in service from `interval` on."""
         grids = (item for item in self.timelines if isinstance(item.model.device, Grid))
@@ -174,9 +214,30 @@ class SitePlanner:
         """
         # A grid's set-point is the mean of the whole interval, so it cannot balance a part of one.
         fraction = 1.0 if self.has_grid else max(fraction, MIN_PLANNED_FRACTION)
-        plan = self._build_problem(first_interval, fraction=fraction).follow_power(power_w, row_length)
+        plan = self._solve_nearest(
+            self._build_problem(first_interval, fraction=fraction),
+            lambda problem: problem.follow_power(power_w, row_length),
+            power_w[:, :row_length],
+        )
         self.adopt_plan(first_interval, plan)
         return plan
+
+    def _solve_nearest(self, problem: LocalProblem, solve: PlanFunction, power_w: Int64Array) -> LocalPlan:
+        """A row is most likely one that the site has made, so the patterns that it knows are tried first."""
+        if not problem.is_relaxed:
+            return solve(problem)
+        first_interval, row_length = problem.first_interval, power_w.shape[1]
+        mean_w = power_w * create_durations(problem.first_fraction)[:row_length]
+
+        def measure_error(plan: LocalPlan) -> float:
+            errors_w = (np.abs(plan.power_w[:, :row_length] - mean_w) - MAX_TRACKING_ERROR_W).clip(0)
+            return float((errors_w * ERROR_WEIGHTS[:row_length]).sum())
+
+        candidates = [self._list_patterns(first_interval)] + [
+            {index: np.roll(pattern, interval - first_interval) for index, pattern in patterns.items()}
+            for interval, patterns in (self.get_bid_patterns(), self._fallback_patterns)
+        ]
+        return solve_nearest(problem, solve, measure_error, list(filter(None, candidates)))
 
     def follow_row(
         self,
@@ -214,6 +275,8 @@ class SitePlanner:
         # The set-points of `plan` are in force already, and stay if this fails.
         with contextlib.suppress(ArithmeticError, ForecastError):
             problem = self._build_problem(plan.problem.first_interval)
+            if problem.is_relaxed:
+                problem = problem.fix_patterns(continue_patterns(problem, plan.problem.patterns))
             self._set_controls(problem.exceed_row(plan.power_w, is_cut, plan.prices))
 
     def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
@@ -252,10 +315,15 @@ class SitePlanner:
         """Return the standing vector at which the site is held while it is silent."""
         row = self._unshifted_row or self._last_priced_row
         if row is None or self.has_left or not self.has_grid:
-            return self._plan_fallback(first_interval, row).power_w
-        # An answer to a price above the tariff would import more than the other sites can draw.
-        power_w = rotate_profile(row.power_w, first_interval - row.first_interval)
-        return self._build_problem(first_interval).find_nearest_plan(power_w).power_w
+            plan = self._plan_fallback(first_interval, row)
+        else:
+            # An answer to a price above the tariff would import more than the other sites can draw.
+            power_w = rotate_profile(row.power_w, first_interval - row.first_interval)
+            plan = self._solve_nearest(
+                self._build_problem(first_interval), lambda item: item.find_nearest_plan(power_w), power_w
+            )
+        self._fallback_patterns = first_interval, plan.problem.patterns
+        return plan.power_w
 
     def list_controls(self, intervals: range) -> list[FloatArray]:
         """Return each device's set-points in force, by control and interval."""
@@ -374,10 +442,13 @@ class SitePlanner:
         """Answer the prices of `row` by time of day, near its power; without a row, self-schedule."""
         problem = self._build_problem(first_interval)
         if row is None or self.has_left:
-            return problem.find_self_schedule()
+            return solve_committed(problem, LocalProblem.find_self_schedule, RoundingGoal())
         columns = (np.arange(HORIZON) + first_interval - row.first_interval) % HORIZON
         step_w = np.tile(problem.width_w * FALLBACK_STEP_PER_WIDTH, HORIZON).astype(np.int64)
-        return problem.solve_step(row.power_w[:, columns], step_w, row.prices[:, columns])
+        step = row.power_w[:, columns], step_w, row.prices[:, columns]
+        # A silent site's plant keeps its patterns, on which the other sites' plans are based.
+        goal = RoundingGoal(published=self._list_patterns(first_interval))
+        return solve_committed(problem, lambda item: item.solve_step(*step), goal, goal.published)
 
     def cover_intervals(self, end_interval: int) -> None:
         """Ensure that every interval before `end_interval` has set-points."""
@@ -389,7 +460,9 @@ class SitePlanner:
         """Old prices would repeat a past shortage. Heat has no other source, so its trade goes on."""
         power_w = None if self.has_left else self.repeat_row(first_interval)
         heat_kw = np.zeros(HORIZON) if power_w is None else power_w[HEAT] / W_PER_KW
-        return self._build_problem(first_interval, repeated_heat_kw=heat_kw).find_self_schedule()
+        problem = self._build_problem(first_interval, repeated_heat_kw=heat_kw)
+        goal = RoundingGoal(compute_rounding_costs(self.account_unit_value))
+        return solve_committed(problem, LocalProblem.find_self_schedule, goal)
 
     def _set_controls(self, plan: LocalPlan) -> None:
         first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction
@@ -416,7 +489,9 @@ class SitePlanner:
             planned_kw = (
                 timeline.model.apply_ramp(current.state, controls_kw) if is_beyond_ramp else controls_kw
             )
-            timeline.set_plan(first_interval, planned_kw, is_consistent=frozen == current)
+            # Whatever its plan, a switchable device gets only set-points that it can follow.
+            is_consistent = frozen == current and not isinstance(timeline.model, SwitchableModel)
+            timeline.set_plan(first_interval, planned_kw, is_consistent)
         self.end_interval = first_interval + HORIZON
         history_start = min(first_interval, self.present_interval) - HISTORY_INTERVAL_COUNT
         if history_start > self.first_interval:

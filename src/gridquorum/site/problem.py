@@ -1,7 +1,7 @@
 """One solve's frozen inputs, and the proximal step that the site answers each round with."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from enum import Enum, auto
@@ -23,10 +23,11 @@ from gridquorum.protocol.units import (
     FloatArray,
     Int64Array,
 )
-from gridquorum.site.devices.model import DeviceModel, PlanContext, State
+from gridquorum.site.devices.model import DeviceModel, Pattern, PlanContext, State
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.local_control import add_penalties
 from gridquorum.site.solver.active_set import Iterate
-from gridquorum.site.solver.program import Relaxation, Term, create_durations
+from gridquorum.site.solver.program import ProgramBuilder, Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
 from gridquorum.site.specification import Device, Grid, SiteSpecification
 
@@ -116,6 +117,14 @@ class LocalPlan:
         """Return the devices' own costs in currency, without any payment in the markets."""
         return 0.0 if self.optimum is None else self.problem.compute_cost(self.optimum.values)
 
+    def compute_marginal_prices(self) -> FloatArray:
+        """Return by market and interval what one more kWh is worth within the site, in currency."""
+        prices = np.zeros((MARKET_COUNT, HORIZON))
+        if self.optimum is not None:
+            for market, row in self.problem.balance_rows.items():
+                prices[market] = self.optimum.multipliers.reshape(HORIZON, -1)[:, row]
+        return prices * self.problem.account_unit_value
+
 
 class LocalProblem:
     def __init__(
@@ -126,8 +135,22 @@ class LocalProblem:
         rescheduling: Rescheduling | None = None,
         trading_limits_w: Int64Array | None = None,
         remainder: Remainder | None = None,
+        patterns: Mapping[int, Pattern] | None = None,
     ) -> None:
-        """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
+        """`trading_limits_w` has a lower and an upper limit by market, within the connection's.
+
+        A switchable device is relaxed unless `patterns` has its index.
+        """
+        self.patterns = patterns or {}
+        self.relaxed_indexes = [
+            index
+            for index, device in enumerate(devices)
+            if isinstance(device.model, SwitchableModel)
+            and device.outage_length < HORIZON
+            and index not in self.patterns
+        ]
+        # Only a problem with switchable devices is built again.
+        self._inputs = (context, rescheduling, trading_limits_w) if self.patterns or self.is_relaxed else None
         self.specification, self.first_interval = specification, context.first_interval
         if remainder is not None:
             context.first_fraction = remainder.fraction
@@ -136,7 +159,10 @@ class LocalProblem:
         # In a correction, by market: the part of the first mean that no set-point can still change.
         self.uncontrolled_kw = np.zeros(MARKET_COUNT)
         self.warnings, self.is_ramp_relaxed = context.warnings, context.ramp_excesses_kw is not None
+        # The limits that had to give way. Those of a program are known after its first solution.
+        self.violations: list[str] = []
         self.controls: list[Sequence[int | FloatArray]] = []
+        self.balance_rows: dict[int, int] = {}
         self._site_id = specification.id
         limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in specification.limits])
         self.width_w, connection_w = np.diff(limits_w).astype(np.float64), limits_w
@@ -164,19 +190,22 @@ class LocalProblem:
             if market in markets:
                 exchanges[market] = context.builder.add_variable(lower_kw[market], upper_kw[market])
                 relaxation = Relaxation(description, _ALL_INTERVALS_MASK, CONNECTION_PENALTY)
-                context.builder.add_row(
+                self.balance_rows[market] = context.builder.add_row(
                     [Term(exchanges[market], 1.0), *terms[market]], fixed_kw[market], relaxation
                 )
             elif np.abs(fixed_kw[market] * W_PER_KW - self._fixed_power_w[market]).max() > 1:
+                self.violations.append(description)
                 self.warnings.append(_describe_relaxation(description))
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
         if context.repeated_heat_kw is not None:
             add_penalties(context, chain(*terms), exchanges.get(HEAT), context.repeated_heat_kw)
-        for warning in self.warnings:
-            _logger.warning("site %s: %s", self._site_id, warning)
+        # Most problems with switchable devices are trials, so only the chosen one logs its warnings.
+        logged_id = self._site_id if self._inputs is None else None
+        if logged_id is not None:
+            self.log_warnings()
 
-        self._constant_cost, self._unit_value = context.constant_cost, context.account_unit_value
+        self._constant_cost, self.account_unit_value = context.constant_cost, context.account_unit_value
         self._solver: SequenceSolver | None = None
         if markets:
             # With two markets, any subset of them is a slice, and so are their exchange variables.
@@ -187,12 +216,51 @@ class LocalProblem:
                 program, cost=program.cost / unit_value, curvature=program.curvature / unit_value
             )
             # A bound method would form a reference cycle, which keeps the arrays until a full collection.
-            report_relaxation = partial(_report_relaxation, self._site_id, self.warnings)
+            report_relaxation = partial(_report_relaxation, logged_id, self.violations, self.warnings)
             self._solver = SequenceSolver(self._program, self._exchanges, report_relaxation)
 
     @property
     def has_grid(self) -> bool:
         return bool(self._grid_variables)
+
+    @property
+    def is_relaxed(self) -> bool:
+        return bool(self.relaxed_indexes)
+
+    @property
+    def builder(self) -> ProgramBuilder:
+        return self._get_inputs()[0].builder
+
+    def fix_patterns(self, patterns: Mapping[int, Pattern]) -> "LocalProblem":
+        """Return a new problem of the same inputs, in which only the devices of `patterns` are committed."""
+        context, rescheduling, limits_w = self._get_inputs()
+        context = context.copy_inputs()
+        problem = LocalProblem(
+            self.specification, context, self.devices, rescheduling, limits_w, self.remainder, patterns
+        )
+        if self._solver is not None and problem._solver is not None and self._solver.last is not None:
+            problem._solver.start_from(self._solver.last, 0)
+        return problem
+
+    def get_device_context(self, index: int) -> PlanContext:
+        """Return the context with which the device at `index` was added."""
+        device = self.devices[index]
+        return replace(
+            self._get_inputs()[0], outage_length=device.outage_length, controls_kw=device.controls_kw
+        )
+
+    def has_new_violation(self, other: "LocalProblem") -> bool:
+        """Whether a limit gives way that holds in `other`. Both must have been solved."""
+        return not set(self.violations) <= set(other.violations)
+
+    def log_warnings(self) -> None:
+        for warning in self.warnings:
+            _logger.warning("site %s: %s", self._site_id, warning)
+
+    def _get_inputs(self) -> tuple[PlanContext, Rescheduling | None, Int64Array | None]:
+        if self._inputs is None:
+            raise ValueError(f"site {self._site_id} has no switchable device in service")
+        return self._inputs
 
     def start_from(self, plan: LocalPlan) -> None:
         """Speed up the first step with an earlier problem's plan. It does not change any result."""
@@ -257,7 +325,7 @@ class LocalProblem:
 
     def compute_cost(self, values: FloatArray) -> float:
         objective = float((self._program.cost + self._program.curvature * values / 2) @ values)
-        return INTERVAL_HOURS * (objective * self._unit_value + self._constant_cost)
+        return INTERVAL_HOURS * (objective * self.account_unit_value + self._constant_cost)
 
     def _solve_until_feasible(
         self, reference_w: Int64Array, steps_w: Sequence[FloatArray], costs: Costs
@@ -304,12 +372,12 @@ class LocalProblem:
         fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
-        for device in devices:
+        for device_index, device in enumerate(devices):
             model, state, outage_length, context.controls_kw = device
             if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
-            context.outage_length = outage_length
+            context.outage_length, context.pattern = outage_length, self.patterns.get(device_index)
             controls = model.add_controls(context, state)
             if outage_length:
                 controls = [context.builder.zero_first_values(item, outage_length) for item in controls]
@@ -366,9 +434,13 @@ def _describe_limit(market_name: str, limits_w: Int64Array, connection_w: Int64A
     )
 
 
-def _report_relaxation(site_id: str, warnings: list[str], description: str) -> None:
+def _report_relaxation(
+    logged_id: str | None, violations: list[str], warnings: list[str], description: str
+) -> None:
+    violations.append(description)
     warnings.append(_describe_relaxation(description))
-    _logger.warning("site %s: %s", site_id, warnings[-1])
+    if logged_id is not None:
+        _logger.warning("site %s: %s", logged_id, warnings[-1])
 
 
 def _describe_relaxation(description: str) -> str:

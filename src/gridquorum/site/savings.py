@@ -15,12 +15,13 @@ from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import PowerVector, Vector64, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray, Int64Array
 from gridquorum.site.devices import create_model
-from gridquorum.site.devices.model import PlanContext, State
+from gridquorum.site.devices.model import PlanContext, State, convert_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalProblem
+from gridquorum.site.problem import MAX_TRACKING_ERROR_W, W_PER_KW, DeviceInput, LocalPlan, LocalProblem
+from gridquorum.site.rounding import Patterns, RoundingGoal, solve_committed
 from gridquorum.site.specification import ConnectionLimits, Grid, Series, SiteSpecification
 
 
@@ -40,6 +41,8 @@ class DayPlan(msgspec.Struct, frozen=True):
     origin_interval: int
     states: list[State]
     outage_lengths: list[int]
+    # By the index of a switchable device. Empty if the plan behind the row is lost.
+    patterns: dict[int, list[bool]] = {}
 
 
 class DayCosts(NamedTuple):
@@ -84,8 +87,9 @@ def create_day_plan(
         row.power_w,
         row.add_premiums(outcome.prices),
         planner.origin_interval,
-        [None if state is None else float(state) for state, _ in inputs],
+        [convert_state(state) for state, _ in inputs],
         [outage_length for _, outage_length in inputs],
+        {} if problem is None else {index: item.tolist() for index, item in problem.patterns.items()},
     )
 
 
@@ -100,16 +104,18 @@ def compare_costs(
         for device, state, outage_length in zip(site.devices, day.states, day.outage_lengths, strict=True)
     ]
     context = PlanContext(forecast, day.first_interval, account_unit_value=unit.value)
-    plan = LocalProblem(site, context, devices).find_nearest_plan(power_w)
+    patterns = {index: np.array(item) for index, item in day.patterns.items()}
+    plan = _find_cheapest_plan(LocalProblem(site, context, devices), power_w, patterns)
 
     # Alone, the site has a grid connection of its own in place of the district's electricity market.
     limits = site.electricity
     grid = Grid(limits.max_draw_kw, limits.max_supply_kw, tariff.import_price, tariff.export_price)
-    standalone = LocalProblem(
+    standalone_problem = LocalProblem(
         structs.replace(site, electricity=ConnectionLimits()),
         PlanContext(forecast, day.first_interval, account_unit_value=unit.value),
         [*devices, DeviceInput(create_model(grid, day.origin_interval), None, 0)],
-    ).find_nearest_plan(power_w * np.array([[0], [1]]))
+    )
+    standalone = _find_cheapest_plan(standalone_problem, power_w * np.array([[0], [1]]), patterns)
     import_kw, export_kw = standalone.get_controls()[-1]
 
     payments = INTERVAL_HOURS * (prices * power_w).sum(axis=1) / W_PER_KW
@@ -121,3 +127,13 @@ def compare_costs(
         import_kw - export_kw,
         prices[ELECTRICITY] - prices[ELECTRICITY].clip(export_prices, import_prices),
     )
+
+
+def _find_cheapest_plan(problem: LocalProblem, power_w: Int64Array, patterns: Patterns) -> LocalPlan:
+    """Switchable devices keep `patterns`, unless others deliver `power_w` as well and cost less."""
+    plans = [
+        solve_committed(problem, lambda item: item.find_nearest_plan(power_w), RoundingGoal(), planned)
+        for planned in ([patterns, {}] if patterns else [patterns])
+    ]
+    errors_w = [max(np.abs(plan.power_w - power_w).max(), MAX_TRACKING_ERROR_W) for plan in plans]
+    return min(zip(errors_w, plans, strict=True), key=lambda item: (item[0], item[1].compute_cost()))[1]

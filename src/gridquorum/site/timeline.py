@@ -6,6 +6,7 @@ import numpy as np
 
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.devices.model import DeviceModel, State
+from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
 
@@ -71,9 +72,17 @@ class DeviceTimeline:
             self._outages.append(range(interval, return_interval or _OPEN_END))
         self.reset_projections(interval)
 
-    def record_state(self, interval: int, state: float, elapsed_fraction: float = 0.0) -> None:
+    def record_state(self, interval: int, state: State, elapsed_fraction: float = 0.0) -> None:
         self._states[interval], self._elapsed_fractions[interval] = state, elapsed_fraction
         self.reset_projections(interval)
+
+    def record_switch(self, forecast: Forecast, interval: int) -> None:
+        """Record that a switchable device has followed its set-point, which no later plan can then undo."""
+        if isinstance(self.model, SwitchableModel) and interval < self.end_interval:
+            state = require_run_state(self.project_state(forecast, interval))
+            switched = self.model.switch_state(state, self.get_controls(forecast, interval)[0] > 0)
+            if switched != state:
+                self.record_state(interval, switched, self.get_elapsed_fraction(interval))
 
     def discard_later_states(self, interval: int) -> None:
         """Forget the states that were recorded after `interval`."""

@@ -18,7 +18,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.control.messages import Measurement, SetPoints
-from gridquorum.site.devices.model import State
+from gridquorum.site.devices.model import State, require_state
 from gridquorum.site.forecasting.repeating_forecast import RepeatingForecast
 from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.live.messages import InputKind
@@ -137,8 +137,10 @@ class Building:
             Measurement(
                 str(device.model.device.name),
                 time,
-                temperature_c=device.state if isinstance(device.model.device, ThermalZone) else None,
-                stored_kwh=device.state if isinstance(device.model.device, Storage) else None,
+                temperature_c=require_state(device.state)
+                if isinstance(device.model.device, ThermalZone)
+                else None,
+                stored_kwh=require_state(device.state) if isinstance(device.model.device, Storage) else None,
                 in_service=not device.outage_count,
             )
             for device in self.devices

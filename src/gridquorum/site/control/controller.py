@@ -5,7 +5,7 @@ It has no clock, socket or file. A real site stores its record after each change
 
 import logging
 import sys
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Final
 
@@ -30,7 +30,7 @@ from gridquorum.site.control.records import (
 )
 from gridquorum.site.control.set_points import describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, get_session_intervals
-from gridquorum.site.devices.model import require_state
+from gridquorum.site.devices.model import Pattern, RunState, State, convert_state, require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
@@ -65,12 +65,13 @@ class Controller:
         self.late_offset: tuple[int, float] | None = None
         self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
         planner.apply_exceptions, planner.repeat_row = self._exceptions.apply_exceptions, record.repeat_row
+        planner.get_bid_patterns = self._get_bid_patterns
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
         planner.has_left = record.exit_interval is not None
         self._time_ms = self._rewound_ms = interval * INTERVAL_MS + elapsed_ms
         # By device: its state and elapsed fraction at `_rewound_ms`, from where the clock has stepped back.
-        self._rewound_states: dict[int, tuple[float, float]] = {}
+        self._rewound_states: dict[int, tuple[State, float]] = {}
         rewound, digest = record.rewound, record.devices_digest
         self._load_devices(device_names, interval)
         if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
@@ -96,7 +97,7 @@ class Controller:
             self._rewound_ms, self._rewound_states = (
                 self._time_ms,
                 {
-                    index: (float(state), timeline.get_elapsed_fraction(previous_interval))
+                    index: (convert_state(state), timeline.get_elapsed_fraction(previous_interval))
                     for index, (timeline, state) in enumerate(
                         zip(self.planner.timelines, states, strict=True)
                     )
@@ -105,6 +106,9 @@ class Controller:
             )
         self._time_ms = time_ms
         self.set_interval(interval)
+        if self._get_elapsed_fraction():
+            for timeline in self.planner.timelines:
+                timeline.record_switch(self.planner.forecast, self.interval)
         if self._rewound_states and self.interval >= (rewound_interval := self._rewound_ms // INTERVAL_MS):
             # A clock that merely runs enters that interval earlier. Otherwise the step back is undone.
             if time_ms >= self._rewound_ms and rewound_interval >= self.planner.first_interval:
@@ -151,6 +155,21 @@ class Controller:
     def record_correction_bid(self, bid: CorrectionBid) -> None:
         self.record.correction_bid = bid
         self.on_change()
+
+    def record_bid_patterns(self, first_interval: int, patterns: Mapping[int, Pattern]) -> None:
+        """With these, a restarted agent can still follow the row of its bid exactly."""
+        names = list(self.record.devices)
+        texts = {names[index]: "".join(map(str, item.astype(int))) for index, item in patterns.items()}
+        self.record.bid_patterns = first_interval, texts
+        self.on_change()
+
+    def _get_bid_patterns(self) -> tuple[int, dict[int, Pattern]]:
+        first_interval, texts = self.record.bid_patterns
+        return first_interval, {
+            index: np.array([character == "1" for character in texts[name]])
+            for index, name in enumerate(self.record.devices)
+            if name in texts
+        }
 
     def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
         """`plan` is the one behind the site's bid. If the row is another, the nearest plan to it applies."""
@@ -254,7 +273,7 @@ class Controller:
         record.rewound = (self._rewound_ms, dict(self._rewound_states)) if self._rewound_states else None
         states = planner.project_states(self.interval)
         for device, timeline, state in zip(record.devices.values(), planner.timelines, states, strict=True):
-            device.state = None if state is None else float(state)
+            device.state = convert_state(state)
             device.elapsed_fraction = timeline.get_elapsed_fraction(self.interval)
             device.planned_kw = timeline.get_plan(self.interval, planner.end_interval).tolist()
         return record
@@ -306,7 +325,7 @@ class Controller:
                 timeline.model = EvChargerModel(charger, record.origin_interval)
             timeline.set_service(self.interval, device.is_in_service, device.return_interval)
             if device.state is not None:
-                state = timeline.model.carry_state(
+                state = timeline.model.restore_state(
                     planner.forecast, device.state, stored_interval, self.interval
                 )
                 timeline.record_state(self.interval, state, is_continued * device.elapsed_fraction)
@@ -355,7 +374,9 @@ class Controller:
             self._exceptions.record_issued(index, self.interval, self._time_ms)
         yield
         for index, state in states.items():
-            if state is not None:
+            if isinstance(state, RunState):
+                self.planner.timelines[index].record_state(self.interval, state, self._get_elapsed_fraction())
+            elif state is not None:
                 self._measurements.record_state(index, state, self._time_ms)
 
     @contextmanager

@@ -13,8 +13,18 @@ from gridquorum.site.control.messages import Measurement, Override
 from gridquorum.site.control.records import TimedControls
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.ev_charger import EvChargerModel
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.inputs.input_checks import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
-from gridquorum.site.specification import Device, EvCharger, Grid, Pv, Sessions, Storage, ThermalZone
+from gridquorum.site.specification import (
+    BatchLoad,
+    Device,
+    EvCharger,
+    Grid,
+    Pv,
+    Sessions,
+    Storage,
+    ThermalZone,
+)
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
 MAX_MEASUREMENT_LEAD_MS: Final = 60_000
@@ -99,11 +109,17 @@ def check_override(location: str, device: Device, override: Override, time_ms: i
     """Return None for the end of an override."""
     if override.controls_kw is None:
         return None
-    names = create_model(device, start_interval=0).control_names
+    model = create_model(device, start_interval=0)
+    names = model.control_names
     if not override.controls_kw or not override.controls_kw.keys() <= set(names):
         raise InputError(f"{location}: the keys of `controls_kw` must be among {', '.join(names)}")
     if (total_kw := sum(override.controls_kw.values())) > (max_kw := _get_rating_kw(device)):
         raise InputError(f"{location}: {total_kw:g} kW exceeds the device's {max_kw:g} kW")
+    if isinstance(model, SwitchableModel) and 0 < total_kw < model.min_on_kw:
+        raise InputError(
+            f"{location}: {total_kw:g} kW is below the {model.min_on_kw:g} kW that the device takes while it "
+            "is on; 0 switches it off"
+        )
     if override.until is None or convert_to_ms(override.until) <= time_ms:
         raise InputError(f"{location}: `until` must be a time in the future")
     controls_kw = {name: override.controls_kw.get(name, 0.0) for name in names}
@@ -120,7 +136,10 @@ def limit_override(device: Device, override: TimedControls) -> TimedControls:
 
 
 def _get_rating_kw(device: Device) -> float:
-    return device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", float("inf"))
+    """A rating that is a forecast column sets no limit."""
+    rating_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", math.inf)
+    rating_kw = device.power_kw if isinstance(device, BatchLoad) else rating_kw
+    return math.inf if isinstance(rating_kw, str) else rating_kw
 
 
 def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bool) -> float | None:

@@ -13,7 +13,7 @@ from gridquorum.site.control.records import DeviceRecord, IssuedControls, SiteRe
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
-from gridquorum.site.devices.model import State, require_state
+from gridquorum.site.devices.model import RunState, State, require_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
 from gridquorum.site.specification import ThermalZone
@@ -86,7 +86,7 @@ class ExceptionTracker:
             for window, _ in model.find_windows(forecast.timezone, first_interval, interval):
                 if window.stop <= interval:
                     state = self.project_state(index, first_interval, window.stop * INTERVAL_MS - 1)
-                    self._get_record(index).session_kwh = float(state or 0.0)
+                    self._get_record(index).session_kwh = require_state(state or 0.0)
 
     def record_issued(self, index: int, first_interval: int, time_ms: int) -> None:
         """Call before the set-points up to `time_ms` are replaced, or the state that they start from is."""
@@ -149,7 +149,9 @@ class ExceptionTracker:
         """Correct the present state for a period in which the device's controls were `followed`."""
         record, timeline = self._get_record(index), self._planner.timelines[index]
         interval, forecast = self._planner.present_interval, self._planner.forecast
-        if not followed or (state := timeline.project_state(forecast, interval)) is None:
+        state = timeline.project_state(forecast, interval)
+        # A switchable device's down time counts from the report, which is on the safe side.
+        if not followed or state is None or isinstance(state, RunState):
             return
         # A state that was measured since then stays.
         start_ms, start_state = max(followed[0].start_ms, record.report_times_ms[0]), state
@@ -174,6 +176,7 @@ class ExceptionTracker:
             return_ms = max(return_ms, stay.arrival_ms)
         self._replace_issued(index, _slice_issued(record.missed, return_ms))
         record.missed = []
+        timeline.record_switch(self._planner.forecast, self._planner.present_interval)
         if isinstance(timeline.model, GeneratorModel):
             # However short the outage was, the ramp begins at 0.
             timeline.record_state(self._planner.present_interval, 0.0)

@@ -18,6 +18,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
+from gridquorum.site.devices.model import State
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
 
@@ -81,7 +82,7 @@ class IssuedControls(msgspec.Struct, frozen=True):
 class DeviceRecord(msgspec.Struct):
     type_name: str
     # At the point of the site record's `interval` when `elapsed_fraction` of it had passed.
-    state: float | None = None
+    state: State = None
     elapsed_fraction: float = 0.0
     # By control, and by interval from the site record's on.
     planned_kw: list[list[float]] = []
@@ -168,11 +169,13 @@ class SiteRecord(msgspec.Struct):
     # Of the site's meters that the agent has read from the ledger.
     meter_keys: set[PublicKey] = set()
     # The time from which the clock has stepped back, and by device index the state and elapsed fraction then.
-    rewound: tuple[int, dict[int, tuple[float, float]]] | None = None
+    rewound: tuple[int, dict[int, tuple[State, float]]] | None = None
     # By interval of the last day, and by device: its state and elapsed fraction when the time left that.
-    earlier_states: dict[int, dict[str, tuple[float, float]]] = {}
+    earlier_states: dict[int, dict[str, tuple[State, float]]] = {}
     # A grid connection's terms for its latest published bid, if they differ from those of that solve's first.
     revised_tariff: Tariff | None = None
+    # Of the latest committed bid: its first interval, and by switchable device a 0 or 1 for each interval.
+    bid_patterns: tuple[int, dict[str, str]] = (0, {})
 
     @property
     def height(self) -> int:

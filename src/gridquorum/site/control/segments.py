@@ -10,9 +10,10 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.control.device_inputs import compute_protection_kw
 from gridquorum.site.control.messages import Source
 from gridquorum.site.control.records import DeviceRecord, TimedControls
+from gridquorum.site.devices.generator import GeneratorModel
 from gridquorum.site.devices.model import State, require_state
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.specification import Chp, Device, Generator, Storage, ThermalZone
+from gridquorum.site.specification import Device, Storage, ThermalZone
 from gridquorum.site.timeline import DeviceTimeline
 
 
@@ -73,7 +74,7 @@ def project_segments(
             if state is not None and (source is not Source.OVERRIDE or isinstance(model.device, Storage)):
                 fraction = (limited_end_ms - start_ms) / INTERVAL_MS
                 controls_kw = model.limit_controls(forecast, interval, state, controls_kw, fraction)
-            if source is Source.OVERRIDE and isinstance(model.device, Generator | Chp):
+            if source is Source.OVERRIDE and isinstance(model, GeneratorModel):
                 output_kw = controls_kw[0]
             elif output_kw is not None:
                 controls_kw = model.limit_controls(forecast, interval, output_kw, controls_kw, 1.0)

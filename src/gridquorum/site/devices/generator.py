@@ -11,10 +11,11 @@ from gridquorum.site.devices.model import (
     PlanContext,
     State,
     create_first_interval_values,
+    require_state,
 )
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term, Values, create_durations
-from gridquorum.site.specification import Chp, Generator
+from gridquorum.site.specification import Chp, Device, Generator
 
 # In units of account per kWh: it favours plant within its ramp, and is below a scarcity price.
 RAMP_EXCESS_COST = 0.25
@@ -31,7 +32,7 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         unit, builder = self.device, context.builder
-        state = 0.0 if context.outage_length else state
+        state = 0.0 if context.outage_length else _get_output_kw(state)
         if unit.ramp_kw is not None and context.controls_kw and state is not None:
             # After a trip within the interval, the set-point in force is beyond a ramp of the last output.
             current_kw = context.controls_kw[0]
@@ -48,21 +49,7 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             lower_kw, upper_kw, context.get_series(unit.cost_per_kwh), 2 * unit.quadratic_cost
         )
         if unit.ramp_kw is not None:
-            limit_kw = np.full(HORIZON, unit.ramp_kw, dtype=np.float64)
-            if state is None:
-                limit_kw[0] = np.inf
-            change = builder.add_variable(-limit_kw, limit_kw)
-            terms = [
-                Term(output, 1 / durations),
-                Term(output, -1 / np.roll(durations, 1), lag=1),
-                Term(change, -1.0),
-            ]
-            for sign, (excess_kw, market) in self._find_ramp_excesses(context).items():
-                cost = RAMP_EXCESS_COST * context.account_unit_value
-                excess = builder.add_variable(0.0, create_first_interval_values(excess_kw), cost)
-                terms.append(Term(excess, -sign))
-                context.ramp_excess_terms.setdefault(market, []).append(Term(excess, 1 / excess_kw))
-            builder.add_row(terms, create_first_interval_values(state or 0.0))
+            add_ramp(self, context, output, np.full(HORIZON, unit.ramp_kw, dtype=np.float64), state)
         return [output]
 
     def advance_state(
@@ -74,29 +61,18 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
     ) -> list[float]:
         """After an outage, the output cannot jump back to that of an earlier plan."""
-        ramp_kw = self.device.ramp_kw
+        ramp_kw, state = self.device.ramp_kw, _get_output_kw(state)
         return controls_kw if ramp_kw is None or state is None else [min(controls_kw[0], state + ramp_kw)]
 
     def apply_ramp(self, state: State, controls_kw: FloatArray) -> FloatArray:
-        if self.device.ramp_kw is None or state is None:
+        if self.device.ramp_kw is None or (state := _get_output_kw(state)) is None:
             return controls_kw
         reach_kw = self.device.ramp_kw * np.arange(1.0, HORIZON + 1)
         return controls_kw.clip(state - reach_kw, state + reach_kw)
 
-    def _find_ramp_excesses(self, context: PlanContext) -> dict[float, tuple[float, int]]:
-        """Return by direction how far, in kW, the first output may pass the ramp, and for which market."""
-        if context.ramp_excesses_kw is None:
-            return {}
-        couplings = self.get_couplings(context.forecast, context.first_interval, HORIZON)
-        outputs_kw = [
-            (-float(context.ramp_excesses_kw[market] / factor), market)
-            for _, market, factor in couplings
-            if factor
-        ]
-        limits = {sign: max((sign * kw, market) for kw, market in outputs_kw) for sign in (-1.0, 1.0)}
-        return {sign: limit for sign, limit in limits.items() if limit[0] > 0}
-
-    def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
+    def _compute_output_range(
+        self, context: PlanContext, last_output_kw: float | None
+    ) -> tuple[Values, Values]:
         """Where the ramp cannot follow the bounds, as after an outage, they give way to its full rate."""
         unit = self.device
         lower_kw, upper_kw = self.get_bounds(context.forecast, context.first_interval, HORIZON)
@@ -134,3 +110,42 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             for bound in (self.device.min_kw, self.device.max_kw)
         )
         return np.minimum(min_kw, max_kw), max_kw
+
+
+def add_ramp(
+    model: DeviceModel[Device],
+    context: PlanContext,
+    output: int,
+    limits_kw: FloatArray,
+    last_kw: float | None,
+) -> None:
+    """Limit the change of `output` into each interval. Without `last_kw`, the first is free."""
+    builder, durations = context.builder, create_durations(context.first_fraction)
+    if last_kw is None:
+        limits_kw = limits_kw + create_first_interval_values(np.inf)
+    change = builder.add_variable(-limits_kw, limits_kw)
+    terms = [Term(output, 1 / durations), Term(output, -1 / np.roll(durations, 1), lag=1), Term(change, -1.0)]
+    for sign, (excess_kw, market) in _find_ramp_excesses(model, context).items():
+        cost = RAMP_EXCESS_COST * context.account_unit_value
+        excess = builder.add_variable(0.0, create_first_interval_values(excess_kw), cost)
+        terms.append(Term(excess, -sign))
+        context.ramp_excess_terms.setdefault(market, []).append(Term(excess, 1 / excess_kw))
+    builder.add_row(terms, create_first_interval_values(last_kw or 0.0))
+
+
+def _find_ramp_excesses(model: DeviceModel[Device], context: PlanContext) -> dict[float, tuple[float, int]]:
+    """Return by direction how far, in kW, the first output may pass the ramp, and for which market."""
+    if context.ramp_excesses_kw is None:
+        return {}
+    couplings = model.get_couplings(context.forecast, context.first_interval, HORIZON)
+    outputs_kw = [
+        (-float(context.ramp_excesses_kw[market] / factor), market)
+        for _, market, factor in couplings
+        if factor
+    ]
+    limits = {sign: max((sign * kw, market) for kw, market in outputs_kw) for sign in (-1.0, 1.0)}
+    return {sign: limit for sign, limit in limits.items() if limit[0] > 0}
+
+
+def _get_output_kw(state: State) -> float | None:
+    return None if state is None else require_state(state)

@@ -57,7 +57,7 @@ class GridModel(DeviceModel[Grid]):
         if state is None:
             return None
         is_month_over = _get_month(forecast, interval + 1) != _get_month(forecast, interval)
-        return 0.0 if is_month_over else max(state, controls_kw[0])
+        return 0.0 if is_month_over else max(require_state(state), controls_kw[0])
 
     def carry_state(self, forecast: Forecast, state: float, old_interval: int, new_interval: int) -> float:
         return 0.0 if _get_month(forecast, new_interval) > _get_month(forecast, old_interval) else state

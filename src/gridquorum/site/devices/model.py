@@ -5,10 +5,12 @@ interval's length. Energy is in kW-intervals, which keeps all coefficients near 
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import ClassVar, Generic, NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray
 from gridquorum.site.forecast import Forecast
@@ -19,8 +21,25 @@ ENERGY_SHORTFALL_PENALTY = 1.0
 MIN_REPORTED_SHORTFALL_KWH = 1e-3
 
 DeviceT = TypeVar("DeviceT", bound=Device, covariant=True)
-State = float | None
-"""Stored kWh, degrees Celsius, the last output in kW or a window's delivered kWh; None if there is none."""
+Pattern = NDArray[np.bool_]
+"""By interval of a plan, whether a switchable device is on."""
+
+
+class RunState(msgspec.Struct, frozen=True):
+    """The state of a switchable device in one interval."""
+
+    is_on: bool
+    # How many whole intervals it had been so at that interval's start. It is -1 after a switch within the
+    # interval, since minimum times then count from its end.
+    age: int
+    # In the interval before, or 0 after a stop. None if it is unknown, so that no ramp applies.
+    output_kw: float | None
+    # Whether the device has followed a set-point of the interval, which `is_on` then reflects.
+    has_begun: bool = False
+
+
+State = float | RunState | None
+"""A float is stored kWh, degrees Celsius, the last output in kW or a window's delivered kWh."""
 
 
 class Coupling(NamedTuple):
@@ -29,6 +48,17 @@ class Coupling(NamedTuple):
     control: int
     market: int
     factor: Values
+
+
+# The fields of `PlanContext` that the devices fill in.
+_PROGRAM_FIELDS = (
+    "ramp_excess_terms",
+    "unserved_load_terms",
+    "final_deficit_terms",
+    "builder",
+    "warnings",
+    "constant_cost",
+)
 
 
 @dataclass(eq=False)
@@ -49,6 +79,8 @@ class PlanContext:
     first_fraction: float = 1.0
     # Of the device that is being added: its set-points in force, if the first interval has begun.
     controls_kw: Sequence[float] = ()
+    # Of the device that is being added: its commitment, or None if it is relaxed or not switchable.
+    pattern: Pattern | None = None
     # What a grid keeps free of its export limit, and of its import limit, by interval.
     grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
     # By market: the supply, or if negative its reduction, that a generator may add beyond its first ramp.
@@ -64,6 +96,11 @@ class PlanContext:
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.
     constant_cost: float = 0.0
+
+    def copy_inputs(self) -> "PlanContext":
+        """Return a context for another program of the same plan, to which no device has been added."""
+        empty = PlanContext(self.forecast, self.first_interval)
+        return replace(self, **{name: getattr(empty, name) for name in _PROGRAM_FIELDS})
 
     def get_series(self, series: Series) -> FloatArray:
         return self.forecast.get_series(series, self.first_interval, HORIZON)
@@ -82,7 +119,11 @@ class DeviceModel(Generic[DeviceT]):
 
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
         """Return the state at the start of `interval` under its public name."""
-        return {} if self.state_name is None else {self.state_name: None if state is None else float(state)}
+        return (
+            {}
+            if self.state_name is None
+            else {self.state_name: None if state is None else require_state(state)}
+        )
 
     @property
     def label(self) -> str:
@@ -110,6 +151,11 @@ class DeviceModel(Generic[DeviceT]):
     def carry_state(self, forecast: Forecast, state: float, old_interval: int, new_interval: int) -> float:
         """Return the state after a downtime that is too long to be projected."""
         return state
+
+    def restore_state(self, forecast: Forecast, state: State, old_interval: int, new_interval: int) -> State:
+        """Like `carry_state`. A `RunState` is from before an edit that has removed `min_on_kw`."""
+        state = state.output_kw if isinstance(state, RunState) else state
+        return None if state is None else self.carry_state(forecast, state, old_interval, new_interval)
 
     def advance_part(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
@@ -164,6 +210,11 @@ def net_opposite_flows(controls_kw: FloatArray) -> FloatArray:
 
 
 def require_state(state: State) -> float:
-    if state is None:
-        raise ValueError("`state` is None for a device that always has a state")
-    return state
+    if state is None or isinstance(state, RunState):
+        raise ValueError(f"`state` = {state} for a device whose state is always a number")
+    return float(state)
+
+
+def convert_state(state: State) -> State:
+    """Return `state` without numpy's types, which msgspec cannot encode."""
+    return state if state is None or isinstance(state, RunState) else float(state)

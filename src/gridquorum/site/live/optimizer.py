@@ -132,7 +132,7 @@ class _OptimizerProblem(LocalProblem):
         remainder: Remainder | None = None,
     ) -> None:
         super().__init__(site, context, (), remainder=remainder)
-        self._step, self._bounds_w, self._unit_value = step, bounds_w, context.account_unit_value
+        self._step, self._bounds_w = step, bounds_w
 
     def _solve_proximal(
         self,
@@ -141,7 +141,7 @@ class _OptimizerProblem(LocalProblem):
         prices: Int64Array | None,
         costs: Costs = Costs.ALL,
     ) -> LocalPlan:
-        step_kw, scale = step_w / (W_PER_KW * self._unit_value), PRICE_SCALE / self._unit_value
+        step_kw, scale = step_w / (W_PER_KW * self.account_unit_value), PRICE_SCALE / self.account_unit_value
         power_kw = self._step(reference_w / W_PER_KW, step_kw, np.asarray(prices) / scale)
         return LocalPlan(_convert_to_w(self._bounds_w, power_kw), prices, self, None)
 

@@ -136,12 +136,18 @@ class ProgramBuilder:
         self._variables[control] = (lower * durations, upper * durations, cost, curvature / durations)
         return control
 
-    def add_row(
-        self, terms: Sequence[Term], right_side: Values, relaxation: Relaxation | None = None
-    ) -> None:
+    def add_row(self, terms: Sequence[Term], right_side: Values, relaxation: Relaxation | None = None) -> int:
         self._terms.extend((len(self._right_sides), term) for term in terms)
         self._right_sides.append(right_side)
         self._relaxations.append(relaxation)
+        return len(self._right_sides) - 1
+
+    def add_inequality(self, terms: Sequence[Term], limit: Values) -> None:
+        """Require the sum of `terms` to be at most `limit`, which may be infinite."""
+        self.add_row([*terms, Term(self.add_variable(-np.inf, limit), -1.0)], 0.0)
+
+    def clear_costs(self) -> None:
+        self._variables = [(lower, upper, 0.0, 0.0) for lower, upper, _, _ in self._variables]
 
     def build_program(self) -> Program:
         lower, upper, cost, curvature = (

@@ -25,25 +25,46 @@ class _Slacks(NamedTuple):
     penalty: float
 
 
-def relax_program(program: Program) -> tuple[Program, list[str]]:
-    """Return the nearest feasible program, and the descriptions of the rows and bounds that had to move.
+class ElasticProgram(NamedTuple):
+    """A program's variables, followed by the slacks of its relaxations."""
 
-    The change is a constant, not a penalized variable, so no price can buy a larger violation.
-    """
-    matrix, variable_count = program.create_scipy_matrix(), len(program.cost)
+    slacks: list[_Slacks]
+    matrix: csc_array
+    lower: FloatArray
+    upper: FloatArray
+    # Of the slacks alone.
+    penalties: FloatArray
+
+
+def add_slacks(program: Program) -> ElasticProgram:
+    matrix = program.create_scipy_matrix()
     slacks = [
         _Slacks(
             item.description, item.direction * matrix[:, _get_indexes(item)], item.max_change, item.penalty
         )
         for item in program.bound_relaxations
     ] + _list_row_slacks(program)
-    upper = np.concatenate([program.upper, *(np.broadcast_to(item.upper, HORIZON) for item in slacks)])
+    return ElasticProgram(
+        slacks,
+        hstack((matrix, *(item.columns for item in slacks))),
+        np.pad(program.lower, (0, HORIZON * len(slacks))),
+        np.concatenate([program.upper, *(np.broadcast_to(item.upper, HORIZON) for item in slacks)]),
+        np.repeat([item.penalty for item in slacks], HORIZON),
+    )
+
+
+def relax_program(program: Program) -> tuple[Program, list[str]]:
+    """Return the nearest feasible program, and the descriptions of the rows and bounds that had to move.
+
+    The change is a constant, not a penalized variable, so no price can buy a larger violation.
+    """
+    elastic, variable_count = add_slacks(program), len(program.cost)
     # The simplex method ends on a vertex, so rows and bounds that need no change get exactly none.
     result = linprog(
-        np.concatenate((np.zeros(variable_count), np.repeat([item.penalty for item in slacks], HORIZON))),
-        A_eq=hstack((matrix, *(item.columns for item in slacks))),
+        np.concatenate((np.zeros(variable_count), elastic.penalties)),
+        A_eq=elastic.matrix,
         b_eq=program.right_side,
-        bounds=np.column_stack((np.pad(program.lower, (0, HORIZON * len(slacks))), upper)),
+        bounds=np.column_stack((elastic.lower, elastic.upper)),
         method="highs-ds",
     )
     if not result.success:
@@ -54,7 +75,7 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
         values[_get_indexes(item)] += item.direction * change
     descriptions = dict.fromkeys(
         item.description
-        for item, change in zip(slacks, changes, strict=True)
+        for item, change in zip(elastic.slacks, changes, strict=True)
         if change.max() >= MIN_REPORTED_CHANGE
     )
     lower, upper = np.minimum(program.lower, values), np.maximum(program.upper, values)
@@ -62,7 +83,8 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
     # interior, and the interior-point method's multipliers diverge.
     is_fixed = np.abs(result.lower.marginals + result.upper.marginals)[:variable_count] > MIN_REDUCED_COST
     lower, upper = np.where(is_fixed, values, lower), np.where(is_fixed, values, upper)
-    return replace(program, lower=lower, upper=upper, right_side=matrix @ values), list(descriptions)
+    right_side = program.create_scipy_matrix() @ values
+    return replace(program, lower=lower, upper=upper, right_side=right_side), list(descriptions)
 
 
 def _get_indexes(relaxation: BoundRelaxation) -> NDArray[np.intp]:

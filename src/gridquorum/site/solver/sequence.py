@@ -43,7 +43,7 @@ class SequenceSolver:
         self._program = program
         self._outputs = outputs
         self._report_relaxation = report_relaxation
-        self._last: Iterate | None = None
+        self.last: Iterate | None = None
         # Whether the last result violates a constraint, since no method converged.
         self.has_failed = False
 
@@ -56,7 +56,7 @@ class SequenceSolver:
         values, sides = (
             array.reshape(-1, HORIZON).take(sources, 1).ravel() for array in (optimum.values, optimum.sides)
         )
-        self._last = Iterate(values, optimum.multipliers.reshape(HORIZON, -1).take(sources, 0).ravel(), sides)
+        self.last = Iterate(values, optimum.multipliers.reshape(HORIZON, -1).take(sources, 0).ravel(), sides)
 
     def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
@@ -71,10 +71,10 @@ class SequenceSolver:
             base.relaxations,
             base.bound_relaxations,
         )
-        start = self._last or _create_cold_start(program)
-        optimum = solve_from_start(program, self._outputs, start, self._last is not None, MAX_ESTIMATE_COUNT)
-        self._last = optimum or self._solve_from_piqp(program)
-        return self._last
+        start = self.last or _create_cold_start(program)
+        optimum = solve_from_start(program, self._outputs, start, self.last is not None, MAX_ESTIMATE_COUNT)
+        self.last = optimum or self._solve_from_piqp(program)
+        return self.last
 
     def _solve_from_piqp(self, program: Program) -> Iterate:
         solution = solve_with_piqp(program)
