@@ -441,3 +441,16 @@ def test_hour_24_is_a_start_only_in_a_file_that_has_hour_0(grid, separator, firs
     else:
         forecasts.accept("test", data, START - 1)
         assert list(forecasts.forecast.get_series("base", START, 100)[::4]) == list(range(400, 425))
+
+
+def test_any_change_of_a_stores_reserve_asks_for_a_solve_and_stays_a_level(root):
+    store = 'type = "storage"\nmarket = "electricity"\ncapacity_kwh = 400\nmax_kw = 100\ninitial_kwh = 0'
+    setup = load_grid(root, "[[devices]]", f'[[devices]]\n{store}\nmin_kwh = "base"\n\n[[devices]]')
+    config = structs.replace(setup.config, forecast=ForecastSettings(units={"base": "kwh"}))
+    forecasts = ForecastStore(replace(setup, config=config), START)
+    forecasts.accept("test", create_forecast(START, 100), START)
+    assert not forecasts.accept("test", create_rows({START + 50: 100}), START)
+    assert forecasts.accept("test", create_rows({START + 50: 101}), START)
+    assert list(forecasts.forecast.get_series("base", START + 49, 3)) == [100, 101, 100]
+    with pytest.raises(InputError, match="`min_kwh` 401 exceeds `capacity_kwh`"):
+        forecasts.accept("test", create_rows({START + 50: 401}), START)

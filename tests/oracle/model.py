@@ -184,18 +184,19 @@ class SiteModel:
         upper = np.zeros(INTERVAL_COUNT)
         windows = []
         for start, end, energy_kwh in whole_windows:
-            upper[max(start, 0) : end] = device.max_kw
+            upper[max(start, 0) : end] = self._get_series(device.max_kw)[max(start, 0) : end]
             undelivered_kwh = energy_kwh * (end - max(start, 0)) / (end - start)
             if start <= 0 and state.get("remaining_kwh") is not None:
                 undelivered_kwh = state["remaining_kwh"]
             windows.append((max(start, 0), end, undelivered_kwh))
         power = self._add_variables(0, upper)
         for start, end, undelivered_kwh in windows:
-            inside_count = min(end, INTERVAL_COUNT) - start
+            shares = self._shares[start:end]
             elapsed_share = 1 - self._shares[start]
-            mean_kw = np.clip(undelivered_kwh / (end - start - elapsed_share) / DT, 0, device.max_kw)
+            mean_kw = undelivered_kwh / (end - start - elapsed_share) / DT
+            mean_kw = np.clip(mean_kw, 0, np.average(upper[start:end], weights=shares))
             errors_kw = (power - mean_kw) * self._shares
-            self._program.require_zero(errors_kw[start : start + inside_count], is_summed=True)
+            self._program.require_zero(errors_kw[start:end], is_summed=True)
         self._windows[self._device_index] = (power, windows)
         self._draws[market].append(power)
 
@@ -212,19 +213,20 @@ class SiteModel:
     def _add_storage(self, device, state):
         stored_kwh = state.get("stored_kwh", device.initial_kwh)
         retention = 1 - device.loss_per_hour * DT * self._shares
+        max_kw, min_kwh = self._get_series(device.max_kw), self._get_series(device.min_kwh)
         reachable_kwh = stored_kwh
         lowest_kwh = np.zeros(INTERVAL_COUNT)
         for index in range(INTERVAL_COUNT):
-            reachable_kwh = (
-                reachable_kwh * retention[index]
-                + DT * self._shares[index] * device.efficiency * device.max_kw
-            )
-            lowest_kwh[index] = min(device.min_kwh, reachable_kwh)
-        lowest_kwh[-1] = min(max(device.initial_kwh, device.min_kwh), reachable_kwh)
-        charge = self._add_power(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
-        discharge = self._add_power(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
+            charged_kwh = DT * self._shares[index] * device.efficiency * max_kw[index]
+            reachable_kwh = min(reachable_kwh * retention[index] + charged_kwh, device.capacity_kwh)
+            lowest_kwh[index] = min(min_kwh[index], reachable_kwh)
+        lowest_kwh[-1] = min(max(device.initial_kwh, min_kwh[-1]), reachable_kwh)
+        # Without power the variables are fixed, so that the program keeps an interior.
+        bounds = 0, np.where(max_kw > 0, np.inf, 0)
+        charge = self._add_power(*bounds, device.cost_per_kwh, scale=max_kw.max())
+        discharge = self._add_power(*bounds, device.cost_per_kwh, scale=max_kw.max())
         energy = self._add_variables(lowest_kwh, device.capacity_kwh)
-        self._program.require_between(charge + discharge, upper=device.max_kw)
+        self._program.require_between(charge + discharge, upper=max_kw)
         inflow = charge * (DT * device.efficiency) - discharge * (DT / device.efficiency)
         self._program.require_zero(energy.delay(stored_kwh) * retention + inflow * self._shares - energy)
         self._trajectories[self._device_index] = ("stored_kwh", energy)
@@ -281,7 +283,7 @@ class SiteModel:
 
     def _add_thermal_zone(self, device, state):
         min_c, max_c = self._get_series(device.min_c), self._get_series(device.max_c)
-        power = self._add_variables(0, device.max_kw)
+        power = self._add_variables(0, self._get_series(device.max_kw))
         temperature = self._add_variables(-np.inf, np.inf)
         # max(0, a) + max(0, b) is the largest of 0, a, b and a + b.
         violation = self._add_variables(np.maximum(min_c - max_c, 0), np.inf, device.violation_cost)
@@ -295,7 +297,7 @@ class SiteModel:
         self._draws[device.market].append(power)
 
     def _add_heat_dump(self, device, state):
-        self._draws["heat"].append(self._add_power(0, device.max_kw, device.cost_per_kwh))
+        self._draws["heat"].append(self._add_power(0, self._get_series(device.max_kw), device.cost_per_kwh))
 
     def _add_grid(self, device, state):
         import_price = self._get_series(device.import_price)

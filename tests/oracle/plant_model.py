@@ -29,11 +29,7 @@ def constrain_unit(program, unit, max_kw, power, on, start, stop):
     indexes, is_available = np.arange(INTERVAL_COUNT), max_kw >= unit.min_on_kw
     was_on = on.delay(float(unit.is_on))
     program.require_zero(on - was_on - start + stop)
-    # No minimum up time reaches across an interval without capacity.
-    up_counts = np.minimum(
-        unit.min_up_count, indexes - np.maximum.accumulate(np.where(is_available, -1, indexes))
-    )
-    program.require_between(_sum_recent(start, up_counts) - on, upper=0.0)
+    program.require_between(_sum_recent(start, unit.min_up_count) - on, upper=0.0)
     program.require_between(_sum_recent(stop, unit.min_down_count) + on, upper=1.0)
     program.require_between(power - on * unit.min_on_kw, lower=0.0)
     is_limited = (indexes >= (unit.output_kw is None)) & is_available
@@ -75,10 +71,9 @@ def add_batch(program, batch, state, first_interval, start_ranges):
     return on
 
 
-def _sum_recent(vector, counts):
-    """Return at each index the sum of the `counts` values that end there."""
-    terms = []
-    for lag in range(np.max(counts)):
-        terms.append(vector * (lag < counts))
-        vector = vector.delay(0.0)
+def _sum_recent(vector, count):
+    """Return at each index the sum of the `count` values that end there."""
+    terms = [vector]
+    for _ in range(count - 1):
+        terms.append(terms[-1].delay(0.0))
     return sum_affines(terms, INTERVAL_COUNT)

@@ -107,15 +107,15 @@ def list_broken_rules(device, state, forecast, first_interval, power_kw):
 def _check_unit(unit, max_kw, power_kw):
     broken_rules = set()
     was_on, state_count, previous_kw = unit.is_on, unit.state_count, unit.output_kw
-    for output_kw, highest_kw in zip(power_kw, max_kw, strict=True):
+    for index, (output_kw, highest_kw) in enumerate(zip(power_kw, max_kw, strict=True)):
         is_on = output_kw > unit.min_on_kw / 2
         error_kw = output_kw - is_on * np.clip(output_kw, unit.min_on_kw, highest_kw)
         if abs(error_kw) > SET_POINT_TOLERANCE_KW:
             broken_rules.add("maximum power" if output_kw > highest_kw else "minimum load")
-        # A capacity below the minimum load stops the unit like an outage.
+        # A capacity below the minimum load stops the unit like an outage, but no new run may end early by it.
         is_tripped = highest_kw < unit.min_on_kw
         min_count = unit.min_up_count if was_on else unit.min_down_count
-        if is_on != was_on and state_count < min_count and not is_tripped:
+        if is_on != was_on and state_count < min_count and not (is_tripped and state_count > index):
             broken_rules.add("minimum up time" if was_on else "minimum down time")
         max_change_kw = unit.ramp_kw if is_on == was_on else unit.edge_kw
         is_limited = previous_kw is not None and not is_tripped

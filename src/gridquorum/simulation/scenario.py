@@ -19,7 +19,12 @@ from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.scenario_feeders import FeederSpecification, list_limits
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
-from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
+from gridquorum.site.inputs.input_checks import (
+    LEVEL_KEYS,
+    SiteChecker,
+    list_column_names,
+    list_non_negative_names,
+)
 from gridquorum.site.inputs.profile_format import ProfileSource
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
@@ -106,6 +111,7 @@ def load_scenario(directory: Path) -> Scenario:
         timezone,
         file.start_interval,
         range(file.start_interval, file.start_interval + HORIZON),
+        list_column_names(file.sites, LEVEL_KEYS),
     ).clip_noise(list_non_negative_names(file.sites) - limit_names)
     forecast = profiles.create_forecast(file.start_interval, timezone)
     checker = SiteChecker(path, profiles, forecast)

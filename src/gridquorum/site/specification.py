@@ -82,7 +82,7 @@ class ShiftableLoad(_Device, frozen=True, tag="shiftable_load"):
 
     market: Market
     energy_kwh: NonNegative
-    max_kw: PowerKw
+    max_kw: PowerSeries
     window_start: datetime.time
     window_end: datetime.time
     weekdays: Weekdays | None = None
@@ -137,7 +137,7 @@ Sessions = Annotated[tuple[ChargingSession, ...], Meta(max_length=MAX_SESSION_CO
 class EvCharger(_Device, frozen=True, tag="ev_charger"):
     """One charging point, which serves one vehicle at a time."""
 
-    max_kw: PowerKw
+    max_kw: PowerSeries
     sessions: Sessions = ()
 
     def __post_init__(self) -> None:
@@ -157,16 +157,16 @@ class Pv(_Device, frozen=True, tag="pv"):
 class Storage(_Device, frozen=True, tag="storage"):
     market: Market
     capacity_kwh: NonNegative
-    max_kw: PowerKw
+    max_kw: PowerSeries
     initial_kwh: NonNegative
     efficiency: Annotated[float, Meta(gt=0, le=1)] = 1.0
     loss_per_hour: Fraction = 0.0
     cost_per_kwh: NonNegative = 0.0
-    min_kwh: NonNegative = 0.0
+    min_kwh: NonNegative | Name = 0.0
 
     def __post_init__(self) -> None:
         for key, energy_kwh in (("initial_kwh", self.initial_kwh), ("min_kwh", self.min_kwh)):
-            if energy_kwh > self.capacity_kwh:
+            if not isinstance(energy_kwh, str) and energy_kwh > self.capacity_kwh:
                 raise ValueError(f"`{key}` = {energy_kwh:g} exceeds `capacity_kwh` = {self.capacity_kwh:g}")
 
 
@@ -251,7 +251,7 @@ class Chp(_Unit, frozen=True, tag="chp"):
 
 
 class HeatPump(_Unit, frozen=True, tag="heat_pump"):
-    max_kw: PowerKw
+    max_kw: PowerSeries
     cop: Positive | Name
 
     def __post_init__(self) -> None:
@@ -260,7 +260,7 @@ class HeatPump(_Unit, frozen=True, tag="heat_pump"):
 
 class ThermalZone(_Device, frozen=True, tag="thermal_zone"):
     market: Market
-    max_kw: PowerKw
+    max_kw: PowerSeries
     gain: Number
     capacitance_kwh_per_k: Positive
     conductance_kw_per_k: NonNegative
@@ -281,7 +281,7 @@ class ThermalZone(_Device, frozen=True, tag="thermal_zone"):
 
 
 class HeatDump(_Device, frozen=True, tag="heat_dump"):
-    max_kw: PowerKw
+    max_kw: PowerSeries
     cost_per_kwh: Number = 0.0
 
 

@@ -16,6 +16,7 @@ from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.inputs.input_checks import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.specification import (
+    MAX_POWER_KW,
     BatchLoad,
     Device,
     EvCharger,
@@ -84,15 +85,15 @@ def compute_max_delivered_kwh(charger: EvChargerModel, time_ms: int) -> float:
     if (stay := charger.find_stay(time_ms)) is None or not charger.is_occupied(time_ms):
         return math.inf
     hours = (time_ms - stay.arrival_ms + MAX_MEASUREMENT_LEAD_MS) / INTERVAL_MS * INTERVAL_HOURS
-    return MAX_CHARGING_POWER_PER_RATING * charger.device.max_kw * hours + DELIVERED_RESOLUTION_KWH
+    return MAX_CHARGING_POWER_PER_RATING * _get_rating_kw(charger.device) * hours + DELIVERED_RESOLUTION_KWH
 
 
 def check_delivered_energy(location: str, charger: EvChargerModel, energy_kwh: float, time_ms: int) -> None:
     if energy_kwh > (max_kwh := compute_max_delivered_kwh(charger, time_ms)):
         raise InputError(
             f"{location}: `delivered_kwh` = {energy_kwh:g} exceeds the {max_kwh:.1f} kWh that `max_kw` = "
-            f"{charger.device.max_kw:g} can deliver since the session's `arrival`; send this session's "
-            "energy, not the lifetime counter or the previous session's, or correct the arrival"
+            f"{_get_rating_kw(charger.device):g} can deliver since the session's `arrival`; send this "
+            "session's energy, not the lifetime counter or the previous session's, or correct the arrival"
         )
 
 
@@ -136,10 +137,10 @@ def limit_override(device: Device, override: TimedControls) -> TimedControls:
 
 
 def _get_rating_kw(device: Device) -> float:
-    """A rating that is a forecast column sets no limit."""
-    rating_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", math.inf)
+    """A `max_kw` that varies has no rating. The device's model applies it to each interval's set-points."""
+    rating_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", MAX_POWER_KW)
     rating_kw = device.power_kw if isinstance(device, BatchLoad) else rating_kw
-    return math.inf if isinstance(rating_kw, str) else rating_kw
+    return MAX_POWER_KW if isinstance(rating_kw, str) else rating_kw
 
 
 def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bool) -> float | None:
@@ -149,7 +150,7 @@ def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bo
     is_too_cold = zone.hard_min_c is not None and temperature_c < zone.hard_min_c + margin_k
     if is_too_warm == is_too_cold:
         return None
-    return zone.max_kw if is_too_warm == (zone.gain < 0) else 0.0
+    return _get_rating_kw(zone) if is_too_warm == (zone.gain < 0) else 0.0
 
 
 def is_spike(

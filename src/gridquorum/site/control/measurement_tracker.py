@@ -4,8 +4,6 @@ import logging
 from collections.abc import Callable
 from typing import Final
 
-import numpy as np
-
 from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
@@ -185,7 +183,7 @@ class MeasurementTracker:
         cut_kw = float((before_kw - after_kw).sum(axis=0) @ weights)
         error, total_cut_kw = self._surprises.get(index, (0.0, 0.0))
         self._surprises[index] = error, total_cut_kw = error + state - expected, total_cut_kw + cut_kw
-        max_cut_kw = MATERIAL_CUT_FRACTION * getattr(timeline.model.device, "max_kw", np.inf)
+        max_cut_kw = MATERIAL_CUT_FRACTION * timeline.model.get_max_kw(forecast, self.interval, 2).max()
         if abs(error) > timeline.model.get_state_tolerance() or abs(total_cut_kw) > max_cut_kw:
             self.record.needs_solve = True
 

@@ -64,6 +64,7 @@ def project_segments(
             if override and min(override.start_ms, time_ms) <= start_ms < override.expiry_ms:
                 source, limited_end_ms = Source.OVERRIDE, end_ms
                 controls_kw = [is_in_service * override.controls_kw[name] for name in model.control_names]
+                controls_kw = model.limit_to_capacity(forecast, interval, controls_kw)
             elif protection and is_in_service and min(protection.start_ms, time_ms) <= start_ms:
                 source, controls_kw = Source.HARD_LIMIT, list(protection.controls_kw.values())
             elif state is None or not is_in_service:

@@ -42,7 +42,9 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
         ]
 
     def compute_known_shortfall_kwh(self, window: Window) -> float:
-        return max(window.energy_kwh - self.device.max_kw * INTERVAL_HOURS * len(window.intervals), 0.0)
+        if isinstance(max_kw := self.device.max_kw, str):
+            return 0.0
+        return max(window.energy_kwh - max_kw * INTERVAL_HOURS * len(window.intervals), 0.0)
 
     def describe_unreachable_sessions(self, time_ms: int) -> list[str]:
         """Return a warning for each session within a day of `time_ms` that is too short for its energy."""
@@ -85,6 +87,9 @@ def get_session_intervals(session: ChargingSession) -> range:
 
 
 def describe_unreachable_session(charger: EvCharger, session: ChargingSession) -> str | None:
+    """A `max_kw` that varies is known only when a plan is made, which then warns."""
+    if isinstance(charger.max_kw, str):
+        return None
     reachable_kwh = charger.max_kw * INTERVAL_HOURS * len(get_session_intervals(session))
     if session.energy_kwh <= reachable_kwh + MIN_REPORTED_SHORTFALL_KWH:
         return None

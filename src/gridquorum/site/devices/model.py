@@ -134,6 +134,17 @@ class DeviceModel(Generic[DeviceT]):
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         raise NotImplementedError
 
+    def get_max_kw(self, forecast: Forecast, first_interval: int, count: int) -> FloatArray:
+        """Return the limit on the sum of the controls, by interval. It is infinite without `max_kw`."""
+        return forecast.get_series(getattr(self.device, "max_kw", np.inf), first_interval, count)
+
+    def limit_to_capacity(self, forecast: Forecast, interval: int, controls_kw: list[float]) -> list[float]:
+        """Scale `controls_kw` down to a `max_kw` that varies, since a later forecast may have lowered it."""
+        if not isinstance(getattr(self.device, "max_kw", None), str):
+            return controls_kw
+        total_kw, max_kw = sum(controls_kw), float(self.get_max_kw(forecast, interval, 1)[0])
+        return controls_kw if total_kw <= max_kw else [max_kw * (kw / total_kw) for kw in controls_kw]
+
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int | FloatArray]:
         """Add the constraints and costs. Return each control's variable, or its values if it is fixed."""
         raise NotImplementedError
@@ -178,8 +189,8 @@ class DeviceModel(Generic[DeviceT]):
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
     ) -> list[float]:
-        """Return `controls_kw` less what `state` rules out in the last `fraction` of the interval."""
-        return controls_kw
+        """Return `controls_kw` less what `max_kw` or `state` rules out in the interval's last `fraction`."""
+        return self.limit_to_capacity(forecast, interval, controls_kw)
 
     def apply_ramp(self, state: State, controls_kw: FloatArray) -> FloatArray:
         """Return the set-points that approach a plan with a relaxed ramp from `state`, at the full rate."""

@@ -53,7 +53,7 @@ class HeatPumpModel(DeviceModel[HeatPump]):
         return [Coupling(0, ELECTRICITY, 1.0), Coupling(0, HEAT, -cop)]
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        return [context.builder.add_variable(0.0, self.device.max_kw)]
+        return [context.builder.add_variable(0.0, context.get_series(self.device.max_kw))]
 
 
 class HeatDumpModel(DeviceModel[HeatDump]):
@@ -61,4 +61,5 @@ class HeatDumpModel(DeviceModel[HeatDump]):
         return [Coupling(0, HEAT, 1.0)]
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        return [context.builder.add_variable(0.0, self.device.max_kw, self.device.cost_per_kwh)]
+        max_kw = context.get_series(self.device.max_kw)
+        return [context.builder.add_variable(0.0, max_kw, self.device.cost_per_kwh)]

@@ -41,7 +41,7 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
 
         # The zone's heat content relative to `start_c` is in_band + above - below. If `min_c` exceeds
         # `max_c`, swapping them changes the cost only by a constant.
-        power = builder.add_variable(0.0, zone.max_kw)
+        power = builder.add_variable(0.0, context.get_series(zone.max_kw))
         lowest_c, highest_c = self._compute_hard_range(context, start_c)
         min_c, max_c = np.sort((min_c, max_c), axis=0).clip(lowest_c, highest_c)
         in_band = builder.add_variable((min_c - start_c) * self._kw_per_k, (max_c - start_c) * self._kw_per_k)
@@ -79,7 +79,7 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
     ) -> list[float]:
         """Do not heat or cool past a hard limit."""
-        zone = self.device
+        zone, controls_kw = self.device, self.limit_to_capacity(forecast, interval, controls_kw)
         limit_c = zone.hard_min_c if zone.gain < 0 else zone.hard_max_c
         if limit_c is None or not zone.gain:
             return controls_kw
@@ -96,10 +96,10 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
             return -np.inf, np.inf
         hard_min_c = -np.inf if zone.hard_min_c is None else zone.hard_min_c
         hard_max_c = np.inf if zone.hard_max_c is None else zone.hard_max_c
-        cooling_kw, heating_kw = (zone.max_kw, 0.0) if zone.gain < 0 else (0.0, zone.max_kw)
         coldest_c = warmest_c = start_c
         lowest_c, highest_c = np.empty((2, HORIZON))
-        for index in range(HORIZON):
+        for index, max_kw in enumerate(context.get_series(zone.max_kw).tolist()):
+            cooling_kw, heating_kw = (max_kw, 0.0) if zone.gain < 0 else (0.0, max_kw)
             interval = context.first_interval + index
             coldest_c = self._compute_temperature(context.forecast, interval, coldest_c, cooling_kw)
             warmest_c = self._compute_temperature(context.forecast, interval, warmest_c, heating_kw)
@@ -122,7 +122,7 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
     def _warn_if_unreachable(self, context: PlanContext, start_c: float, min_c: float, max_c: float) -> None:
         coldest_c, warmest_c = sorted(
             self._compute_temperature(context.forecast, context.first_interval, start_c, power_kw)
-            for power_kw in (0.0, self.device.max_kw)
+            for power_kw in (0.0, context.get_series(self.device.max_kw)[0])
         )
         if max(coldest_c - max_c, min_c - warmest_c) > MIN_REPORTED_VIOLATION_K:
             context.warnings.append(

@@ -19,7 +19,7 @@ from gridquorum.site.devices.model import (
     require_state,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.solver.program import Relaxation, Term, create_durations
 from gridquorum.site.specification import EvCharger, ShiftableLoad
 
 LoadT = TypeVar("LoadT", bound=ShiftableLoad | EvCharger, covariant=True)
@@ -46,21 +46,27 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         first, end = context.first_interval, context.first_interval + HORIZON
         max_kw, required = np.zeros(HORIZON), np.zeros(HORIZON)
         continues, is_last = np.zeros(HORIZON, dtype=bool), np.zeros(HORIZON, dtype=bool)
-        elapsed_fraction = 1 - context.first_fraction
+        capacities_kw = context.get_series(self.device.max_kw)
+        durations = create_durations(context.first_fraction)
         for window, energy_kwh in self.find_windows(context.forecast.timezone, first, end):
             start, stop = max(window.start, first) - first, min(window.stop, end) - first
             counted = range(max(window.start, self.start_interval), min(window.stop, end))
             remaining_kwh = energy_kwh * len(counted) / len(window)
             if window.start <= first:
                 remaining_kwh -= require_state(state)
-            max_kw[start:stop] = self.device.max_kw
+            max_kw[start:stop] = capacities_kw[start:stop]
             continues[start : stop - 1] = is_last[stop - 1] = True
-            reachable_kwh = self.device.max_kw * INTERVAL_HOURS * (stop - max(start, elapsed_fraction))
+            reachable_kwh = INTERVAL_HOURS * float(max_kw[start:stop] @ durations[start:stop])
             known_shortfall_kwh = self.compute_known_shortfall_kwh(Window(window, energy_kwh))
-            if remaining_kwh > reachable_kwh + known_shortfall_kwh + MIN_REPORTED_SHORTFALL_KWH:
+            # A capacity that varies may be higher in the window's part after the plan.
+            is_certain = window.stop <= end or not isinstance(self.device.max_kw, str)
+            if (
+                is_certain
+                and remaining_kwh > reachable_kwh + known_shortfall_kwh + MIN_REPORTED_SHORTFALL_KWH
+            ):
                 context.warnings.append(
                     f"{self.label} needs {remaining_kwh:.3f} kWh in a window, "
-                    f"but `max_kw` = {self.device.max_kw:g} allows only {reachable_kwh:.3f} kWh"
+                    f"but `max_kw` allows only {reachable_kwh:.3f} kWh"
                 )
             required[stop - 1] = min(max(remaining_kwh, 0.0), reachable_kwh) / INTERVAL_HOURS
 
@@ -114,6 +120,7 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         """A load that is outside its windows, or has its energy, takes no more."""
         windows = self.find_windows(forecast.timezone, interval, interval + 1)
         remaining_kwh = max(self._compute_remaining_kwh(windows[0], state), 0.0) if windows else 0.0
+        controls_kw = self.limit_to_capacity(forecast, interval, controls_kw)
         return [min(controls_kw[0], remaining_kwh / (INTERVAL_HOURS * fraction))]
 
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:

@@ -65,6 +65,7 @@ def _sum_ratings_kw(devices: Collection[spec.Device], market: spec.Market, sign:
             max_value = MAX_PLAUSIBLE_FRACTION
         for item in list_power_ranges(device):
             value = max_value if isinstance(item.series, str) else item.series
+            value = np.inf if isinstance(item.rating, str) else value
             factors_kw = [factor for factor in (item.lowest_kw, item.highest_kw) if factor]
             if item.market == market:
                 total_kw += max([0.0, *(sign * factor * value for factor in factors_kw)])

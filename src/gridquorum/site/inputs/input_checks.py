@@ -15,6 +15,7 @@ from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, FloatArray
 from gridquorum.site import specification as spec
+from gridquorum.site.devices.daily_windows import find_daily_windows
 from gridquorum.site.devices.ev_charger import describe_unreachable_session
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_limits import find_limit_violation
@@ -51,17 +52,25 @@ _QUANTITIES_BY_KEY: Mapping[str, tuple[Quantity, ...]] = {
     "max_export_kw": ("power",),
     "min_kw": ("power",),
     "max_kw": ("power",),
+    "min_kwh": ("energy",),
 }
+GRID_LIMIT_KEYS = ("max_import_kw", "max_export_kw")
+LEVEL_KEYS = ("min_kwh",)
+LIMIT_KEYS = (*GRID_LIMIT_KEYS, *LEVEL_KEYS, "min_kw", "max_kw")
 _READING_BY_QUANTITY: Mapping[Quantity, str] = {
     "power": "as kW",
+    "energy": "as kWh",
     "price": "per kWh",
     "temperature": "as degrees Celsius",
 }
 
 
-def list_column_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
-    """Return the profile columns that the devices of `sites` use."""
-    return {name for site in sites for device in site.devices for name in _get_columns(device).values()}
+def list_column_names(
+    sites: Iterable[spec.SiteSpecification], keys: Collection[str] = _QUANTITIES_BY_KEY.keys()
+) -> set[str]:
+    """Return the profile columns that the devices of `sites` use for one of `keys`."""
+    columns = (item for site in sites for device in site.devices for item in _get_columns(device).items())
+    return {name for key, name in columns if key in keys}
 
 
 def list_non_negative_names(sites: Iterable[spec.SiteSpecification]) -> set[str]:
@@ -160,6 +169,9 @@ class SiteChecker:
             raise InputError(self._describe(f"`{key}` = {name!r} is not a column in {file_names}{hint}"))
 
     def _check_device(self, device: spec.Device) -> None:
+        for key, name in _get_columns(device).items():
+            if key in LIMIT_KEYS:
+                self._check_non_negative(key, name)
         match device:
             case spec.CurtailableLoad():
                 self._check_non_negative("profile", device.profile)
@@ -174,6 +186,7 @@ class SiteChecker:
                     self._warn("pv", problem, device.profile, index)
             case spec.HeatPump():
                 self._check_non_negative("cop", device.cop)
+                self._check_min_load(device)
             case spec.Generator() | spec.Chp():
                 self._check_generator(device)
             case spec.ShiftableLoad():
@@ -197,7 +210,13 @@ class SiteChecker:
     ) -> None:
         """A `scale_kw` other than 1 may be the user's own conversion."""
         column, problem = self._profiles.columns[name], None
-        if column.unit and column.is_unit_stated:
+        if column.unit and column.is_level:
+            if "energy" not in quantities:
+                problem = f"the column is also a store's `min_kwh`, so `{key}` needs a column of its own"
+                raise InputError(self._describe(problem, name))
+            if not CONVERSIONS[column.unit].is_energy:
+                problem = f"the column's unit is `{column.unit}`, but `{key}` is an energy"
+        elif column.unit and column.is_unit_stated:
             conversion = CONVERSIONS[column.unit]
             if conversion.quantity not in quantities:
                 problem = f"the file states the unit `{column.unit}`, but `{key}` is a {quantities[0]}"
@@ -238,8 +257,6 @@ class SiteChecker:
 
     def _check_generator(self, unit: spec.Generator | spec.Chp) -> None:
         self._check_price("cost_per_kwh", unit.cost_per_kwh)
-        self._check_non_negative("min_kw", unit.min_kw)
-        self._check_non_negative("max_kw", unit.max_kw)
         if (index := self._find_excess(unit.min_kw, unit.max_kw)) is not None:
             problem = (
                 f"`min_kw` {self._get_values(unit.min_kw)[index]:g} exceeds `max_kw` "
@@ -247,13 +264,14 @@ class SiteChecker:
             )
             series = unit.min_kw if isinstance(unit.min_kw, str) else unit.max_kw
             raise InputError(self._describe(problem, series, index))
+        self._check_min_load(unit)
+
+    def _check_min_load(self, unit: spec.Generator | spec.Chp | spec.HeatPump) -> None:
         if unit.min_on_kw is not None and unit.min_on_kw > self._get_range(unit.max_kw)[1]:
             problem = f"`max_kw` never reaches `min_on_kw` = {unit.min_on_kw:g}, so the device stays off"
             self._warn("min_on", problem, unit.max_kw)
 
     def _check_grid(self, grid: spec.Grid) -> None:
-        for key, limit_kw in (("max_import_kw", grid.max_import_kw), ("max_export_kw", grid.max_export_kw)):
-            self._check_non_negative(key, limit_kw)
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
                 f"`export_price` {self._get_values(grid.export_price)[index]:g} exceeds `import_price` "
@@ -265,6 +283,9 @@ class SiteChecker:
         self._check_price("export_price", grid.export_price)
 
     def _check_window(self, load: spec.ShiftableLoad) -> None:
+        if isinstance(load.max_kw, str):
+            self._check_window_capacities(load, load.max_kw)
+            return
         window_hours = load.window.nominal_minutes / 60
         if load.energy_kwh > load.max_kw * window_hours + 1e-6:
             problem = (
@@ -273,14 +294,33 @@ class SiteChecker:
             )
             raise InputError(self._describe(problem))
 
+    def _check_window_capacities(self, load: spec.ShiftableLoad, column_name: str) -> None:
+        """One day's low capacity may be true, so it is only a warning."""
+        first, max_kw = self._forecast.first_interval, self._get_values(column_name)
+        for window in find_daily_windows(load.window, self._forecast.timezone, first, first + len(max_kw)):
+            start, stop = window.start - first, window.stop - first
+            reachable_kwh = INTERVAL_HOURS * max_kw[start:stop].sum()
+            if start >= 0 and stop <= len(max_kw) and load.energy_kwh > reachable_kwh + 1e-6:
+                problem = (
+                    f"`max_kw` delivers only {reachable_kwh:g} of `energy_kwh` = {load.energy_kwh:g} "
+                    "in the window that begins here"
+                )
+                self._warn("window", problem, column_name, start)
+
     def _check_sessions(self, charger: spec.EvCharger) -> None:
         for session in charger.sessions:
             if problem := describe_unreachable_session(charger, session):
                 self._warn("session", problem)
 
     def _check_storage(self, storage: spec.Storage) -> None:
+        if (index := self._find_excess(storage.min_kwh, storage.capacity_kwh)) is not None:
+            problem = (
+                f"`min_kwh` {self._get_values(storage.min_kwh)[index]:g} exceeds `capacity_kwh` = "
+                f"{storage.capacity_kwh:g}"
+            )
+            raise InputError(self._describe(problem, storage.min_kwh, index))
         loss_kw = storage.initial_kwh * storage.loss_per_hour
-        if loss_kw > storage.max_kw * storage.efficiency:
+        if loss_kw > self._get_range(storage.max_kw)[1] * storage.efficiency:
             problem = (
                 f"`loss_per_hour` = {storage.loss_per_hour:g} loses {loss_kw:g} kW at `initial_kwh`, more "
                 "than charging replaces, so no plan ends at `initial_kwh`"

@@ -22,12 +22,13 @@ class LimitViolation(NamedTuple):
 
 
 class PowerRange(NamedTuple):
-    """A device draws between `lowest_kw * series` and `highest_kw * series` in one market."""
+    """A device draws between `lowest_kw` and `highest_kw` in one market, times `series` and `rating`."""
 
     market: spec.Market
     lowest_kw: float
     highest_kw: float
     series: spec.Series = 1.0
+    rating: spec.Series = 1.0
 
 
 def find_limit_violation(
@@ -39,19 +40,30 @@ def find_limit_violation(
     for market, limits in zip(get_args(spec.Market), site.limits, strict=True):
         ranges = [power_range for power_range in power_ranges if power_range.market == market]
         for verb, limit_kw, terms in (
-            ("draw", limits.max_draw_kw, [(item.lowest_kw, item.series) for item in ranges]),
-            ("supply", limits.max_supply_kw, [(-item.highest_kw, item.series) for item in ranges]),
+            ("draw", limits.max_draw_kw, [(item.lowest_kw, item) for item in ranges]),
+            ("supply", limits.max_supply_kw, [(-item.highest_kw, item) for item in ranges]),
         ):
             # The columns' extremes settle most sites without a pass over the intervals.
-            bound_kw = sum(max(factor * value for value in get_range(series)) for factor, series in terms)
+            bound_kw = sum(
+                max(
+                    factor * value * rating
+                    for value in get_range(item.series)
+                    for rating in get_range(item.rating)
+                )
+                for factor, item in terms
+            )
             if bound_kw <= limit_kw + LIMIT_TOLERANCE_KW:
                 continue
-            powers_kw = np.array([factor * get_values(series) for factor, series in terms])
+            powers_kw = np.array(
+                [factor * get_values(item.series) * get_values(item.rating) for factor, item in terms]
+            )
             indexes = np.flatnonzero(powers_kw.sum(axis=0) > limit_kw + LIMIT_TOLERANCE_KW)
             if indexes.size:
                 power_kw = powers_kw[:, indexes[0]]
                 problem = _describe_violation(market, verb, limit_kw, power_kw)
-                return LimitViolation(problem, terms[power_kw.argmax()][1], int(indexes[0]))
+                item = terms[power_kw.argmax()][1]
+                series = item.rating if isinstance(item.rating, str) else item.series
+                return LimitViolation(problem, series, int(indexes[0]))
     return None
 
 
@@ -73,13 +85,18 @@ def _format_kw(power_kw: float) -> str:
 def _list_output_ranges(
     unit: spec.Generator | spec.Chp, market: spec.Market, ratio: float
 ) -> Iterator[PowerRange]:
-    """A bound that is a column has a range of its own, so that the ranges' sum is the unit's range."""
-    max_kw, min_kw = (0.0 if isinstance(bound, str) else bound for bound in (unit.max_kw, unit.min_kw))
-    yield PowerRange(market, -ratio * max_kw, -ratio * min_kw)
-    if isinstance(unit.max_kw, str):
-        yield PowerRange(market, -ratio, 0.0, unit.max_kw)
-    if isinstance(unit.min_kw, str):
-        yield PowerRange(market, 0.0, -ratio, unit.min_kw)
+    """Each bound has a range of its own, so that the ranges' sum is the unit's range."""
+    yield _create_range(market, -ratio, 0.0, unit.max_kw)
+    yield _create_range(market, 0.0, -ratio, unit.min_kw)
+
+
+def _create_range(
+    market: spec.Market, lowest: float, highest: float, rating_kw: spec.Series, series: spec.Series = 1.0
+) -> PowerRange:
+    """`lowest` and `highest` are multiples of `rating_kw`."""
+    if isinstance(rating_kw, str):
+        return PowerRange(market, lowest, highest, series, rating_kw)
+    return PowerRange(market, lowest * rating_kw, highest * rating_kw, series)
 
 
 def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
@@ -90,25 +107,25 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
             lowest_kw = device.min_fraction * device.scale_kw
             yield PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
         case spec.ShiftableLoad() | spec.ThermalZone():
-            yield PowerRange(device.market, 0.0, device.max_kw)
+            yield _create_range(device.market, 0.0, 1.0, device.max_kw)
         case spec.BatchLoad():
             yield PowerRange(device.market, 0.0, device.power_kw)
         case spec.EvCharger():
-            yield PowerRange("electricity", 0.0, device.max_kw)
+            yield _create_range("electricity", 0.0, 1.0, device.max_kw)
         case spec.Pv():
             yield PowerRange("electricity", -device.peak_kw, 0.0, device.profile)
         case spec.Storage():
-            yield PowerRange(device.market, -device.max_kw, device.max_kw)
+            yield _create_range(device.market, -1.0, 1.0, device.max_kw)
         case spec.Generator():
             yield from _list_output_ranges(device, device.market, 1.0)
         case spec.Chp():
             yield from _list_output_ranges(device, "electricity", 1.0)
             yield from _list_output_ranges(device, "heat", device.heat_to_power_ratio)
         case spec.HeatPump():
-            yield PowerRange("electricity", 0.0, device.max_kw)
-            yield PowerRange("heat", -device.max_kw, 0.0, device.cop)
+            yield _create_range("electricity", 0.0, 1.0, device.max_kw)
+            yield _create_range("heat", -1.0, 0.0, device.max_kw, device.cop)
         case spec.HeatDump():
-            yield PowerRange("heat", 0.0, device.max_kw)
+            yield _create_range("heat", 0.0, 1.0, device.max_kw)
         case spec.Grid() if device.excess_price_per_kwh:
             yield PowerRange("electricity", -spec.MAX_POWER_KW, spec.MAX_POWER_KW)
         case spec.Grid():

@@ -5,7 +5,7 @@ import unicodedata
 from collections.abc import Mapping
 from typing import Final, Literal, NamedTuple
 
-Quantity = Literal["price", "power", "temperature", "ratio", "irradiance"]
+Quantity = Literal["price", "power", "energy", "temperature", "ratio", "irradiance"]
 Unit = Literal[
     "per_kwh",
     "cent_per_kwh",
@@ -31,7 +31,7 @@ class Conversion(NamedTuple):
     quantity: Quantity
     factor: float = 1.0
     offset: float = 0.0
-    # The result is then kWh, which the row's duration turns into kW.
+    # The result is then kWh, which the row's duration turns into kW unless it is a store's level.
     is_energy: bool = False
 
     @property
@@ -105,6 +105,9 @@ _SUGGESTIVE_NAME_PATTERNS: Final[Mapping[Quantity, re.Pattern[str]]] = {
         # Elsewhere in a name, these letters may be a label, as in `W wing` or `hp` for a heat pump.
         r"|(?<![^\W_])(?<!/)w$|(?<=[(\[])(?:w|va|var|a|l|kg|hp|tons?)(?=[)\]])",
         re.IGNORECASE,
+    ),
+    "energy": re.compile(
+        rf"(?<![a-z])(?:[mg]?wh|{_FUEL_UNITS}|pct|percent|soc(?!.*kwh))(?![a-z])|(?-i:MWh)|%", re.IGNORECASE
     ),
     "price": re.compile(
         r"mwh|(?<![a-z])(c€|((euro?|usd?)?(ct|cents?)|pence|gbx|rappen|øre|öre|(?-i:GBp|USc))(?![a-z]))"

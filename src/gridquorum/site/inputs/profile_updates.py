@@ -34,6 +34,7 @@ def read_update(
     first_interval: int,
     known_columns: Mapping[str, KnownColumn],
     limit_names: Collection[str],
+    level_names: Collection[str],
 ) -> Profiles:
     """Return those of `column_names` that have values in the file. They must continue `known_columns`.
 
@@ -57,7 +58,7 @@ def read_update(
     usual_spacing = min((column.row_spacing for column in known if column.row_spacing), default=None)
     rows = RowMap(table, layout, timezone, first_interval, required, usual_spacing)
     columns = {
-        name: rows.create_column(index, required.stop, name in limit_names)
+        name: rows.create_column(index, required.stop, name in limit_names, name in level_names)
         for index, name in zip(indexes, names, strict=True)
     }
     return Profiles(columns, {path: table.header}, rows.warnings)

@@ -56,6 +56,8 @@ class Column:
     is_unit_stated: bool = False
     # Where the file mentions that scale outside its header and its row of units.
     fahrenheit_line_number: int | None = None
+    # Whether an energy is a store's level, and not the energy per row.
+    is_level: bool = False
 
     @property
     def end_interval(self) -> int:
@@ -104,6 +106,7 @@ def read_profiles(
     timezone: ZoneInfo,
     first_interval: int,
     required_intervals: range,
+    level_names: Collection[str] = (),
 ) -> Profiles:
     """Read those of `column_names` that the files have. No plan uses the rows before `first_interval`.
 
@@ -124,7 +127,7 @@ def read_profiles(
         for index, name in enumerate(table.column_names):
             if name in columns:
                 raise InputError(f"{path}: column {name!r} is also in {columns[name].path}")
-            columns[name] = rows.create_column(index, required_intervals.stop)
+            columns[name] = rows.create_column(index, required_intervals.stop, is_level=name in level_names)
     return Profiles(columns, headers, warnings)
 
 
@@ -229,7 +232,9 @@ class RowMap:
         starts_utc_day = self._starts[0] % HORIZON == 0
         return not starts_utc_day and all(_is_midnight(interval, timezone) for interval in edges)
 
-    def create_column(self, index: int, required_end_interval: int, is_current: bool = False) -> Column:
+    def create_column(
+        self, index: int, required_end_interval: int, is_current: bool = False, is_level: bool = False
+    ) -> Column:
         """The column ends with its last value: an export leaves the cells of unpublished prices blank.
 
         With `is_current`, it also applies to the interval before the plan's first.
@@ -251,7 +256,7 @@ class RowMap:
             if unit == "percent":  # A cell's own percent sign has already divided it.
                 values *= [100 if "%" in table.get_cell(row, index) else 1 for row in row_indexes]
             values = conversion.factor * values + conversion.offset
-            if conversion.is_energy:
+            if conversion.is_energy and not is_level:
                 values /= self._durations[self._positions] * INTERVAL_HOURS
         values.flags.writeable = False
         line_numbers = table.line_numbers[row_indexes] * self._is_covered
@@ -267,6 +272,7 @@ class RowMap:
             spacing,
             is_stated,
             table.fahrenheit_line_number,
+            is_level,
         )
 
     def _measure_spacings(

@@ -29,7 +29,14 @@ from gridquorum.site.forecasting.load_attribution import find_load_columns
 from gridquorum.site.forecasting.load_store import LoadStore
 from gridquorum.site.forecasting.price_documents import convert_price_document, is_price_document
 from gridquorum.site.forecasting.repeating_forecast import UTC, RepeatingForecast
-from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
+from gridquorum.site.inputs.input_checks import (
+    GRID_LIMIT_KEYS,
+    LEVEL_KEYS,
+    LIMIT_KEYS,
+    SiteChecker,
+    list_column_names,
+    list_non_negative_names,
+)
 from gridquorum.site.inputs.profile_format import ProfileFormat
 from gridquorum.site.inputs.profile_updates import KnownColumn, read_update
 from gridquorum.site.inputs.profiles import (
@@ -94,10 +101,9 @@ class ForecastStore:
         self._loads = LoadStore(
             setup.state_directory / "loads.json", self.load_columns, setup.timezone, start_write
         )
-        grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
-        # Any change of a limit within the plan is material.
-        limits = [limit for grid in grids for limit in (grid.max_import_kw, grid.max_export_kw)]
-        self._limit_names = {name for name in limits if isinstance(name, str)}
+        # Any change of a limit within the plan is material. Only a grid's applies to the current interval.
+        self._material_names = list_column_names([setup.specification], LIMIT_KEYS)
+        self._limit_names = list_column_names([setup.specification], GRID_LIMIT_KEYS)
         devices = setup.specification.devices
         self._solar_names = {str(device.profile) for device in devices if isinstance(device, Pv)}
         self._solar_names |= {str(device.ambient_c) for device in devices if isinstance(device, ThermalZone)}
@@ -195,7 +201,7 @@ class ForecastStore:
             if baseline is not None and name in baseline.columns:
                 upcoming = baseline.get_series(name, interval + 1, 1)[0]
             is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
-            if old is not None and name in self._limit_names:
+            if old is not None and name in self._material_names:
                 is_material |= not np.array_equal(
                     values[:HORIZON], old.get_series(name, interval + 1, HORIZON)
                 )
@@ -226,6 +232,7 @@ class ForecastStore:
             first_interval,
             known,
             self._limit_names,
+            list_column_names([setup.specification], LEVEL_KEYS),
         ).clip_noise(list_non_negative_names([setup.specification]))
         new_columns = profiles.columns
         row_spacings = self._row_spacings | {
