@@ -28,7 +28,6 @@ from gridquorum.simulation.physics.feeder_owners import FeederOwners
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.agent_history import SolveHistory, StepInput
-from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.staged_commitment import StagedCommitment
 from tests.oracle.central import solve_central
@@ -222,7 +221,7 @@ class Driver:
             self.plant.get_states(site, self.interval),
         )
         for index, (device, state) in enumerate(zip(planner.specification.devices, states, strict=True)):
-            model = create_model(device, self.genesis.first_interval)
+            model = planner.timelines[index].project_model(self.interval)
             description = plant_states.get(
                 index, model.describe_state(planner.forecast, self.interval, state)
             )

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.oracle.fleet import add_fleet
 from tests.oracle.horizon import DT, INTERVAL_COUNT, INTERVAL_SECONDS, get_series, list_windows
 from tests.oracle.plant_model import add_batch, bound_switches, constrain_unit
 from tests.oracle.plant_rules import describe_unit, is_switchable, list_start_ranges
@@ -179,6 +180,13 @@ class SiteModel:
             if max(start, 0) < min(end, INTERVAL_COUNT):
                 windows.append((max(start, 0), end, session.energy_kwh))
         self._add_windows(device, state, "electricity", windows)
+
+    def _add_ev_fleet(self, device, state):
+        start_s = (self._first_interval + 1 - self._shares[0]) * INTERVAL_SECONDS
+        mean_kw = add_fleet(
+            self._program, device, state, self._forecast.timezone, self._first_interval, start_s
+        )
+        self._draws["electricity"].append(mean_kw * (1 / self._shares))
 
     def _add_windows(self, device, state, market, whole_windows):
         upper = np.zeros(INTERVAL_COUNT)

@@ -27,6 +27,10 @@ def convert_to_ms(timestamp: datetime.datetime) -> int:
     return round(timestamp.timestamp() * 1000)
 
 
+def convert_to_timestamp(time_ms: int) -> datetime.datetime:
+    return datetime.datetime.fromtimestamp(time_ms / 1000, datetime.UTC)
+
+
 def load_timezone(path: Path, name: str) -> ZoneInfo:
     try:
         return ZoneInfo(name)

@@ -28,6 +28,8 @@ _ITEM_NAMES = {
     "devices": "device",
     "events": "event",
     "sessions": "session",
+    "vehicles": "vehicle",
+    "expected": "expected arrival",
 }
 _HINT_BY_PROBLEM = {
     "datetime": "write a time such as 2027-01-11T07:30:00Z",

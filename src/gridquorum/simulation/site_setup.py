@@ -25,6 +25,7 @@ STEP_COST_BY_DEVICE_TYPE: Final = {
     "storage": 3.0,
     "shiftable_load": 2.0,
     "batch_load": 2.0,
+    "ev_fleet": 8.0,
     "generator": 2.0,
     "chp": 2.0,
 }

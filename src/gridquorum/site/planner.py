@@ -18,8 +18,10 @@ from gridquorum.protocol.units import (
     Int64Array,
 )
 from gridquorum.site.devices import create_model
+from gridquorum.site.devices.ev_fleet import EvFleetModel
 from gridquorum.site.devices.model import Pattern, PlanContext, State
 from gridquorum.site.devices.switchable import SwitchableModel
+from gridquorum.site.fleet.timeline import FleetTimeline
 from gridquorum.site.forecast import Forecast, ForecastError
 from gridquorum.site.local_control import compute_rounding_costs
 from gridquorum.site.problem import (
@@ -41,7 +43,7 @@ from gridquorum.site.rounding import (
     solve_nearest,
 )
 from gridquorum.site.solver.program import create_durations
-from gridquorum.site.specification import Chp, Generator, Grid, SiteSpecification
+from gridquorum.site.specification import Chp, Device, Generator, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "rotate_profile"]
@@ -112,8 +114,7 @@ class SitePlanner:
         self.origin_interval = origin_interval
         self.has_grid = any(isinstance(device, Grid) for device in self.specification.devices)
         self.timelines = [
-            DeviceTimeline(create_model(device, origin_interval), start_interval)
-            for device in self.specification.devices
+            self._create_timeline(device, start_interval) for device in self.specification.devices
         ]
         self.first_interval = self.end_interval = start_interval  # The range that has set-points.
         self._last_plan: LocalPlan | None = None
@@ -352,6 +353,12 @@ class SitePlanner:
             raise ValueError(f"`state` = {state} of device {device_index} is not finite")
         self.timelines[device_index].record_state(interval, state)
 
+    def _create_timeline(self, device: Device, start_interval: int) -> DeviceTimeline:
+        model = create_model(device, self.origin_interval)
+        if isinstance(model, EvFleetModel):
+            return FleetTimeline(model, start_interval, self.forecast.timezone)
+        return DeviceTimeline(model, start_interval)
+
     def _reuse_problem(self, first_interval: int) -> LocalProblem:
         limits_w = self._trading_limits_w
         inputs = _ProblemInputs(
@@ -404,11 +411,16 @@ class SitePlanner:
     def _list_devices(self, interval: int, fraction: float = 1.0) -> list[DeviceInput]:
         """Return the inputs of a plan that begins with the last `fraction` of `interval`."""
         interval = self._limit_interval(interval)
-        devices = [
-            DeviceInput(timeline.model, state, timeline.get_outage_length(interval))
+        devices = self._list_projected_devices(interval, fraction)
+        return devices if fraction == 1 else self._advance_devices(devices, interval, fraction)
+
+    def _list_projected_devices(self, interval: int, fraction: float) -> list[DeviceInput]:
+        return [
+            DeviceInput(
+                timeline.project_model(interval, fraction), state, timeline.get_outage_length(interval)
+            )
             for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
-        return devices if fraction == 1 else self._advance_devices(devices, interval, fraction)
 
     def _advance_devices(
         self, devices: list[DeviceInput], interval: int, fraction: float
@@ -423,7 +435,7 @@ class SitePlanner:
     def _list_corrected_devices(self, interval: int, fraction: float) -> list[DeviceInput]:
         """A correction also starts from the set-points in force."""
         interval = self._limit_interval(interval)
-        devices = self._advance_devices(self._list_devices(interval), interval, fraction)
+        devices = self._advance_devices(self._list_projected_devices(interval, fraction), interval, fraction)
         return [
             self.apply_exceptions(
                 index,

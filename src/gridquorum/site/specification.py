@@ -7,6 +7,7 @@ district. Every number has a finite range, so decoding also refuses NaN and infi
 import datetime
 import functools
 import itertools
+from collections.abc import Sequence
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -18,6 +19,8 @@ MAX_POWER_KW = 30_000_000.0  # Below the ledger's MAX_POWER_W.
 MAX_MAGNITUDE = 1e9
 MAX_DEVICE_COUNT = 64
 MAX_SESSION_COUNT = 4096
+MAX_VEHICLE_COUNT = 1024
+MAX_EXPECTED_ARRIVAL_COUNT = 256
 INTERVAL_MINUTES = 15
 DAY_MINUTES = 1440
 WEEKDAY_NAMES = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
@@ -141,12 +144,80 @@ class EvCharger(_Device, frozen=True, tag="ev_charger"):
     sessions: Sessions = ()
 
     def __post_init__(self) -> None:
-        for first, second in itertools.pairwise(sorted(self.sessions, key=lambda item: item.arrival)):
-            if second.arrival < first.departure:
+        check_overlaps(self.sessions)
+
+
+class Vehicle(ChargingSession, frozen=True, omit_defaults=True):
+    """A session at one of a fleet's chargers."""
+
+    charger: Name
+    # None stands for the fleet's `charger_kw`.
+    max_kw: PowerKw | None = None
+    delivered_kwh: NonNegative | None = None
+    # What it draws whatever its limit, if its charger is unreachable or does not obey.
+    uncontrolled_kw: PowerKw | None = None
+
+
+Vehicles = Annotated[tuple[Vehicle, ...], Meta(max_length=MAX_SESSION_COUNT)]
+
+
+class ExpectedArrival(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """`count` vehicles, each with `energy_kwh`. A `departure` that is not later is on the next day."""
+
+    arrival: datetime.time
+    departure: datetime.time
+    energy_kwh: NonNegative
+    count: Annotated[int, Meta(ge=1, le=MAX_VEHICLE_COUNT)] = 1
+    weekdays: Weekdays | None = None
+    max_kw: PowerKw | None = None
+
+    def __post_init__(self) -> None:
+        for key, time in (("arrival", self.arrival), ("departure", self.departure)):
+            if time.tzinfo is not None:
+                raise ValueError(f"`{key}` = {time} must be a local time, without an offset")
+        _parse_weekdays(self.weekdays)
+
+    @property
+    def weekday_indexes(self) -> frozenset[int]:
+        return _parse_weekdays(self.weekdays)
+
+
+class EvFleet(_Device, frozen=True, tag="ev_fleet"):
+    """Charging points that share one set-point. `max_kw` limits their sum at every moment."""
+
+    max_kw: PowerKw
+    charger_kw: PowerKw
+    # A vehicle gets at least this, or nothing.
+    min_charging_kw: PowerKw = 0.0
+    expected: Annotated[tuple[ExpectedArrival, ...], Meta(max_length=MAX_EXPECTED_ARRIVAL_COUNT)] = ()
+    vehicles: Vehicles = ()
+
+    def __post_init__(self) -> None:
+        for key, power_kw in (("max_kw", self.max_kw), ("charger_kw", self.charger_kw)):
+            if self.min_charging_kw > power_kw:
                 raise ValueError(
-                    f"the sessions that arrive at {first.arrival} and {second.arrival} overlap; "
-                    "give each charging point its own device"
+                    f"`min_charging_kw` = {self.min_charging_kw:g} exceeds `{key}` = {power_kw:g}"
                 )
+        check_overlaps(self.vehicles)
+
+
+def check_overlaps(sessions: Sequence[ChargingSession]) -> None:
+    """A charging point serves one vehicle at a time."""
+    by_charger = sorted(((getattr(item, "charger", ""), item) for item in sessions), key=_get_session_order)
+    for (charger, first), (other_charger, second) in itertools.pairwise(by_charger):
+        if charger == other_charger and second.arrival < first.departure:
+            remedy = (
+                f"both name the `charger` {charger!r}"
+                if charger
+                else "give each charging point its own device"
+            )
+            raise ValueError(
+                f"the sessions that arrive at {first.arrival} and {second.arrival} overlap; {remedy}"
+            )
+
+
+def _get_session_order(item: tuple[str, ChargingSession]) -> tuple[str, datetime.datetime]:
+    return item[0], item[1].arrival
 
 
 class Pv(_Device, frozen=True, tag="pv"):
@@ -313,6 +384,7 @@ Device = (
     | ShiftableLoad
     | BatchLoad
     | EvCharger
+    | EvFleet
     | Pv
     | Storage
     | Generator
@@ -374,7 +446,11 @@ def _parse_window(
     for key, time in (("window_start", window_start), ("window_end", window_end)):
         if time.tzinfo is not None or time.minute % INTERVAL_MINUTES or time.second or time.microsecond:
             raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")
-    return DailyWindow(window_start, window_end, frozenset(map(_parse_weekday, weekdays or WEEKDAY_NAMES)))
+    return DailyWindow(window_start, window_end, _parse_weekdays(weekdays))
+
+
+def _parse_weekdays(weekdays: Weekdays | None) -> frozenset[int]:
+    return frozenset(map(_parse_weekday, weekdays or WEEKDAY_NAMES))
 
 
 def _parse_weekday(name: str) -> int:

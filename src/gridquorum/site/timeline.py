@@ -38,6 +38,10 @@ class DeviceTimeline:
         """The first interval without a plan."""
         return self._first_interval + int(self._planned_kw.shape[1])
 
+    def project_model(self, interval: int, fraction: float = 1.0) -> DeviceModel[Device]:
+        """Return the model for a plan that begins with the last `fraction` of `interval`."""
+        return self.model
+
     def is_out_of_service(self, interval: int) -> bool:
         return any(interval in outage for outage in self._outages)
 

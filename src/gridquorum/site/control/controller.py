@@ -18,6 +18,7 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
+from gridquorum.site.control.fleet_tracker import FleetTracker
 from gridquorum.site.control.measurement_tracker import MeasurementTracker, compute_elapsed_fraction
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
 from gridquorum.site.control.records import (
@@ -72,6 +73,7 @@ class Controller:
         self._time_ms = self._rewound_ms = interval * INTERVAL_MS + elapsed_ms
         # By device: its state and elapsed fraction at `_rewound_ms`, from where the clock has stepped back.
         self._rewound_states: dict[int, tuple[State, float]] = {}
+        self.fleets = FleetTracker(planner, record, self._follow_row_again)
         rewound, digest = record.rewound, record.devices_digest
         self._load_devices(device_names, interval)
         if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
@@ -109,6 +111,7 @@ class Controller:
         if self._get_elapsed_fraction():
             for timeline in self.planner.timelines:
                 timeline.record_switch(self.planner.forecast, self.interval)
+        self._set_fleet_time(time_ms)
         if self._rewound_states and self.interval >= (rewound_interval := self._rewound_ms // INTERVAL_MS):
             # A clock that merely runs enters that interval earlier. Otherwise the step back is undone.
             if time_ms >= self._rewound_ms and rewound_interval >= self.planner.first_interval:
@@ -151,6 +154,7 @@ class Controller:
         self.record.needs_solve = self.record.has_new_outage = False
         self.frozen_forecast = self.planner.forecast
         self._measurements.clear_surprises()
+        self.fleets.clear_changes()
 
     def record_correction_bid(self, bid: CorrectionBid) -> None:
         self.record.correction_bid = bid
@@ -217,6 +221,12 @@ class Controller:
     def apply_measurement(self, source: str, measurement: Measurement, time_ms: int) -> None:
         index, record = self.find_device(source, measurement.device)
         location = f"{source}, device {measurement.device!r}"
+        if measurement.vehicles is not None or measurement.trips is not None:
+            device_inputs.check_measurement(location, self._site.devices[index], measurement, time_ms)
+            self.fleets.apply_measurement(location, measurement)
+            if measurement.in_service is None:
+                self.on_change()
+                return
         if self._measurements.apply_measurement(location, index, record, measurement, time_ms):
             self._rewound_states.pop(index, None)
         if not self.has_schedule:
@@ -250,9 +260,12 @@ class Controller:
         """Cover the intervals for which there is a schedule, and at least the current one and the next."""
         end_interval = max(self._get_schedule_end(), self.interval + 2)
         self.planner.cover_intervals(end_interval)
+        self._set_fleet_time(time_ms)
+        self.fleets.serve_vehicles()
         for timeline in self.planner.timelines:
             timeline.enforce_limits(self.interval)
-        return list_set_points(self.record, self.planner, range(self.interval, end_interval), time_ms)
+        set_points = list_set_points(self.record, self.planner, range(self.interval, end_interval), time_ms)
+        return msgspec.structs.replace(set_points, chargers=self.fleets.divide_set_points(set_points))
 
     def describe_shedding(self) -> list[str]:
         """Return a warning for each load of which the plan in force serves less than the forecast."""
@@ -264,13 +277,14 @@ class Controller:
             item for record in self.record.devices.values() for item in (record.override, record.protection)
         )
         expiries_ms = [item.expiry_ms for item in controls if item is not None and item.expiry_ms > time_ms]
-        return min([(self.interval + 1) * INTERVAL_MS, *expiries_ms])
+        return min([(self.interval + 1) * INTERVAL_MS, *expiries_ms, *self.fleets.list_changes_ms(time_ms)])
 
     def update_record(self) -> SiteRecord:
         """Return the record with all that a restart needs to give the same set-points."""
         planner, record = self.planner, self.record
         record.interval, record.devices_digest = self.interval, self._devices_digest
         record.rewound = (self._rewound_ms, dict(self._rewound_states)) if self._rewound_states else None
+        self.fleets.update_records()
         states = planner.project_states(self.interval)
         for device, timeline, state in zip(record.devices.values(), planner.timelines, states, strict=True):
             device.state = convert_state(state)
@@ -319,6 +333,7 @@ class Controller:
         self._set_present(first_interval)
         record.origin_interval = min(record.origin_interval or self.interval, self.interval)
         planner.reset(self.interval, record.origin_interval)
+        self.fleets.restore_states(max(self._time_ms, interval * INTERVAL_MS))
         for timeline, device in zip(planner.timelines, record.devices.values(), strict=True):
             if device.sessions is not None and isinstance(timeline.model, EvChargerModel):
                 charger = device_inputs.replace_sessions(FILE_NAME, timeline.model.device, device.sessions)
@@ -341,6 +356,22 @@ class Controller:
             self._plan_commitments()
         if interval > self.interval:
             self._advance_interval(interval)
+        self._set_fleet_time(self._time_ms)
+
+    def _set_fleet_time(self, time_ms: int) -> None:
+        start_ms = self.interval * INTERVAL_MS
+        self.fleets.set_time(min(max(time_ms, start_ms), start_ms + INTERVAL_MS - 1))
+
+    def _follow_row_again(self) -> None:
+        """Without a row, the site keeps as near as it can to the draw of its local plan."""
+        planner, elapsed_fraction = self.planner, self._get_elapsed_fraction()
+        with self._keep_present_states(self.interval), self._record_late_offset(True):
+            if self.record.find_commitment(self.interval) is None:
+                planner.cover_intervals(self.interval + 2)
+                draw_w = planner.compute_draw_w(self.interval)[:, :HORIZON]
+                power_w = np.pad(draw_w, ((0, 0), (0, HORIZON - draw_w.shape[1])), "edge")
+                planner.adopt_row(self.interval, power_w, fraction=1 - elapsed_fraction)
+            self._plan_commitments(elapsed_fraction=elapsed_fraction)
 
     def _replan_edited_devices(self, interval: int) -> None:
         """The devices that remain have followed their stored plans until now. New ones start now."""

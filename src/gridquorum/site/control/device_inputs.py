@@ -20,6 +20,7 @@ from gridquorum.site.specification import (
     BatchLoad,
     Device,
     EvCharger,
+    EvFleet,
     Grid,
     Pv,
     Sessions,
@@ -75,6 +76,13 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
         state = min(max(value, 0.0), device.capacity_kwh) if isinstance(device, Storage) else value
+    for key in ("vehicles", "trips"):
+        if getattr(measurement, key) is not None:
+            if not isinstance(device, EvFleet):
+                raise InputError(f"{location}: a {device.type_name} has no `{key}`")
+            return state
+    if isinstance(device, EvFleet) and measurement.in_service is None:
+        raise InputError(f"{location}: expected `vehicles`, `trips` or `in_service`")
     if state is None and measurement.in_service is None and measurement.sessions is None:
         raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
     return state
@@ -84,17 +92,27 @@ def compute_max_delivered_kwh(charger: EvChargerModel, time_ms: int) -> float:
     """Return what the session at `time_ms` can have received. A vacant charger may show any value."""
     if (stay := charger.find_stay(time_ms)) is None or not charger.is_occupied(time_ms):
         return math.inf
-    hours = (time_ms - stay.arrival_ms + MAX_MEASUREMENT_LEAD_MS) / INTERVAL_MS * INTERVAL_HOURS
-    return MAX_CHARGING_POWER_PER_RATING * _get_rating_kw(charger.device) * hours + DELIVERED_RESOLUTION_KWH
+    return _compute_max_session_kwh(_get_rating_kw(charger.device), time_ms - stay.arrival_ms)
 
 
 def check_delivered_energy(location: str, charger: EvChargerModel, energy_kwh: float, time_ms: int) -> None:
-    if energy_kwh > (max_kwh := compute_max_delivered_kwh(charger, time_ms)):
+    if (stay := charger.find_stay(time_ms)) is not None and charger.is_occupied(time_ms):
+        check_session_energy(location, energy_kwh, _get_rating_kw(charger.device), time_ms - stay.arrival_ms)
+
+
+def check_session_energy(location: str, energy_kwh: float, max_kw: float, elapsed_ms: int) -> None:
+    """`elapsed_ms` is the time since the session's arrival."""
+    if energy_kwh > (max_kwh := _compute_max_session_kwh(max_kw, elapsed_ms)):
         raise InputError(
             f"{location}: `delivered_kwh` = {energy_kwh:g} exceeds the {max_kwh:.1f} kWh that `max_kw` = "
-            f"{_get_rating_kw(charger.device):g} can deliver since the session's `arrival`; send this "
-            "session's energy, not the lifetime counter or the previous session's, or correct the arrival"
+            f"{max_kw:g} can deliver since the session's `arrival`; send this session's "
+            "energy, not the lifetime counter or the previous session's, or correct the arrival"
         )
+
+
+def _compute_max_session_kwh(max_kw: float, elapsed_ms: int) -> float:
+    hours = max(elapsed_ms + MAX_MEASUREMENT_LEAD_MS, 0) / INTERVAL_MS * INTERVAL_HOURS
+    return MAX_CHARGING_POWER_PER_RATING * max_kw * hours + DELIVERED_RESOLUTION_KWH
 
 
 def replace_sessions(location: str, device: Device, sessions: Sessions) -> EvCharger:

@@ -6,9 +6,29 @@ from typing import Annotated, Final
 import msgspec
 
 from gridquorum.config.times import Timestamp
-from gridquorum.site.specification import NonNegative, Number, PowerKw, Sessions
+from gridquorum.site.specification import (
+    MAX_SESSION_COUNT,
+    MAX_VEHICLE_COUNT,
+    Name,
+    NonNegative,
+    Number,
+    PowerKw,
+    Sessions,
+    Vehicle,
+)
 
 MAX_OVERRIDE_ID_LENGTH: Final = 64
+
+
+class Trip(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The next departure of the vehicle with an OCPP id tag, and what it needs in the session before it."""
+
+    id_tag: Name
+    departure: Timestamp
+    energy_kwh: NonNegative
+
+
+Trips = Annotated[tuple[Trip, ...], msgspec.Meta(max_length=MAX_SESSION_COUNT)]
 
 
 class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -23,6 +43,9 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sessions: Sessions | None = None
     in_service: bool | None = None
     expected_return: Timestamp | None = None
+    # Each replaces a fleet's whole list.
+    vehicles: Annotated[tuple[Vehicle, ...], msgspec.Meta(max_length=MAX_VEHICLE_COUNT)] | None = None
+    trips: Trips | None = None
 
     def __post_init__(self) -> None:
         if self.expected_return and self.in_service is not False:
@@ -73,3 +96,5 @@ class SetPoints(msgspec.Struct, frozen=True):
     devices: dict[str, list[TimedSetPoint]]
     # The site's verified row of the schedule.
     schedule: list[NetPower]
+    # By fleet: the present power in kW of each charger that has a vehicle.
+    chargers: dict[str, dict[str, float]] = {}

@@ -18,7 +18,9 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
+from gridquorum.site.control.messages import Trips
 from gridquorum.site.devices.model import State
+from gridquorum.site.fleet.stays import FleetState
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
 
@@ -126,6 +128,14 @@ class DeviceRecord(msgspec.Struct):
         )
 
 
+class FleetRecord(msgspec.Struct):
+    state: FleetState | None = None
+    trips: Trips = ()
+    # Of the latest reports, by the sender's clock.
+    vehicles_ms: int = 0
+    trips_ms: int = 0
+
+
 class Checkpoint(msgspec.Struct, frozen=True):
     """The states and plans before a change of the time that a step of the clock may undo."""
 
@@ -176,6 +186,8 @@ class SiteRecord(msgspec.Struct):
     revised_tariff: Tariff | None = None
     # Of the latest committed bid: its first interval, and by switchable device a 0 or 1 for each interval.
     bid_patterns: tuple[int, dict[str, str]] = (0, {})
+    # By the name of an `ev_fleet` device.
+    fleets: dict[str, FleetRecord] = {}
 
     @property
     def height(self) -> int:

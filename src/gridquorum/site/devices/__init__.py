@@ -6,6 +6,7 @@ from gridquorum.site import specification
 from gridquorum.site.devices import stateless
 from gridquorum.site.devices.batch_load import BatchLoadModel
 from gridquorum.site.devices.ev_charger import EvChargerModel
+from gridquorum.site.devices.ev_fleet import EvFleetModel
 from gridquorum.site.devices.generator import GeneratorModel
 from gridquorum.site.devices.grid import GridModel
 from gridquorum.site.devices.model import DeviceModel
@@ -21,6 +22,7 @@ _MODEL_CLASSES: dict[type[Device], type[DeviceModel[Any]]] = {
     specification.ShiftableLoad: ShiftableLoadModel,
     specification.BatchLoad: BatchLoadModel,
     specification.EvCharger: EvChargerModel,
+    specification.EvFleet: EvFleetModel,
     specification.Pv: stateless.PvModel,
     specification.Storage: StorageModel,
     specification.Generator: GeneratorModel,

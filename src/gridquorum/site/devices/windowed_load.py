@@ -8,8 +8,9 @@ from typing import NamedTuple, TypeVar
 from zoneinfo import ZoneInfo
 
 import numpy as np
+from numpy.typing import NDArray
 
-from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
     MIN_REPORTED_SHORTFALL_KWH,
@@ -19,7 +20,7 @@ from gridquorum.site.devices.model import (
     require_state,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Relaxation, Term, create_durations
+from gridquorum.site.solver.program import ProgramBuilder, Relaxation, Term, create_durations
 from gridquorum.site.specification import EvCharger, ShiftableLoad
 
 LoadT = TypeVar("LoadT", bound=ShiftableLoad | EvCharger, covariant=True)
@@ -70,21 +71,8 @@ class WindowedLoadModel(DeviceModel[LoadT]):
                 )
             required[stop - 1] = min(max(remaining_kwh, 0.0), reachable_kwh) / INTERVAL_HOURS
 
-        # `delivered` accumulates within a window. The row of its last interval takes `required` out.
-        builder = context.builder
-        power = builder.add_variable(0.0, max_kw)
-        limit = np.where(continues, np.inf, 0.0)
-        delivered = builder.add_variable(-limit, limit)
-        builder.add_row(
-            [Term(power, 1.0), Term(delivered, 1.0, lag=1), Term(delivered, -1.0)],
-            required,
-            Relaxation(
-                f"{self.label}: `energy_kwh`",
-                is_last,
-                ENERGY_SHORTFALL_PENALTY,
-                may_increase=False,
-            ),
-        )
+        power = context.builder.add_variable(0.0, max_kw)
+        add_energy_row(context.builder, self.label, power, required, continues, is_last)
         return [power]
 
     def advance_state(
@@ -134,3 +122,21 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         intervals, energy_kwh = window
         counted_count = intervals.stop - max(intervals.start, self.start_interval)
         return energy_kwh * counted_count / len(intervals) - float(require_state(state))
+
+
+def add_energy_row(
+    builder: ProgramBuilder,
+    label: str,
+    power: int,
+    required: FloatArray,
+    continues: NDArray[np.bool_],
+    is_last: NDArray[np.bool_],
+) -> None:
+    """`delivered` accumulates within a window. The row of its last interval takes `required` out."""
+    limit = np.where(continues, np.inf, 0.0)
+    delivered = builder.add_variable(-limit, limit)
+    builder.add_row(
+        [Term(power, 1.0), Term(delivered, 1.0, lag=1), Term(delivered, -1.0)],
+        required,
+        Relaxation(f"{label}: `energy_kwh`", is_last, ENERGY_SHORTFALL_PENALTY, may_increase=False),
+    )

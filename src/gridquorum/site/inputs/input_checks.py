@@ -193,6 +193,8 @@ class SiteChecker:
                 self._check_window(device)
             case spec.EvCharger():
                 self._check_sessions(device)
+            case spec.EvFleet():
+                self._check_fleet(device)
             case spec.Storage():
                 self._check_storage(device)
             case spec.ThermalZone():
@@ -311,6 +313,19 @@ class SiteChecker:
         for session in charger.sessions:
             if problem := describe_unreachable_session(charger, session):
                 self._warn("session", problem)
+
+    def _check_fleet(self, fleet: spec.EvFleet) -> None:
+        for number, item in enumerate(fleet.expected, start=1):
+            start, end = (
+                time.hour + time.minute / 60 + time.second / 3600 for time in (item.arrival, item.departure)
+            )
+            max_kw, hours = item.max_kw or fleet.charger_kw, (end - start) % 24 or 24
+            if item.energy_kwh > max_kw * hours + 1e-6:
+                problem = (
+                    f"expected arrival {number}: `energy_kwh` = {item.energy_kwh:g} exceeds the "
+                    f"{max_kw * hours:g} kWh that {max_kw:g} kW deliver until `departure`; it is per vehicle"
+                )
+                raise InputError(self._describe(problem))
 
     def _check_storage(self, storage: spec.Storage) -> None:
         if (index := self._find_excess(storage.min_kwh, storage.capacity_kwh)) is not None:

@@ -110,7 +110,7 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
             yield _create_range(device.market, 0.0, 1.0, device.max_kw)
         case spec.BatchLoad():
             yield PowerRange(device.market, 0.0, device.power_kw)
-        case spec.EvCharger():
+        case spec.EvCharger() | spec.EvFleet():
             yield _create_range("electricity", 0.0, 1.0, device.max_kw)
         case spec.Pv():
             yield PowerRange("electricity", -device.peak_kw, 0.0, device.profile)

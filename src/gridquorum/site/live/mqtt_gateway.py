@@ -76,4 +76,5 @@ class MqttGateway:
         # The broker would otherwise retain the set-points of a removed device.
         outputs: dict[str, object] = {f"set-points/{name}": [] for name in self._site.removed_device_names}
         outputs |= {f"set-points/{name}": item for name, item in set_points.devices.items()}
+        outputs |= {f"chargers/{name}": item for name, item in set_points.chargers.items()}
         return outputs | {"schedule": set_points.schedule, "status": self._site.get_status()}

@@ -65,8 +65,11 @@ def prepare_day_write(
         key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
     }
     # Only the models have the sessions that were reported.
-    inputs = planner.timelines if planner.bid_problem is None else planner.bid_problem.devices
-    site = msgspec.structs.replace(planner.specification, devices=tuple(item.model.device for item in inputs))
+    if planner.bid_problem is None:
+        models = [timeline.project_model(plan.first_interval) for timeline in planner.timelines]
+    else:
+        models = [item.model for item in planner.bid_problem.devices]
+    site = msgspec.structs.replace(planner.specification, devices=tuple(item.device for item in models))
     data = encode_versioned_file(_KIND, _StoredDay(plan, site, columns))
     return partial(_write_day, path, data, paths[:-MAX_STORED_DAY_COUNT])
 

@@ -83,6 +83,7 @@ class LiveSite:
         self._loads = LoadMeasurements(setup, self._forecasts)
         self.deviations = DeviationMonitor(setup, self.record_bill, self._loads.needs_bill)
         self._shedding_warnings: list[str] = []
+        self._fleet_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
         self._readings.on_receipt = self._proofs.save_proof
         self.problem_sources.append(self._readings.list_problems)
@@ -179,6 +180,7 @@ class LiveSite:
         for timeline in self._controller.planner.timelines if self._controller else ():
             if isinstance(timeline.model, EvChargerModel):
                 plan_warnings += timeline.model.describe_unreachable_sessions(self._clock.get_time_ms())
+        plan_warnings += self._fleet_warnings
         return Status(
             site=self.setup.specification.id,
             is_connected=client is not None and client.links.relay is not None,
@@ -397,6 +399,7 @@ class LiveSite:
         for warning in self._shedding_warnings:
             if warning not in previous_warnings:
                 _logger.warning("%s", warning)
+        self._fleet_warnings = controller.fleets.describe_shortfalls()
         self._valid_times_ms = range(time_ms, controller.get_next_change_ms(time_ms))
         if controller.record.find_commitment(interval) is None and interval != self._logged_local_interval:
             self._logged_local_interval = interval
