@@ -4,6 +4,7 @@ Run it from the repository's root: python -m benchmarks.resolve --help
 """
 
 import bisect
+import math
 import statistics
 import tempfile
 from contextlib import suppress
@@ -157,7 +158,12 @@ def check_schedules(scenario_directory, output_directory):
     check = check_run(scenario_directory, output_directory, count_cores())
     gap = max((abs(schedule.cost_gap) for schedule in check.schedules), default=0)
     summary = f"Checked {len(check.schedules)} schedules: {len(check.problems)} problems"
-    return check.problems, f"{summary}, largest gap {gap:.4%}"
+    summary += f", largest gap {gap:.4%}"
+    if gaps := [schedule.plant_gap for schedule in check.schedules if not math.isnan(schedule.plant_gap)]:
+        summary += (
+            f"; above the bound for any commitments: mean {statistics.mean(gaps):.2%}, max {max(gaps):.2%}"
+        )
+    return check.problems, summary
 
 
 def run_benchmark(
@@ -180,6 +186,7 @@ def run_benchmark(
     is_flat: Annotated[bool, typer.Option("--flat", help="As for `scenario generate`.")] = False,
     has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="Likewise.")] = False,
     has_plant: Annotated[bool, typer.Option("--plant", help="Likewise.")] = False,
+    is_nested: Annotated[bool, typer.Option("--nested-feeders", help="Likewise.")] = False,
     sample_spacing: Annotated[
         int, typer.Option("--check-every", min=1, help="Write and check one of this many schedules.")
     ] = 1,
@@ -204,7 +211,15 @@ def run_benchmark(
             workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
             day_count = 1 + solve_count // HORIZON
             generate_scenario(
-                scenario_directory, site_count, season, day_count, seed, is_flat, has_feeder_limits, has_plant
+                scenario_directory,
+                site_count,
+                season,
+                day_count,
+                seed,
+                is_flat,
+                has_feeder_limits,
+                has_plant,
+                is_nested,
             )
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1, step_count)

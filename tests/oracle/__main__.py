@@ -14,9 +14,10 @@ MAX_PRINTED_PROBLEM_COUNT = 10
 
 
 def print_result(result):
+    plant_text = "" if np.isnan(result.plant_gap) else f" ({result.plant_gap:+.2%} for any commitments)"
     print(
         f"solve {result.solve:4}  cost {result.cost:12,.2f}  optimum {result.optimal_cost:12,.2f}  "
-        f"gap {result.cost_gap:+.4%}  imbalance {result.max_imbalance_kw:6.3f} kW  "
+        f"gap {result.cost_gap:+.4%}{plant_text}  imbalance {result.max_imbalance_kw:6.3f} kW  "
         f"deviation {result.max_deviation_kw * 1000:.2f} W  held {result.held_site_count}  "
         f"states checked {result.state_check_count}  problems {len(result.problems)}",
         *result.problems[:MAX_PRINTED_PROBLEM_COUNT],

@@ -1,5 +1,6 @@
 """Checks every schedule of a simulated run against its scenario and the central optimum."""
 
+import contextlib
 import functools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
@@ -12,7 +13,10 @@ from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
 from tests.oracle.central import compute_overloads, solve_best_response, solve_central, sum_flows
+from tests.oracle.mixed_integer import Limits
 from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, PlanInputs
+from tests.oracle.plant_optimum import fix_commitments, get_max_gap, list_attempts, refine_bound
+from tests.oracle.plant_rules import is_plant, is_run_state_reached
 from tests.oracle.program import InfeasibleError
 from tests.oracle.run_files import (
     RunFileError,
@@ -42,6 +46,8 @@ class ScheduleResult:
     absolute_cost: float = np.nan
     cost_gap: float = np.nan
     """(cost - optimal_cost) over the optimum's absolute cost terms; imbalance can make it negative."""
+    plant_gap: float = np.nan
+    """Likewise above a lower bound for any commitments. `cost_gap` is for the sites' own."""
     held_site_count: int = 0
     state_check_count: int = 0
     """The sites whose device state was compared with the previous schedule."""
@@ -168,6 +174,8 @@ class RunChecker:
                     if self._uses_dual_bound
                     else self._compute_optimum(inputs)
                 )
+                if not (self._uses_dual_bound or inputs.correction or result.problems):
+                    self._check_plant_cost(inputs, result)
         except (RunFileError, InfeasibleError) as error:
             result.problems.append(str(error))
         return result
@@ -196,7 +204,37 @@ class RunChecker:
                     site.devices
                 ):
                     raise RunFileError(f"{state_path}: {site.id} does not have one state per device")
-        return schedule, inputs
+        commitments = {}
+        for site, index, state in self._list_plant(inputs):
+            if len(text := state.get("commitment", "")) != INTERVAL_COUNT:
+                raise RunFileError(f"{state_path}: {site.id}'s device {index + 1} has no `commitment`")
+            commitments[site.id, index] = np.array(list(text)) == "1"
+        return schedule, fix_commitments(scenario, inputs, commitments) if commitments else inputs
+
+    def _list_plant(self, inputs):
+        """Yield the site, the device index and the state of each unit and batch that was planned."""
+        for site in self._scenario.sites:
+            for index, (device, state) in enumerate(zip(site.devices, inputs.get_states(site), strict=True)):
+                if is_plant(device) and site.id not in inputs.held_kw and not state.get("out_of_service"):
+                    yield site, index, state
+
+    def _check_plant_cost(self, inputs, result):
+        scenario = self._scenario
+        if not (keys := [(site.id, index) for site, index, _ in self._list_plant(inputs)]):
+            return
+        has_outage = any(event.type_name == "device_outage" for event in scenario.events)
+        max_gap = get_max_gap(len(scenario.sites), has_outage)
+        attempts = [(None, max_gap), *list_attempts(Limits(), max_gap)]
+        # Commitments that balance only within the tolerance may have no rival that balances exactly.
+        with contextlib.suppress(InfeasibleError):
+            free_inputs = fix_commitments(scenario, inputs, dict.fromkeys(keys))
+            result.plant_gap = refine_bound(scenario, free_inputs, result.cost, attempts).compute_gap(
+                result.cost
+            )
+        if result.plant_gap > max_gap:
+            result.problems.append(
+                f"the cost gap for any commitments is {result.plant_gap:.2%}; the limit is {max_gap:.1%}"
+            )
 
     def _check_balance(self, schedule, solve, result):
         imbalance_kw = np.abs(sum(schedule.rows_kw.values()) - schedule.target_kw)
@@ -322,6 +360,18 @@ class RunChecker:
                     expected_states = previous_inputs.states.get(site.id) or _list_initial_states(site)
                     if not all(map(_is_same_state, states, expected_states)):
                         result.problems.append(f"{site.id}'s device state changed while no interval elapsed")
+            elif not all(
+                is_run_state_reached(
+                    device, previous_state, previous_inputs.first_interval, elapsed_count, state
+                )
+                for device, previous_state, state in zip(
+                    site.devices, previous_inputs.get_states(site), states, strict=True
+                )
+                if previous_state.get("commitment") is not None
+            ):
+                result.problems.append(
+                    f"{site.id}'s on/off state does not follow from the previous commitment"
+                )
             elif not is_state_reachable(
                 site,
                 scenario.forecast,

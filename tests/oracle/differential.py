@@ -169,8 +169,8 @@ def parse_options():
         parser.error("--outages and --no-drift need --plant")
     if options.identical_units and options.plant not in ("generated", "parks"):
         parser.error("--identical-units needs --plant generated or --plant parks")
-    if options.nested and options.plant:
-        parser.error("--nested excludes --plant")
+    if options.nested and options.plant not in (None, "generated"):
+        parser.error("of the districts with plant, only the generated ones can be --nested")
     if options.feeders and options.plant != "generated":
         parser.error("--feeders needs --plant generated")
     return options
@@ -181,7 +181,13 @@ def main():
     run = partial(run_district, max_site_count=options.max_sites, is_nested=options.nested)
     if options.plant:
         sizes = options.min_sites, max(options.min_sites, options.max_sites)
-        flags = options.outages, options.identical_units, options.feeders, not options.no_drift
+        flags = (
+            options.outages,
+            options.identical_units,
+            options.feeders,
+            not options.no_drift,
+            options.nested,
+        )
         limits = Limits(options.milp_seconds, options.milp_cache)
         run = partial(run_plant_district, variant=Variant(options.plant, *sizes, *flags), limits=limits)
     run = partial(run, solve_count=options.solves, fault=options.fault, round_ms=options.round_ms)

@@ -43,7 +43,12 @@ from tests.site.builders import set_outage
 ROUND_MS = 50
 SHIFT_INTERVAL_COUNT = 8
 KINDS = {"c": "cold", "r": "roll", "d": "drift", "o": "outage"}
-VARIANT_OPTIONS = {"flat": "is_flat", "limits": "has_feeder_limits", "plant": "has_plant"}
+VARIANT_OPTIONS = {
+    "flat": "is_flat",
+    "limits": "has_feeder_limits",
+    "plant": "has_plant",
+    "nested": "is_nested",
+}
 FAULTS = {
     "none": "every site answers every round",
     "missing": "20% of the bids are lost at random",

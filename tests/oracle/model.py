@@ -251,7 +251,9 @@ class SiteModel:
             unit.min_on_kw * on_bounds[0], max_kw * on_bounds[1], cost_per_kwh, quadratic_cost
         )
         self._program.require_binary(on)
-        constrain_unit(self._program, unit, max_kw, power, on, start, self._add_variables(*stop_bounds))
+        switches = on, start, self._add_variables(*stop_bounds)
+        constrain_unit(self._program, unit, max_kw, power, *switches, self._shares[0])
+        self._trajectories[self._device_index] = ("output_kw", power)
         return power
 
     def _add_output(self, device, state):

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.oracle.central import compute_overloads
 from tests.oracle.comparison import (
     MAX_COST_GAP,
     MAX_LOST_OPPORTUNITY,
@@ -15,18 +16,22 @@ from tests.oracle.comparison import (
 )
 from tests.oracle.driver import KINDS
 from tests.oracle.plant_districts import PlantDistrict
-from tests.oracle.plant_optimum import count_unit_starts, solve_plant_optimum
+from tests.oracle.plant_optimum import (
+    count_unit_starts,
+    get_max_gap,
+    list_attempts,
+    refine_bound,
+    solve_plant_optimum,
+)
 from tests.oracle.plant_rules import list_broken_rules
 from tests.oracle.program import InfeasibleError
 from tests.oracle.site_fit import MAX_DEVIATION_KW
 
-# By whether a device has failed: the mean and the largest cost above the lower bound.
-MAX_MEAN_GAPS, MAX_GAPS = {False: 0.005, True: 0.015}, {False: 0.03, True: 0.05}
-LARGE_SITE_COUNT, MAX_LARGE_GAP = 400, 0.005
+# By whether a device has failed: the mean cost above the lower bound.
+MAX_MEAN_GAPS = {False: 0.005, True: 0.015}
 MAX_ROUND_RATIO, MAX_START_RATIO = 2.0, 1.5
 # Fewer starts than this give no meaningful ratio, so they count as this many.
 MIN_START_COUNT = 4
-# HiGHS takes seconds, so a roll or a drift solve goes without it if it is this near the relaxation's bound.
 MAX_UNREFINED_GAP = 0.002
 
 
@@ -91,6 +96,7 @@ def judge_plant_solve(driver, verdict, limits):
             violations.append("false failure" if optimum.commitments else "failure that HiGHS left undecided")
         return optimum
     verdict.is_certified = driver.state.schedule.plan.is_certified
+    violations += _list_broken_limits(driver, inputs)
     for (site, index), power_kw in driver.plant.list_planned_set_points(driver.interval).items():
         site = scenario.sites[site]
         terms = site.devices[index], inputs.states[site.id][index], scenario.forecast, driver.interval
@@ -106,15 +112,32 @@ def judge_plant_solve(driver, verdict, limits):
     if violations:
         return None
     is_balanced = _check_certificate(driver, verdict)
-    optimum = _try_solve_optimum(scenario, inputs, None)
-    is_near = optimum and cost - optimum.lower_bound <= MAX_UNREFINED_GAP * optimum.absolute_cost
-    if verdict.kind in ("cold", "outage") or not is_near:
-        optimum = _try_solve_optimum(scenario, inputs, limits)
+    attempts = list_attempts(limits, get_max_gap(verdict.site_count, verdict.is_after_outage))
+    if verdict.kind in ("roll", "drift"):
+        # HiGHS takes seconds, so these go without it if they are near the relaxation's bound.
+        attempts.insert(0, (None, MAX_UNREFINED_GAP))
+    try:
+        optimum = refine_bound(scenario, inputs, cost, attempts)
+    except InfeasibleError:
+        optimum = None
     if optimum:
         _compare_with_optimum(driver, inputs, verdict, cost, optimum, is_balanced)
     elif not _try_solve_optimum(scenario, inputs, limits, scenario.balance_tolerance_kw):
         violations.append("false schedule")
     return optimum
+
+
+def _list_broken_limits(driver, inputs):
+    scenario, power_kw = driver.scenario, driver.state.schedule.plan.power_w / 1000
+    rows_kw = {site.id: row_kw for site, row_kw in zip(scenario.sites, power_kw, strict=True)}
+    excesses_kw = {
+        f"overload: {feeder}": overload_kw
+        for feeder, overload_kw in compute_overloads(scenario, driver.interval, rows_kw).items()
+    }
+    excesses_kw["imbalance"] = (
+        np.abs(power_kw.sum(0) - inputs.target_kw).max() - scenario.balance_tolerance_kw
+    )
+    return [name for name, excess_kw in excesses_kw.items() if excess_kw > 1e-6]
 
 
 def _try_solve_optimum(*arguments):
@@ -145,17 +168,14 @@ def _check_certificate(driver, verdict):
 
 
 def _compare_with_optimum(driver, inputs, verdict, cost, optimum, is_balanced):
-    verdict.cost_gap = float(cost - optimum.lower_bound) / optimum.absolute_cost
-    max_gap = MAX_GAPS[verdict.is_after_outage]
-    if verdict.site_count >= LARGE_SITE_COUNT and not verdict.is_after_outage:
-        max_gap = MAX_LARGE_GAP
-    if verdict.cost_gap > max_gap:
+    verdict.cost_gap = optimum.compute_gap(cost)
+    if verdict.cost_gap > get_max_gap(verdict.site_count, verdict.is_after_outage):
         verdict.violations.append("cost above the bound")
     # Only commitments that need the balance tolerance can cost less than the bound.
     if verdict.cost_gap < -MAX_COST_GAP and is_balanced:
         verdict.violations.append("cost below the bound")
     if optimum.commitments:
-        verdict.solver_gap = float(optimum.cost - optimum.lower_bound) / optimum.absolute_cost
+        verdict.solver_gap = optimum.compute_gap(optimum.cost)
         verdict.start_count = count_unit_starts(driver.scenario, inputs, driver.list_commitments())
         verdict.solver_start_count = count_unit_starts(driver.scenario, inputs, optimum.commitments)
 

@@ -41,6 +41,7 @@ class Variant(NamedTuple):
     has_identical_units: bool = False
     has_feeders: bool = False
     has_drift: bool = True
+    is_nested: bool = False
 
 
 class RandomPlantDistrict(RandomDistrict):
@@ -93,9 +94,8 @@ class PlantDistrict:
                 scenario = RandomPlantDistrict(seed).build(Path(directory), site_count)
             return scenario, scenario.start_interval
         name = f"{site_count}:{self._random.choice(list(START_BY_SEASON))}:{seed}:plant"
-        scenario, start_interval = load_district(
-            name + ":flat" * variant.has_identical_units + ":limits" * variant.has_feeders
-        )
+        name += ":flat" * variant.has_identical_units + ":limits" * variant.has_feeders
+        scenario, start_interval = load_district(name + ":nested" * variant.is_nested)
         first = next(site for site in scenario.sites if site.kind == "energy_centre")
         sites = tuple(
             replace(first, id=site.id, feeder=site.feeder) if site.kind == first.kind else site

@@ -24,7 +24,7 @@ def bound_switches(unit, max_kw, commitment=None):
     return [(values, values) for values in (commitment, changes > 0, changes < 0)]
 
 
-def constrain_unit(program, unit, max_kw, power, on, start, stop):
+def constrain_unit(program, unit, max_kw, power, on, start, stop, first_share):
     """Uses the tight forms of Gentile, Morales-Espana and Ramos (2017), for a close relaxation."""
     indexes, is_available = np.arange(INTERVAL_COUNT), max_kw >= unit.min_on_kw
     was_on = on.delay(float(unit.is_on))
@@ -42,11 +42,18 @@ def constrain_unit(program, unit, max_kw, power, on, start, stop):
         program.require_between(
             headroom_kw[:-1] - stop[1:] * (above_edge_kw[:-1] * is_limited[1:]), lower=0.0
         )
-    change_kw = power - power.delay(unit.output_kw or 0.0)
+    previous_kw = unit.output_kw or 0.0
+    if unit.is_on and unit.set_point_kw and unit.output_kw is not None:
+        # A unit that has started within the interval is beyond a ramp of its last output.
+        previous_kw = max(previous_kw, unit.min_on_kw, unit.set_point_kw - unit.ramp_kw)
+    change_kw = power - power.delay(previous_kw)
     rise_kw = on * unit.ramp_kw + start * (unit.edge_kw - unit.ramp_kw) - stop * unit.min_on_kw
     fall_kw = was_on * unit.ramp_kw + stop * (unit.edge_kw - unit.ramp_kw) - start * unit.min_on_kw
     # `output_kw` is a site's set-point, with the error of its solver.
     tolerance_kw = SET_POINT_TOLERANCE_KW * (indexes == 0)
+    if unit.is_on and (unit.set_point_kw or 0.0) >= unit.min_on_kw:
+        reach_kw = unit.ramp_kw * first_share + SET_POINT_TOLERANCE_KW
+        program.require_between(power[:1] - on[:1] * unit.set_point_kw, -reach_kw, reach_kw)
     program.require_between((change_kw - rise_kw - tolerance_kw)[is_limited], upper=0.0)
     program.require_between((change_kw + fall_kw + tolerance_kw)[is_limited], lower=0.0)
 

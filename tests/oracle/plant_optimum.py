@@ -11,6 +11,9 @@ from tests.oracle.plant_rules import count_starts, is_switchable
 
 # Of the absolute cost terms. HiGHS stops at this distance between its plan and its bound.
 SOLVER_GAP = 0.0005
+# The most by which one plan may cost more than the bound.
+MAX_GAP, MAX_OUTAGE_GAP, MAX_LARGE_GAP, LARGE_SITE_COUNT = 0.03, 0.05, 0.005, 400
+LAST_TIMEOUT_FACTOR = 6
 
 
 class PlantOptimum(NamedTuple):
@@ -20,6 +23,33 @@ class PlantOptimum(NamedTuple):
     # Of the best plan; None without one. `commitments` is by site id and device index.
     cost: float | None = None
     commitments: dict | None = None
+
+    def compute_gap(self, cost):
+        return float(cost - self.lower_bound) / self.absolute_cost
+
+
+def get_max_gap(site_count, is_after_outage):
+    if is_after_outage:
+        return MAX_OUTAGE_GAP
+    return MAX_LARGE_GAP if site_count >= LARGE_SITE_COUNT else MAX_GAP
+
+
+def list_attempts(limits, max_gap):
+    """A miss may be the bound's fault, so HiGHS gets more time before it counts."""
+    return [
+        (limits, max_gap),
+        (limits._replace(timeout_seconds=LAST_TIMEOUT_FACTOR * limits.timeout_seconds), max_gap),
+    ]
+
+
+def refine_bound(scenario, inputs, cost, attempts):
+    """Each attempt has its limits, and the gap of `cost` that needs no further one."""
+    for limits, max_gap in attempts:
+        optimum = solve_plant_optimum(scenario, inputs, limits)
+        is_solved = optimum.cost is not None and optimum.compute_gap(optimum.cost) <= 2 * SOLVER_GAP
+        if is_solved or optimum.compute_gap(cost) <= max_gap:
+            break
+    return optimum
 
 
 def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
@@ -48,7 +78,7 @@ def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
 
 
 def fix_commitments(scenario, inputs, commitments):
-    """Return `inputs` with `commitments`, which are by site id and device index."""
+    """Return `inputs` with `commitments`, which are by site id and device index. None frees a device."""
     states = {site.id: list(inputs.get_states(site)) for site in scenario.sites}
     for (site_id, index), commitment in commitments.items():
         states[site_id][index] = states[site_id][index] | {"commitment": commitment}

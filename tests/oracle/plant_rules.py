@@ -25,6 +25,8 @@ class Unit(NamedTuple):
     is_on: bool
     state_count: int
     output_kw: float | None
+    # In a correction, the set-point in force. `is_on` is then that of the present moment.
+    set_point_kw: float | None
 
 
 def is_switchable(device):
@@ -46,6 +48,7 @@ def describe_unit(device, state):
         bool(state.get("is_on", device.initial_on)),
         int(state.get("state_minutes", device.initial_state_minutes or 1440)) // INTERVAL_MINUTES,
         state.get("output_kw"),
+        state.get("set_point_kw"),
     )
 
 
@@ -66,6 +69,21 @@ def advance_state(device, state, interval, power_kw):
     return {"run_start": interval if is_on else state.get("run_start")}
 
 
+def is_run_state_reached(device, state, first_interval, elapsed_count, next_state):
+    """Return whether following the `commitment` of `state` leads to the on/off part of `next_state`."""
+    on_kw = device.min_on_kw if is_switchable(device) else device.power_kw
+    for index, is_on in enumerate(state["commitment"][:elapsed_count]):
+        state = advance_state(device, state, first_interval + index, is_on * on_kw)
+
+    def describe(item):
+        """What is longer ago than a day and a clock change has no effect."""
+        if is_switchable(device):
+            return item["is_on"], min(item["state_minutes"], 1440)
+        return max(item["run_start"] or 0, first_interval - INTERVAL_COUNT - 4)
+
+    return describe(state) == describe(next_state)
+
+
 def count_remaining_intervals(batch, state, first_interval):
     """Return the intervals that a run in progress still needs."""
     if state.get("run_start") is None:
@@ -76,8 +94,10 @@ def count_remaining_intervals(batch, state, first_interval):
 def list_start_ranges(batch, state, forecast, first_interval):
     """Return, for each window that needs a run in this plan, the indexes at which it may start."""
     run_start = -np.inf if state.get("run_start") is None else state["run_start"] - first_interval
+    # No run starts in an interval that has begun.
+    first_index = int("set_point_kw" in state)
     ranges = [
-        range(max(start, 0), end - batch.duration_minutes // INTERVAL_MINUTES + 1)
+        range(max(start, first_index), end - batch.duration_minutes // INTERVAL_MINUTES + 1)
         for start, end in list_windows(batch, forecast.timezone, first_interval)
         if end <= INTERVAL_COUNT and run_start < start
     ]

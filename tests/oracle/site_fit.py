@@ -59,7 +59,7 @@ def is_state_reachable(site, forecast, inputs, row_kw, elapsed_count, next_state
                 tolerance = STATE_TOLERANCES[key] * elapsed_count
                 program.require_between(value - next_state[key], -tolerance, tolerance)
                 has_state = True
-            elif key != "output_kw" or site.devices[device_index].ramp_kw is not None:
+            elif key != "output_kw" or getattr(site.devices[device_index], "ramp_kw", None) is not None:
                 return False
     if not has_state:
         return True

@@ -24,12 +24,23 @@ def run_generate(
     has_plant: Annotated[
         bool, typer.Option("--plant", help="Make engines and boilers switchable, and add batch processes.")
     ] = False,
+    is_nested: Annotated[
+        bool, typer.Option("--nested-feeders", help="Nest the feeders four levels deep, with limits on each.")
+    ] = False,
 ) -> None:
     """Generate a district. Existing files are never overwritten."""
     from gridquorum.simulation.generator import generate_scenario
 
     generate_scenario(
-        directory, site_count, season.lower(), day_count, seed, is_flat, has_feeder_limits, has_plant
+        directory,
+        site_count,
+        season.lower(),
+        day_count,
+        seed,
+        is_flat,
+        has_feeder_limits,
+        has_plant,
+        is_nested,
     )
     typer.echo(f"Wrote a {site_count:,}-site, {day_count}-day {season.lower()} scenario to {directory}")
 

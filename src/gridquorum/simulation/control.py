@@ -230,7 +230,7 @@ class Usage(Message, frozen=True):
     stage_totals_ms: dict[str, float] = {}
 
 
-DeviceState = dict[str, float | bool | None]
+DeviceState = dict[str, float | bool | str | None]
 
 
 class CorrectionInputs(msgspec.Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import datetime
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Final
 
 from gridquorum.common.bounded_map import BoundedMap
@@ -13,7 +13,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 from gridquorum.simulation.control import CorrectionInputs, DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
@@ -22,7 +22,7 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import DeviceRecord, SiteRecord
-from gridquorum.site.devices.model import State
+from gridquorum.site.devices.model import Pattern, State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalProblem, SitePlanner
 from gridquorum.site.problem import DeviceInput
@@ -69,6 +69,8 @@ class SimulatedCore(AgentCore):
         self._plan_starts: BoundedMap[int, tuple[int, list[DeviceInput]]] = BoundedMap(
             MAX_RECORDED_SOLVE_COUNT
         )
+        # By solve and device index, the on/off values behind the latest bid.
+        self._patterns: BoundedMap[int, Mapping[int, Pattern]] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
         self.correction_inputs: BoundedMap[int, CorrectionInputs] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
 
     def advance_time(self) -> None:
@@ -110,14 +112,25 @@ class SimulatedCore(AgentCore):
         """Return None if the site did not plan in `solve`."""
         if (start := self._plan_starts.get(solve)) is None:
             return None
+        patterns = self._patterns.get(solve) or {}
         return [
             {
                 **model.describe_state(self.planner.forecast, start[0], state),
                 **({"out_of_service": True} if outage_length else {}),
                 **({"set_point_kw": controls_kw[0]} if controls_kw else {}),
+                **(
+                    {"commitment": "".join(map(str, patterns[index].astype(int)))}
+                    if index in patterns
+                    else {}
+                ),
             }
-            for model, state, outage_length, controls_kw in start[1]
+            for index, (model, state, outage_length, controls_kw) in enumerate(start[1])
         ]
+
+    def sign_bid(self, solve: OpenSolve, power_w: Int64Array) -> list[Entry]:
+        if self._history is not None:
+            self._patterns.put(solve.solve, self._history.problem.patterns)
+        return super().sign_bid(solve, power_w)
 
     def _create_problem(self, solve: OpenSolve, request: Request, header: Header) -> LocalProblem:
         problem = super()._create_problem(solve, request, header)

@@ -9,7 +9,7 @@ and generate most of what the grid connection would import.
 
 import collections
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,7 +17,6 @@ import numpy as np
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
 from gridquorum.simulation.generator.devices import DeviceGenerator
 from gridquorum.simulation.generator.plant import BATCH_FACTORY_SHARE, PlantGenerator
-from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site import specification as spec
 from gridquorum.site.inputs.input_limits import list_power_ranges
 
@@ -26,8 +25,6 @@ STANDBY_FACTORY_SHARE = 0.15
 STANDBY_MARGIN = 1.1  # Also covers a demand-response shift.
 CONNECTION_MARGIN = 1.15
 GRID_LIMIT_SHARE = 0.9  # Of the first day's peak import, so that the limit binds.
-FEEDER_LIMIT_SHARE = 0.85  # Likewise of a limited feeder's.
-LIMITED_FEEDER_SHARE = 0.2
 FLAT_SITES_PER_CENTRE = 10
 FLAT_GRID_SHARE = 0.08
 MIN_SIZE_KW, MAX_SIZE_KW = 15.0, 6000.0
@@ -53,6 +50,7 @@ def generate_sites(
     rng: np.random.Generator,
     is_flat: bool,
     has_plant: bool,
+    min_feeder_count: int,
 ) -> tuple[spec.SiteSpecification, ...]:
     """Return the consumers, followed by the hospital, the energy centres and the grid connection."""
     # Streams of their own, so that the other devices do not depend on them.
@@ -67,7 +65,8 @@ def generate_sites(
     hospital = _SiteDraft("hospital", hospital_kw, generator.generate_hospital(hospital_kw))
     drafts.append(hospital)
 
-    electricity_kw, heat_kw = (_estimate_demand_kw(drafts, market, columns) for market in MARKETS)
+    loads = [device for draft in drafts for device in draft.devices]
+    electricity_kw, heat_kw = (estimate_demand_kw(loads, market, columns) for market in MARKETS)
     centre_peaks_kw = float(electricity_kw.max()) / centre_count, float(heat_kw.max()) / centre_count
     centres = [
         _SiteDraft("energy_centre", 1.0, generator.generate_energy_centre(*centre_peaks_kw))
@@ -105,7 +104,7 @@ def generate_sites(
         if has_plant:
             draft.devices = [plant_generator.make_switchable(device, draft.kind) for device in draft.devices]
 
-    feeder_count = math.ceil(len(drafts) / SITES_PER_FEEDER)
+    feeder_count = max(math.ceil(len(drafts) / SITES_PER_FEEDER), min_feeder_count)
     digit_count = max(3, len(str(site_count - 1)))
     peaks = {name: float(values.max()) for name, values in columns.items()}
     sites = [
@@ -126,41 +125,6 @@ def generate_sites(
         devices=(spec.Grid(import_kw, export_kw, "import_price", "export_price"),),
     )
     return (*sites, grid)
-
-
-def limit_feeders(
-    sites: Sequence[spec.SiteSpecification], columns: Mapping[str, FloatArray]
-) -> tuple[FeederSpecification, ...]:
-    """Limit the draw of the fifth of the feeders that can best stay below their first day's peak."""
-    drafts: dict[str, _SiteDraft] = collections.defaultdict(lambda: _SiteDraft("feeder", 0.0, []))
-    for site in sites:
-        if site.feeder is not None:
-            drafts[site.feeder].devices += site.devices
-    candidates = []
-    for feeder, draft in drafts.items():
-        demand_kw = _estimate_demand_kw([draft], "electricity", columns)
-        relief_kw, margin_kw = np.zeros_like(demand_kw), (STANDBY_MARGIN - 1) * demand_kw
-        for device in draft.devices:
-            match device:
-                case spec.Generator(market="electricity"):
-                    relief_kw += float(device.max_kw)
-                case spec.CurtailableLoad(market="electricity"):
-                    relief_kw += (1 - device.min_fraction) * device.scale_kw * columns[str(device.profile)]
-                case spec.Pv():
-                    demand_kw = demand_kw - device.peak_kw * columns[str(device.profile)]
-                case spec.Chp():
-                    demand_kw = demand_kw - float(device.max_kw)
-        peak_kw = max(float(demand_kw[:HORIZON].max()), MIN_SIZE_KW)
-        needed_kw = float(np.max(demand_kw + margin_kw - relief_kw))
-        limit_kw = max(FEEDER_LIMIT_SHARE * peak_kw, needed_kw)
-        # A feeder that mostly supplies would not reach its limit.
-        is_supplier = bool(demand_kw[:HORIZON].mean() < MIN_SIZE_KW)
-        candidates.append((is_supplier, needed_kw / peak_kw, feeder, limit_kw))
-    limited = sorted(candidates)[: math.ceil(LIMITED_FEEDER_SHARE * len(candidates))]
-    return tuple(
-        FeederSpecification(feeder, FlowLimits(max_draw_kw=float(math.ceil(limit_kw))))
-        for feeder, limit_kw in sorted(item[2:] for item in limited)
-    )
 
 
 def _generate_consumers(count: int, generator: DeviceGenerator, rng: np.random.Generator) -> list[_SiteDraft]:
@@ -184,13 +148,13 @@ def _generate_consumers(count: int, generator: DeviceGenerator, rng: np.random.G
     return drafts
 
 
-def _estimate_demand_kw(
-    drafts: list[_SiteDraft], market: str, columns: Mapping[str, FloatArray]
+def estimate_demand_kw(
+    devices: Iterable[spec.Device], market: str, columns: Mapping[str, FloatArray]
 ) -> FloatArray:
     """Return the demand with no curtailment, constant zone temperatures and flat shiftable loads."""
     constant_kw = 0.0
     scale_kw_by_column: dict[spec.Series, float] = collections.defaultdict(float)
-    for device in (device for draft in drafts for device in draft.devices):
+    for device in devices:
         match device:
             case spec.FixedLoad() | spec.CurtailableLoad() if device.market == market:
                 scale_kw_by_column[device.profile] += device.scale_kw

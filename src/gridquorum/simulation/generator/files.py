@@ -13,7 +13,8 @@ import tomli_w
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
-from gridquorum.simulation.generator.district import generate_sites, limit_feeders
+from gridquorum.simulation.generator.district import generate_sites
+from gridquorum.simulation.generator.feeders import generate_feeders
 from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import MAX_SITE_COUNT, SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.inputs.input_checks import list_column_names
@@ -21,6 +22,8 @@ from gridquorum.site.inputs.input_checks import list_column_names
 PROFILE_FILE_NAME = "profiles.csv"
 MIN_SITE_COUNT = 4
 MAX_DAY_COUNT = 366
+# With fewer, every level of a tree would carry the same flow.
+MIN_NESTED_FEEDER_COUNT = 5
 TIMEZONE = ZoneInfo("Europe/London")
 SIGNIFICANT_DIGIT_COUNT = 5
 
@@ -42,6 +45,7 @@ def generate_scenario(
     is_flat: bool = False,
     has_feeder_limits: bool = False,
     has_plant: bool = False,
+    is_nested: bool = False,
 ) -> None:
     """Write `scenario.toml` and `profiles.csv` into `directory`, unless either exists."""
     _check_arguments(site_count, season, day_count, seed)
@@ -53,7 +57,9 @@ def generate_scenario(
     ]
     profile_rng, site_rng = np.random.default_rng(seed).spawn(2)
     columns = generate_profiles(timestamps, TIMEZONE, profile_rng)
-    sites = generate_sites(site_count, columns, site_rng, is_flat, has_plant)
+    sites = generate_sites(
+        site_count, columns, site_rng, is_flat, has_plant, MIN_NESTED_FEEDER_COUNT * is_nested
+    )
     file = ScenarioFile(
         name=f"birchmoor-{season}-{site_count}{'-flat' if is_flat else ''}",
         start=START_BY_SEASON[season],
@@ -66,7 +72,7 @@ def generate_scenario(
         meter_noise_fraction=0.003,
         feeder_loss_fraction=0.015,
         sites=sites,
-        feeders=limit_feeders(sites, columns) if has_feeder_limits else (),
+        feeders=generate_feeders(sites, columns, is_nested) if has_feeder_limits or is_nested else (),
     )
     used_names = list_column_names(file.sites)
     used_columns = {name: values for name, values in columns.items() if name in used_names}

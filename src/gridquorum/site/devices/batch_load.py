@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
+from gridquorum.site.devices.daily_windows import find_daily_windows
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
     Coupling,
@@ -16,7 +17,6 @@ from gridquorum.site.devices.model import (
     RunState,
     State,
 )
-from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
 from gridquorum.site.devices.switchable import (
     INDEXES,
     MAX_AGE,
@@ -26,7 +26,7 @@ from gridquorum.site.devices.switchable import (
 )
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Relaxation, Term, create_durations
-from gridquorum.site.specification import BatchLoad, ShiftableLoad
+from gridquorum.site.specification import BatchLoad
 
 
 class BatchLoadModel(SwitchableModel[BatchLoad]):
@@ -138,10 +138,9 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
         load, count = self.device, self.device.interval_count
         run_start = -state.age - (0 if state.is_on else count)
         first_start = max(outage_length, state.has_begun, run_start + count)
-        model = ShiftableLoadModel(ShiftableLoad(load.market, 0, 0, load.window_start, load.window_end), 0)
         return [
             range(max(window.start - interval, first_start), window.stop - interval)
-            for window, _ in model.find_windows(forecast.timezone, interval, interval + HORIZON)
+            for window in find_daily_windows(load.window, forecast.timezone, interval, interval + HORIZON)
             if interval + run_start not in window
             and max(window.start - interval, first_start) + count <= window.stop - interval
         ]

@@ -141,6 +141,10 @@ class UnitModel(SwitchableModel[Unit]):
                 )
         return is_on
 
+    def limit_to_capacity(self, forecast: Forecast, interval: int, controls_kw: list[float]) -> list[float]:
+        is_available = self.get_max_kw(forecast, interval, 1)[0] >= self.min_on_kw
+        return super().limit_to_capacity(forecast, interval, controls_kw) if is_available else [0.0]
+
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
     ) -> list[float]:
