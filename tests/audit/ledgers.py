@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gridquorum import market
-from gridquorum.protocol.blocks import Batch, Context, FinalizedBlock
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Context, FinalizedBlock
 from gridquorum.protocol.cases import Dispute, Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.parameters import MarketParameters
@@ -133,7 +133,10 @@ def seal_run(run, inputs):
     contents = []
     for block in inputs:
         entry_bytes = tuple(entry.data for entry in block.entries)
-        batches = (Batch(block.height % 4, block.height, entry_bytes),) if entry_bytes else ()
+        batches = tuple(
+            Batch(block.height % 4, block.height, entry_bytes[start : start + MAX_BATCH_ENTRY_COUNT])
+            for start in range(0, len(entry_bytes), MAX_BATCH_ENTRY_COUNT)
+        )
         contents.append((block.time_ms, block.closes_round, batches))
     ledger = seal_blocks(run.district, contents)
     assert ledger.blocks[-1].block.header.state_root == run.state.root

@@ -12,7 +12,7 @@ from gridquorum.site.forecasting.settings import ForecastSettings
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.savings_log import _read_tariff
-from gridquorum.site.savings import Tariff
+from gridquorum.site.specification import Tariff
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
 

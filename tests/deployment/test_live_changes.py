@@ -16,7 +16,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.site.live import ledger_reads
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.savings_log import list_savings
-from gridquorum.site.savings import Tariff
+from gridquorum.site.specification import Tariff
 from tests.client.fake_ledger import FakeLedger, create_genesis
 from tests.deployment.founders import format_time
 from tests.deployment.test_forecast_updates import create_rows, grid, load_grid

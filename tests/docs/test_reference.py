@@ -6,7 +6,12 @@ from pathlib import Path
 from typer.main import get_command
 
 from gridquorum.cli.main import app
-from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
+from gridquorum.protocol.parameters import (
+    BillingParameters,
+    MarketParameters,
+    MeteringParameters,
+    SharedLimitParameters,
+)
 
 REFERENCE_NAMES = set(
     re.findall(r"`([\w -]+)`", (Path(__file__).parents[2] / "docs" / "reference.md").read_text())
@@ -20,7 +25,7 @@ def test_reference_names_every_command():
 
 
 def test_reference_names_every_parameter():
-    records = (MarketParameters, MeteringParameters, BillingParameters)
+    records = (MarketParameters, MeteringParameters, BillingParameters, SharedLimitParameters)
     assert {
         name for record in records for name in record.__struct_fields__
     } - REFERENCE_NAMES == INDIRECT_NAMES

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from gridquorum.market.balancing.projection import project_limit_meters, project_site_deviations
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, QWH_PER_WH
+from gridquorum.protocol.units import MINUTE_MS, QWH_PER_WH
 from tests.market.test_late_readings import CHECK_METER, GAP_KINDS, GRID, OWN_KINDS, ExactDistrict
 
 ROUNDING_QWH = 50 * QWH_PER_WH
@@ -48,7 +48,7 @@ def test_lost_readings_project_no_deviation_for_a_correction(seed, resume_minute
     deviations_qwh, _, is_unknown = project_site_deviations(inputs, time_ms)
     assert not is_unknown.any()
     assert np.abs(deviations_qwh).max() < ROUNDING_QWH
-    flows_w = project_limit_meters(inputs, time_ms // INTERVAL_MS).flows_w[:, 0].max(1)
+    flows_w = project_limit_meters(inputs, time_ms).flows_w[:, 0].max(1)
     expected_w = QWH_PER_WH * district.true_wh[[GRID, CHECK_METER], district.index]
     # The expected losses shift a check meter's division slightly.
     assert flows_w == pytest.approx(expected_w, rel=0.005)

@@ -5,7 +5,10 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
+from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
+from gridquorum.site.specification import ConnectionLimits, Grid, SiteSpecification
 from tests.oracle.model import DT, INTERVAL_COUNT, PlanInputs, SiteModel
 from tests.oracle.program import Program, sum_affines
 
@@ -30,6 +33,19 @@ class Optimum:
     """The value of every variable. The sites' variables come first, in the scenario's order."""
     prices: np.ndarray
     """The shadow prices per kWh, shaped (market, interval)."""
+
+
+def add_limit_site(scenario):
+    """Return `scenario` with any shared limit as a last site, whose grid costs nothing."""
+    if (limit := scenario.shared_limit) is None:
+        return scenario
+    excess_price = limit.excess_price_per_kwh or None
+    grid = Grid(limit.max_import_kw, limit.max_export_kw, 0.0, 0.0, 0.0, excess_price_per_kwh=excess_price)
+    width_kw = sum(site.electricity.max_draw_kw + site.electricity.max_supply_kw for site in scenario.sites)
+    site = SiteSpecification(
+        SHARED_LIMIT_ID, electricity=ConnectionLimits(2 * width_kw, 2 * width_kw), devices=(grid,)
+    )
+    return replace(scenario, sites=(*scenario.sites, site))
 
 
 def get_feeder_limits(scenario, first_interval):

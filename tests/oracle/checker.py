@@ -9,10 +9,17 @@ from itertools import islice, pairwise
 
 import numpy as np
 
+from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
-from tests.oracle.central import compute_overloads, solve_best_response, solve_central, sum_flows
+from tests.oracle.central import (
+    add_limit_site,
+    compute_overloads,
+    solve_best_response,
+    solve_central,
+    sum_flows,
+)
 from tests.oracle.mixed_integer import Limits
 from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, PlanInputs
 from tests.oracle.plant_optimum import fix_commitments, get_max_gap, list_attempts, refine_bound
@@ -107,9 +114,25 @@ def _has_files(report, solve):
     return solve["outcome"] == "published" and is_sampled(solve["solve"], report.get("sample_spacing", 1))
 
 
+def _add_limit_inputs(inputs, schedule, limit):
+    """No agent records a shared limit's margin in a correction, so the schedule tells it."""
+    inputs.states[SHARED_LIMIT_ID] = [{}]
+    if inputs.correction:
+        import_kw = -schedule.rows_kw[SHARED_LIMIT_ID][0, 0]
+        margins_kw = (
+            [0.0, limit.max_import_kw - import_kw]
+            if import_kw > 0
+            else [limit.max_export_kw + import_kw, 0.0]
+        )
+        inputs.correction["sites"][SHARED_LIMIT_ID] = {
+            "uncontrolled_kw": [0.0, 0.0],
+            "margins_kw": margins_kw,
+        }
+
+
 @functools.lru_cache(maxsize=1)
 def _load_scenario_once(directory, modification_times):
-    return load_scenario(directory)
+    return add_limit_site(load_scenario(directory))
 
 
 class RunChecker:
@@ -130,10 +153,9 @@ class RunChecker:
 
     def check_report(self, report):
         problems = []
-        if report["site_count"] != len(self._scenario.sites):
-            problems.append(
-                f"report.json: site_count is {report['site_count']}, not {len(self._scenario.sites)}"
-            )
+        site_count = len(self._scenario.sites) - (self._scenario.shared_limit is not None)
+        if report["site_count"] != site_count:
+            problems.append(f"report.json: site_count is {report['site_count']}, not {site_count}")
         if report["replicas_identical"] is not True:
             problems.append("report.json: the replicas are not identical")
         expected_paths = {
@@ -195,6 +217,8 @@ class RunChecker:
                 raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
             inputs.states, inputs.margins = state["sites"], state.get("margins", [])
             inputs.correction = state.get("correction")
+            if scenario.shared_limit is not None:
+                _add_limit_inputs(inputs, schedule, scenario.shared_limit)
             if inputs.correction:
                 flows_kw = sum_flows(scenario, schedule.rows_kw)
                 inputs.first_flows_kw = {feeder: flow_kw[:, 0] for feeder, flow_kw in flows_kw.items()}

@@ -30,7 +30,7 @@ from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimi
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.staged_commitment import StagedCommitment
-from tests.oracle.central import solve_central
+from tests.oracle.central import add_limit_site, solve_central
 from tests.oracle.comparison import MAX_PRICE_ERROR
 from tests.oracle.meters import ExactMeters
 from tests.oracle.model import PlanInputs
@@ -82,8 +82,10 @@ class Driver:
         lossless = structs.replace(scenario, feeder_loss_fraction=0.0)
         district = found_district(lossless, [("localhost", 1)], parameters, b"benchmark")
         self.genesis = structs.replace(district.genesis, first_interval=start_interval)
+        scenario = add_limit_site(scenario)
         self.scenario, self.fault, self.interval = scenario, fault, start_interval
-        self.keys = [keys.bidding for keys in district.keys.sites]
+        # A shared limit has none.
+        self.keys = [keys.bidding for keys in district.keys.sites] + [None] * bool(scenario.shared_limit)
         self.planners = [SitePlanner(site, scenario.forecast, start_interval) for site in scenario.sites]
         for planner in self.planners:
             planner.account_unit_value = self.genesis.parameters.account_unit.value
@@ -182,6 +184,7 @@ class Driver:
             shares = self.random.uniform([0.005, 0], [0.04, 0.01]) * self.random.choice([-1, -1, 1], 2)
             self.shift_w = np.zeros(VECTOR_SHAPE, np.int64)
             self.shift_w[:, :SHIFT_INTERVAL_COUNT] = (draw_w * shares)[:, None]
+            self.shift_w[ELECTRICITY] *= self.scenario.shared_limit is None
 
     def toggle_outage(self, site, device_type):
         self.outages ^= {(site, device_type)}
@@ -252,7 +255,7 @@ class Driver:
             asked_shares.append(len(self.state.solve.bids.sites) / len(self.keys))
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
-                if (inclusion := market.get_request(self.state, site)) is None:
+                if self.keys[site] is None or (inclusion := market.get_request(self.state, site)) is None:
                     continue
                 request = decode(inclusion.leaf, Request)
                 vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
@@ -280,7 +283,7 @@ class Driver:
         self.solve_end, is_published = outcome.solve_end, outcome.solve_end.failure is None
         if is_published:
             for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):
-                if round_number:
+                if round_number and self.keys[site] is not None:
                     self.planners[site].adopt_plan(self.interval, plans[site, round_number])
         return outcome.solve_end.round_count, is_published, execution_ms, asked_shares
 

@@ -31,4 +31,9 @@ class ExactMeters:
     def measure_power(self, topology, row_w):
         """Return the power by meter and market. The last grid connection balances the electricity."""
         row_w[topology.grid_sites[-1:], ELECTRICITY] -= row_w[:, ELECTRICITY].sum()
-        return compute_feeder_flows(topology, row_w)
+        flows_w = compute_feeder_flows(topology, row_w)
+        return (
+            flows_w
+            if topology.shared_limit_site is None
+            else np.delete(flows_w, topology.shared_limit_site, 0)
+        )

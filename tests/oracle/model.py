@@ -92,12 +92,24 @@ class SiteModel:
         if correction:
             self._add_elapsed_part(site, correction["uncontrolled_kw"])
         self.draw_kw[0] = sum_affines([self.draw_kw[0], *(draw for draw, _ in self._grids)], INTERVAL_COUNT)
+        if site.tariff is not None and self.draw_kw[0].terms:
+            self._device_index = len(site.devices)
+            self._add_tariff(site.tariff, site.electricity)
         for index in in_service:
             if site.devices[index].type_name == "grid" and site.id in inputs.previous_kw:
                 self._device_index = index
                 self._add_rescheduling_cost(
                     site.devices[index], inputs.target_kw[0], inputs.previous_kw[site.id][0]
                 )
+
+    def _add_tariff(self, tariff, limits):
+        """The cost is the larger of the net draw's value at the two prices."""
+        import_price = self._get_series(tariff.import_price)
+        export_price = np.minimum(self._get_series(tariff.export_price), import_price)
+        scale_kw = max(limits.max_draw_kw, limits.max_supply_kw)
+        cost = self._add_variables(-np.inf, np.inf, 1.0, scale=scale_kw * np.abs(import_price).max() + 1e-3)
+        for price in (import_price, export_price):
+            self._program.require_between(self.draw_kw[0] * price - cost, upper=0.0)
 
     def _add_elapsed_part(self, site, uncontrolled_kw):
         """The connection also limits the set-points' power in the rest of the first interval."""

@@ -13,7 +13,8 @@ from gridquorum.site.control.records import write_site_record
 from gridquorum.site.inputs.profile_format import ProfileFormat
 from gridquorum.site.live import savings_log
 from gridquorum.site.live.savings_log import list_savings, prepare_day_write
-from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
+from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan
+from gridquorum.site.specification import Tariff
 from tests.client.fake_ledger import create_genesis
 from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
 from tests.site.random_sites import START_INTERVAL, UTC

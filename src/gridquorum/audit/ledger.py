@@ -22,6 +22,7 @@ from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, is_card_signed
 from gridquorum.protocol.rules import RULES_VERSION
+from gridquorum.protocol.shared_limit import list_signed_cards
 from gridquorum.validator.execution import execute_genesis
 
 # A task decompresses whole archive chunks, so it must span several; more tasks balance the cores better.
@@ -154,7 +155,7 @@ def check_reach(copy: LedgerCopy, reference: Reference) -> None:
 def _check_cards(genesis: Genesis) -> list[Fault]:
     cards = [
         *((f"validator {card.name!r}", is_card_signed(card)) for card in genesis.validators),
-        *((f"site {card.site_id!r}", is_card_signed(card)) for card in genesis.sites),
+        *((f"site {card.site_id!r}", is_card_signed(card)) for card in list_signed_cards(genesis.sites)),
         *((f"feeder {card.feeder!r}", is_card_signed(card)) for card in genesis.feeders),
     ]
     return [

@@ -58,6 +58,7 @@ def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
 def _print_summary(genesis: "Genesis") -> None:
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.config.times import format_time
+    from gridquorum.protocol.shared_limit import list_signed_cards
     from gridquorum.protocol.units import INTERVAL_MS
     from gridquorum.protocol.votes import Committee
 
@@ -65,7 +66,7 @@ def _print_summary(genesis: "Genesis") -> None:
     typer.echo(
         f"District {genesis.name!r}, first plan at {format_time(genesis.first_interval * INTERVAL_MS)}\n"
         f"Validators: {committee.size}, of which {committee.max_faulty} may fail. "
-        f"Sites: {len(genesis.sites)}. Feeders: {len(genesis.feeders)}. "
+        f"Sites: {len(list_signed_cards(genesis.sites))}. Feeders: {len(genesis.feeders)}. "
         f"Auditors: {len(genesis.auditor_keys)}.\n"
         f"Fingerprint: {format_fingerprint(genesis.fingerprint)}"
     )

@@ -31,6 +31,8 @@ from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
 
 def describe_card(card: Card) -> str:
+    if isinstance(card, SiteCard) and card.is_shared_limit:
+        return f"site {card.site_id}: the limit that the members share; it has no keys, agent or meter"
     parts = [f"key {format_fingerprint(card.owner_key)}"]
     if isinstance(card, ValidatorCard):
         parts.append(f"{card.host} port {card.port}")

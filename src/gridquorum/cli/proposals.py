@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from gridquorum.protocol.changes import ProposedChange
     from gridquorum.protocol.genesis import Bounds
     from gridquorum.protocol.members import Members
+    from gridquorum.protocol.stored_parameters import ParameterValues
 
 # Within the market's limit, also if the author's clock is ahead.
 PROPOSAL_DAYS: Final = 14
@@ -166,10 +167,51 @@ def run_parameters(
 ) -> None:
     """Propose new values of market parameters. Those that the file omits stay as they are."""
     from gridquorum.config.parameter_table import read_parameter_file
+
+    values, members = read_parameter_file(path), load_members(district_path, fingerprint, key_path)
+    _write_parameter_proposal(members, values, output_path)
+
+
+@app.command("shared-limit")
+def run_shared_limit(
+    district_path: DistrictPath,
+    output_path: OutputPath,
+    max_import_kw: Annotated[float | None, typer.Option(min=0, help="For all members together.")] = None,
+    max_export_kw: Annotated[float | None, typer.Option(min=0, help="Likewise.")] = None,
+    excess_price: Annotated[
+        float | None, typer.Option(min=0, help="Per kWh beyond the limits. With 0, no plan passes them.")
+    ] = None,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose new terms of the limit that the members share. Those that are omitted stay as they are."""
+    import msgspec
+
+    from gridquorum.config.shared_limit_table import SharedLimitTable
+
+    members = load_members(district_path, fingerprint, key_path)
+    if members.shared_limit_site is None:
+        raise InputError("the district was not founded with a `shared_limit`")
+    unit = members.parameters.account_unit
+    terms = {
+        "max_import_kw": max_import_kw,
+        "max_export_kw": max_export_kw,
+        "excess_price_per_kwh": excess_price,
+    }
+    current = msgspec.structs.asdict(SharedLimitTable.from_parameters(members.parameters))
+    try:
+        table = msgspec.convert(
+            current | {key: item for key, item in terms.items() if item is not None}, SharedLimitTable
+        )
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from error
+    _write_parameter_proposal(members, table.convert_to_values(unit), output_path)
+
+
+def _write_parameter_proposal(members: "Members", values: "ParameterValues", output_path: Path) -> None:
     from gridquorum.protocol.changes import ParameterChange
     from gridquorum.protocol.stored_parameters import flatten_table
 
-    values, members = read_parameter_file(path), load_members(district_path, fingerprint, key_path)
     current = dict(flatten_table(members.parameters))
     changed = {name: value for name, value in sorted(values.items()) if value != current.get(name)}
     _write_proposal(members, ParameterChange(members.parameter_revision, changed), output_path)

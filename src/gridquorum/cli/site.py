@@ -90,7 +90,7 @@ def run_savings(
 
     from gridquorum.site.live.config import load_site_setup
     from gridquorum.site.live.savings_log import list_savings
-    from gridquorum.site.savings import Tariff
+    from gridquorum.site.specification import Tariff
 
     tariff = Tariff(
         _parse_price("--import-price", import_price), _parse_price("--export-price", export_price)

@@ -81,7 +81,7 @@ def run_run(
         list(range(count)) if is_whole else _parse_indexes(option, text, count)
         for option, text, count in (
             ("--validators", validators, len(genesis.validators)),
-            ("--sites", sites, len(genesis.sites)),
+            ("--sites", sites, len(trial.scenario.sites)),
         )
     )
     log_directory = log_directory or data_directory / "logs"

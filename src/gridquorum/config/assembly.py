@@ -30,7 +30,8 @@ from gridquorum.protocol.genesis import (
     ValidatorCard,
 )
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.stored_parameters import store_parameters
+from gridquorum.protocol.shared_limit import add_limit_card, find_shared_limit_error, list_signed_cards
+from gridquorum.protocol.stored_parameters import load_parameters, store_parameters
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 
 
@@ -60,15 +61,19 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
     for name in charter.feeder_ids:
         if name not in feeder_ids:
             raise InputError(f"the charter's feeder {name!r} has no card{suggest_name(name, feeder_ids)}")
+    stored_parameters = store_parameters(charter.parameter_values)
+    sites = [card for card in cards if isinstance(card, SiteCard)]
     genesis = Genesis(
         name=charter.name,
         first_interval=charter.first_interval,
         validators=tuple(card for card in cards if isinstance(card, ValidatorCard)),
-        sites=tuple(card for card in cards if isinstance(card, SiteCard)),
+        sites=add_limit_card(sites, load_parameters(stored_parameters)),
         feeders=tuple(card for card in cards if isinstance(card, FeederCard)),
         auditor_keys=tuple(card.owner_key for card in cards if isinstance(card, AuditorCard)),
-        stored_parameters=store_parameters(charter.parameter_values),
+        stored_parameters=stored_parameters,
     )
+    if error := find_shared_limit_error(genesis.sites, genesis.parameters):
+        raise InputError(error)
     _check_card_limits(Members(genesis), located_cards)
     if error := find_amount_error(genesis.sites, genesis.parameters.billing):
         raise InputError(error)
@@ -81,6 +86,10 @@ def check_genesis(path: Path, genesis: Genesis) -> None:
     for location, card in located_cards:
         check_card(location, card)
     _check_membership(located_cards)
+    if error := find_shared_limit_error(genesis.sites, genesis.parameters):
+        raise InputError(f"{path}: {error}")
+    if genesis.sites != add_limit_card(list_signed_cards(genesis.sites), genesis.parameters):
+        raise InputError(f"{path}: the card of the `shared_limit` does not follow from the members' cards")
 
 
 def check_founding_terms(path: Path, genesis: Genesis) -> None:
@@ -92,7 +101,7 @@ def check_founding_terms(path: Path, genesis: Genesis) -> None:
 
 
 def _locate_cards(path: Path, genesis: Genesis) -> list[LocatedCard]:
-    cards: list[Card] = [*genesis.validators, *genesis.sites, *genesis.feeders]
+    cards: list[Card] = [*genesis.validators, *list_signed_cards(genesis.sites), *genesis.feeders]
     return [LocatedCard(f"{path}, {get_card_role(card)} {get_card_name(card)!r}", card) for card in cards]
 
 

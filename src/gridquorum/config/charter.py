@@ -7,6 +7,7 @@ import msgspec
 
 from gridquorum.config.identifiers import check_identifier
 from gridquorum.config.parameter_table import convert_table, define_table_type
+from gridquorum.config.shared_limit_table import SharedLimitTable
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
@@ -14,8 +15,8 @@ from gridquorum.protocol.feeder_parents import find_parent_error, store_parents
 from gridquorum.protocol.founding_limits import store_limits
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.money import AccountUnit
-from gridquorum.protocol.parameters import Currency
-from gridquorum.protocol.stored_parameters import ParameterValues
+from gridquorum.protocol.parameters import Currency, MarketParameters
+from gridquorum.protocol.stored_parameters import ParameterValues, replace_parameters
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS, MAX_POWER_W
 
 _PowerKw = Annotated[float, msgspec.Meta(ge=0, le=MAX_POWER_W // 1000)]
@@ -65,6 +66,7 @@ def read_charter(path: Path) -> Charter:
         ("typical_price_per_kwh", Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None, None),
         ("currency", Currency, ""),
         ("feeders", tuple[_Feeder, ...], ()),
+        ("shared_limit", SharedLimitTable | None, None),
         ("parameters", table_type, table_type()),
     ]
     file: Any = read_toml(path, msgspec.defstruct("CharterFile", fields, forbid_unknown_fields=True))
@@ -83,6 +85,11 @@ def read_charter(path: Path) -> Charter:
         values.setdefault(
             "billing.price_cap_micros_per_kwh", unit.compute_price_cap(file.typical_price_per_kwh)
         )
+    if file.shared_limit is not None:
+        if any(name.startswith("shared_limit.") for name in values):
+            raise InputError(f"{path}: set `shared_limit` or `parameters.shared_limit`, not both")
+        unit = replace_parameters(MarketParameters(), values).account_unit
+        values = file.shared_limit.convert_to_founding_values(unit) | values
     feeder_ids = tuple(feeder.id for feeder in file.feeders)
     for feeder in file.feeders:
         if feeder_ids.count(feeder.id) > 1:

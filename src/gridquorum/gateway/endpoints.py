@@ -96,7 +96,7 @@ class Endpoints:
             views.convert_time(timeline.header.context.time_ms) if timeline.header else None,
             genesis.name,
             format_fingerprint(genesis.fingerprint),
-            len(follower.members.sites) - len(follower.members.final_intervals),
+            follower.members.agent_count,
             None if follower.site is None else follower.members.sites[follower.site].site_id,
             follower.members.parameters.balance_tolerance_w / 1000,
             follower.is_live,

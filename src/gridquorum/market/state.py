@@ -132,7 +132,7 @@ def create_state(genesis: Genesis) -> State:
         CreditState(create_credit(get_base_collateral(roster.topology))),
         create_settlement(roster.topology),
         create_balancing(roster.topology),
-        np.ones(len(genesis.sites), np.bool_),
+        np.array([not card.is_shared_limit for card in genesis.sites], np.bool_),
         rolled_interval=genesis.first_interval - 1,
     )
 

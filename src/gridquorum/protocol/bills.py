@@ -57,6 +57,10 @@ class LineKind(IntEnum):
     # A site that kept a plan from being certified pays the worse of that plan's prices and the next or last.
     # Without a market, the other members receive that.
     DENIAL = 20
+    # The site's deviation has helped to take the members' flow beyond their shared limit.
+    OVERRUN = 21
+    # The congestion price of a shared limit, on what a site without readings may have used beyond its bill.
+    UNMETERED = 22
 
 
 class Line(Record, frozen=True):

@@ -31,6 +31,7 @@ from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.members import Members, list_new_keys
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
+from gridquorum.protocol.shared_limit import find_shared_limit_error
 from gridquorum.protocol.stored_parameters import DEFAULT_VALUES, replace_parameters
 from gridquorum.protocol.units import INTERVAL_MS
 
@@ -102,6 +103,7 @@ def _are_amounts_valid(members: Members, items: tuple[Transfer, ...]) -> bool:
     return (
         len(sites) == len(items)
         and max(sites) < len(members.sites)
+        and members.shared_limit_site not in sites
         and all(item.amount_micros for item in items)
     )
 
@@ -134,6 +136,8 @@ def _find_adjustment_error(members: Members, adjustment: Adjustment) -> str | No
 def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> str | None:
     if len(members.sites) >= MAX_SITE_COUNT:
         return f"a district has at most {MAX_SITE_COUNT:,} sites"
+    if card.is_grid_connection and members.shared_limit_site is not None:
+        return "the members of a shared limit have a `tariff` instead of a `grid` device"
     if card.is_grid_connection and not replaces_grid:
         return "a district has one grid connection; `member propose replace-grid` replaces it"
     if replaces_grid and (not card.is_grid_connection or card.feeder is not None):
@@ -169,6 +173,8 @@ def _find_rating_error(meter: MeterCard, site: SiteCard, market: int) -> str | N
 def _find_exit_error(members: Members, site: int) -> str | None:
     if site >= len(members.sites) or site in members.final_intervals:
         return "the site has left already, or never joined"
+    if site == members.shared_limit_site:
+        return "the shared limit is no member; `member propose shared-limit` changes it"
     if members.sites[site].is_grid_connection:
         return "the grid connection cannot leave; `member propose replace-grid` replaces it"
     return None
@@ -219,6 +225,8 @@ def _find_parameter_error(members: Members, change: ParameterChange) -> str | No
         parameters = replace_parameters(members.parameters, change.values)
     except DecodeError as error:
         return str(error)
+    if limit_error := find_shared_limit_error(members.sites, parameters):
+        return limit_error
     if parameters.billing != members.parameters.billing:
         return find_amount_error(members.sites, parameters.billing)
     return "the parameters have these values already" if parameters == members.parameters else None

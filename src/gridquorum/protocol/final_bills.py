@@ -70,6 +70,15 @@ class FinalBill(Record, frozen=True):
         return sum(line.amount_micros for line in self.lines)
 
 
+class Overrun(Record, frozen=True):
+    """An interval in which the members' mean flow has passed their shared limit. An export is negative."""
+
+    interval: Counter
+    excess_w: int
+    # What each deviation in that direction pays beyond the interval's price.
+    price_micros_per_kwh: int
+
+
 class DaySummary(Record, frozen=True):
     """Its payments and the totals of the day's final bills sum to zero."""
 
@@ -84,6 +93,7 @@ class DaySummary(Record, frozen=True):
     balancing_payment_micros: int
     # What the default fund pays for the day's DEFAULT lines.
     default_fund_payment_micros: int = 0
+    overruns: tuple[Overrun, ...] = ()
 
 
 class BillsPart(Record, frozen=True):

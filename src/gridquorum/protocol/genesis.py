@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from functools import cached_property
-from typing import Annotated, TypeVar
+from typing import Annotated, Final, TypeVar
 
 from msgspec import Meta, structs
 
@@ -29,6 +29,8 @@ from gridquorum.protocol.registers import (
 from gridquorum.protocol.stored_parameters import StoredParameters, load_parameters
 from gridquorum.protocol.units import MARKET_COUNT
 
+# It has small order, so libsodium accepts no signature under it.
+UNUSABLE_KEY: Final = bytes(32)
 _UNSIGNED = bytes(SIGNATURE_SIZE)
 # The parts of a meter's specification.
 _RESOLUTIONS = slice(MARKET_COUNT, MARKET_COUNT + REGISTER_COUNT)
@@ -122,6 +124,11 @@ class SiteCard(Record, frozen=True):
         pair = self.feeder
         if isinstance(pair, tuple) and (len(pair) != MARKET_COUNT or pair[1] in (pair[0], None)):
             raise ValueError("`feeder` must be one name, or a pair whose second is another name")
+
+    @property
+    def is_shared_limit(self) -> bool:
+        """See `shared_limit.py`."""
+        return self.is_grid_connection and self.owner_key == UNUSABLE_KEY
 
     @property
     def feeders(self) -> tuple[str | None, ...]:

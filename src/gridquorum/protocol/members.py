@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from functools import cached_property
-from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,13 +29,11 @@ from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64, enc
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.feeder_parents import load_parents
 from gridquorum.protocol.founding_limits import load_limits
-from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard
+from gridquorum.protocol.genesis import UNUSABLE_KEY, FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.shared_limit import create_limit_card, list_signed_cards
 from gridquorum.protocol.stored_parameters import replace_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
-
-# It has small order, so libsodium accepts no signature under it.
-UNUSABLE_KEY: Final = bytes(32)
 
 
 class Members:
@@ -60,7 +57,7 @@ class Members:
         self.metering_starts_ms: dict[int, int] = {}
         # By site that has left: the interval of its final bill, which no plan with its bids covers.
         self.final_intervals: dict[int, int] = {}
-        # By site that has left: the first interval in which its meter no longer counts.
+        # By site that has left, and for a shared limit: the first interval in which no meter of it counts.
         self.unmetered_intervals: dict[int, int] = {}
         # By successor of a grid connection: the first interval that its predecessor's meter does not measure.
         self.takeover_intervals: dict[int, int] = {}
@@ -88,6 +85,12 @@ class Members:
             self._add_feeder(feeder)
         for applied in self.changes:
             self._apply_change(applied)
+        # A genesis ends with that card.
+        has_shared_limit = bool(genesis.sites) and genesis.sites[-1].is_shared_limit
+        self.shared_limit_site = len(genesis.sites) - 1 if has_shared_limit else None
+        if self.shared_limit_site is not None:
+            self.sites[self.shared_limit_site] = create_limit_card(self.sites)
+            self.unmetered_intervals[self.shared_limit_site] = genesis.first_interval
 
     @classmethod
     def decode(cls, genesis: Genesis, leaves: Iterable[bytes]) -> "Members":
@@ -111,7 +114,11 @@ class Members:
                 *self.auditor_keys,
                 *(card.owner_key for card in self.validators),
                 *(card.owner_key for card in self.feeders),
-                *(key for card in self.sites for key in (card.owner_key, card.bidding_key)),
+                *(
+                    key
+                    for card in list_signed_cards(self.sites)
+                    for key in (card.owner_key, card.bidding_key)
+                ),
             )
         )
 
@@ -146,6 +153,11 @@ class Members:
     def list_feeder_path(self, feeder: int | None) -> list[int]:
         """Return `feeder` and its ancestors."""
         return [] if feeder is None else [feeder, *self.list_feeder_path(self.feeder_parents[feeder])]
+
+    @property
+    def agent_count(self) -> int:
+        """The number of sites that have not left, and have an agent."""
+        return len(self.sites) - len(self.final_intervals) - (self.shared_limit_site is not None)
 
     def list_meters(self) -> list[MeterCard]:
         """In the order of `get_meter_index`."""

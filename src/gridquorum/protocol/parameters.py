@@ -4,7 +4,7 @@ from typing import Annotated, Final, NamedTuple
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, Record
+from gridquorum.protocol.encoding import Counter, Index, PowerLimit, Record
 from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE
 
@@ -65,6 +65,20 @@ class BillingParameters(Record, frozen=True):
     final_run_delay_day_count: Annotated[int, Meta(ge=1, le=30)] = 7
 
 
+class SharedLimitParameters(Record, frozen=True):
+    """See `shared_limit.py`. A district with a grid connection, or with neither, has the defaults."""
+
+    # On the sum of all members' electricity.
+    max_import_w: PowerLimit = 0
+    max_export_w: PowerLimit = 0
+    # At this price a plan may pass them. With 0, none does.
+    excess_price_micros_per_kwh: Annotated[int, Meta(ge=0, lt=1 << 31)] = 0
+
+    @property
+    def is_set(self) -> bool:
+        return self.max_import_w > 0 or self.max_export_w > 0
+
+
 class MarketParameters(Record, frozen=True):
     balance_tolerance_w: Counter = 10_000
     # Closing cannot begin before this round.
@@ -94,6 +108,7 @@ class MarketParameters(Record, frozen=True):
     # A district with fewer sites asks all of them in every round, since a round's fixed cost dominates.
     # So does one with a `min_round_count`, unless this is 0.
     active_set_min_site_count: Counter = 200
+    shared_limit: SharedLimitParameters = SharedLimitParameters()
 
     @property
     def account_unit(self) -> AccountUnit:

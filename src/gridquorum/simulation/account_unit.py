@@ -5,7 +5,7 @@ import numpy as np
 from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series
+from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series, Tariff
 
 # In units of account. Prices overshoot before they settle, and end at 1,024.
 MAX_CLEARING_PRICE = 600
@@ -33,6 +33,8 @@ def find_highest_price(scenario: Scenario) -> float:
     import_price, *others = (float(prices.max(initial=0)) for prices in _list_prices(scenario))
     peak_price = max((grid.peak_charge_per_kw or 0.0 for grid in grids), default=0.0) / INTERVAL_HOURS
     excess_price = max((grid.excess_price_per_kwh or 0.0 for grid in grids), default=0.0)
+    if scenario.shared_limit is not None:
+        excess_price = scenario.shared_limit.excess_price_per_kwh
     return max(import_price + peak_price + excess_price, *others)
 
 
@@ -40,7 +42,11 @@ def _list_prices(scenario: Scenario) -> list[FloatArray]:
     """Return the first plan's absolute prices per kWh of import, of generation and of curtailment."""
     devices = [device for site in scenario.sites for device in site.devices]
     groups: tuple[list[Series], ...] = (
-        [device.import_price for device in devices if isinstance(device, Grid)],
+        [
+            item.import_price
+            for item in (*devices, *(site.tariff for site in scenario.sites))
+            if isinstance(item, Grid | Tariff)
+        ],
         [device.cost_per_kwh for device in devices if isinstance(device, Generator | Chp)],
         [device.cost_per_kwh for device in devices if isinstance(device, CurtailableLoad)],
     )

@@ -14,7 +14,8 @@ from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.registers import REGISTER_COUNT
-from gridquorum.protocol.stored_parameters import flatten_table, store_parameters
+from gridquorum.protocol.shared_limit import add_limit_card
+from gridquorum.protocol.stored_parameters import flatten_table, replace_parameters, store_parameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price, find_typical_price
 from gridquorum.simulation.events import LoadStep
@@ -88,19 +89,23 @@ def found_district(
         for market, path in enumerate(paths):
             for name in path:
                 feeder_ratings_w[name][market] += rating_w[market]
+    parameters = _fit_parameters(parameters, scenario)
+    if scenario.shared_limit is not None:
+        values = scenario.shared_limit.convert_to_founding_values(parameters.account_unit)
+        parameters = replace_parameters(parameters, values)
+    cards = list(map(partial(_create_site_card, scenario), scenario.sites, keys.sites, ratings_w))
     genesis = Genesis(
         name=scenario.name[:128],
         first_interval=scenario.start_interval,
         validators=tuple(map(_create_validator_card, range(len(addresses)), addresses, keys.validators)),
-        sites=tuple(map(partial(_create_site_card, scenario), scenario.sites, keys.sites, ratings_w)),
+        sites=add_limit_card(cards, parameters),
         feeders=tuple(
             _create_feeder_card(scenario, name, feeder_keys, feeder_ratings_w[name])
             for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
         ),
         auditor_keys=(keys.auditor.public_key,),
         stored_parameters=store_parameters(
-            dict(flatten_table(_fit_parameters(parameters, scenario)))
-            | store_feeders(scenario.feeders, scenario.forecast)
+            dict(flatten_table(parameters)) | store_feeders(scenario.feeders, scenario.forecast)
         ),
     )
     return District(genesis, keys)

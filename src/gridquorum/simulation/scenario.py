@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from gridquorum.config.identifiers import check_identifier, check_site_identity
+from gridquorum.config.shared_limit_table import SharedLimitTable
 from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml
 from gridquorum.config.validation import suggest_name
@@ -14,11 +15,12 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.feeder_parents import find_parent_error
 from gridquorum.protocol.parameters import Currency
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH
+from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MARKETS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.scenario_feeders import FeederSpecification, list_limits
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.inputs.device_file import is_grid_connection
+from gridquorum.site.inputs.device_file import check_tariff, is_grid_connection
 from gridquorum.site.inputs.input_checks import (
     LEVEL_KEYS,
     SiteChecker,
@@ -54,6 +56,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     feeder_loss_fraction: Fraction = 0.0
     sites: Annotated[tuple[SiteSpecification, ...], Meta(min_length=1, max_length=MAX_SITE_COUNT)]
     feeders: Annotated[tuple[FeederSpecification, ...], Meta(max_length=MAX_SITE_COUNT)] = ()
+    shared_limit: SharedLimitTable | None = None
     events: Annotated[tuple[Event, ...], Meta(max_length=MAX_EVENT_COUNT)] = ()
 
     @property
@@ -96,7 +99,7 @@ def load_scenario(directory: Path) -> Scenario:
             "in the years 1971 to 9000"
         )
     timezone = load_timezone(path, file.timezone)
-    _check_sites(path, file.sites)
+    _check_sites(path, file)
     feeder_warnings = _check_feeders(path, file)
     _check_events(path, file)
     limit_columns = {
@@ -132,11 +135,14 @@ def find_grid(scenario: ScenarioFile) -> Grid | None:
     return next((item for site in scenario.sites for item in site.devices if isinstance(item, Grid)), None)
 
 
-def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:
+def _check_sites(path: Path, file: ScenarioFile) -> None:
     site_ids = set()
     grid_site_id = None
-    for site in sites:
+    for site in file.sites:
         location = f"{path}, site {site.id!r}"
+        check_tariff(location, site, file.shared_limit is not None)
+        if file.shared_limit is not None and site.id.casefold() == SHARED_LIMIT_ID:
+            raise InputError(f"{location}: this `id` is reserved for the `shared_limit`")
         if site.id in site_ids:
             raise InputError(f"{location}: an earlier site has the same `id`")
         site_ids.add(site.id)

@@ -15,8 +15,7 @@ from gridquorum.simulation.scenario import Scenario, find_grid
 from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import list_column_names
-from gridquorum.site.savings import Tariff
-from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.specification import SiteSpecification, Tariff
 
 # A round's work in units of one site's receiving, signing and sending. Other device types count 1.
 STEP_COST_BY_DEVICE_TYPE: Final = {

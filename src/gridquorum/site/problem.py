@@ -29,7 +29,7 @@ from gridquorum.site.local_control import add_penalties
 from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import ProgramBuilder, Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
-from gridquorum.site.specification import Device, Grid, SiteSpecification
+from gridquorum.site.specification import Device, Grid, SiteSpecification, Tariff
 
 _logger = logging.getLogger(__name__)
 
@@ -196,6 +196,11 @@ class LocalProblem:
             elif np.abs(fixed_kw[market] * W_PER_KW - self._fixed_power_w[market]).max() > 1:
                 self.violations.append(description)
                 self.warnings.append(_describe_relaxation(description))
+        self._tariff_variables = list(self._grid_variables)
+        if specification.tariff is not None and ELECTRICITY in exchanges:
+            self._tariff_variables += _add_tariff(
+                context, specification.tariff, exchanges[ELECTRICITY], -lower_kw[ELECTRICITY].clip(max=0)
+            )
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
         if context.repeated_heat_kw is not None:
@@ -353,7 +358,7 @@ class LocalProblem:
         if costs is Costs.NONE:
             cost[:] = curvature[:] = 0.0
         elif costs is Costs.WITHOUT_TARIFFS:
-            for variable in self._grid_variables:
+            for variable in self._tariff_variables:
                 cost[variable * HORIZON : (variable + 1) * HORIZON] = 0.0
         inverse_step = 1.0 / step_w[markets].ravel()
         curvature[exchanges] = inverse_step * W_PER_KW
@@ -445,6 +450,17 @@ def _report_relaxation(
 
 def _describe_relaxation(description: str) -> str:
     return f"{description} cannot be met; the plan is the nearest one within the site's limits"
+
+
+def _add_tariff(context: PlanContext, tariff: Tariff, exchange: int, max_export_kw: FloatArray) -> list[int]:
+    """Divide the site's electricity into an import and an export, and return those variables."""
+    import_price = context.get_series(tariff.import_price)
+    # One connection cannot import and export at once, which a higher export price would pay for.
+    export_price = np.minimum(context.get_series(tariff.export_price), import_price)
+    imported = context.builder.add_variable(0.0, np.inf, import_price)
+    exported = context.builder.add_variable(0.0, max_export_kw, -export_price)
+    context.builder.add_row([Term(exchange, 1.0), Term(imported, -1.0), Term(exported, 1.0)], 0.0)
+    return [imported, exported]
 
 
 def _compute_rescheduling_costs(context: PlanContext, grid: Grid, rescheduling: Rescheduling) -> FloatArray:

@@ -22,14 +22,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import MAX_TRACKING_ERROR_W, W_PER_KW, DeviceInput, LocalPlan, LocalProblem
 from gridquorum.site.rounding import Patterns, RoundingGoal, solve_committed
-from gridquorum.site.specification import ConnectionLimits, Grid, Series, SiteSpecification
-
-
-class Tariff(msgspec.Struct, frozen=True):
-    """Per kWh."""
-
-    import_price: Series
-    export_price: Series
+from gridquorum.site.specification import ConnectionLimits, Grid, SiteSpecification, Tariff
 
 
 class DayPlan(msgspec.Struct, frozen=True):
@@ -96,6 +89,7 @@ def create_day_plan(
 def compare_costs(
     parameters: MarketParameters, site: SiteSpecification, forecast: Forecast, tariff: Tariff, day: DayPlan
 ) -> DayCosts:
+    has_supplier, site = site.tariff is not None, structs.replace(site, tariff=None)
     unit, power_w = parameters.account_unit, decode_power_vector(day.power_w)
     cap = unit.value * parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
     prices = unit.convert_prices(day.prices).clip(-cap, cap)
@@ -120,12 +114,18 @@ def compare_costs(
 
     payments = INTERVAL_HOURS * (prices * power_w).sum(axis=1) / W_PER_KW
     import_prices, export_prices = map(context.get_series, (tariff.import_price, tariff.export_price))
+    draw_kw = power_w[ELECTRICITY] / W_PER_KW
+    congestion_prices = prices[ELECTRICITY] - prices[ELECTRICITY].clip(export_prices, import_prices)
+    if has_supplier:
+        supplier_prices = np.where(draw_kw > 0, import_prices, np.minimum(export_prices, import_prices))
+        payments[ELECTRICITY] += INTERVAL_HOURS * draw_kw @ supplier_prices
+        congestion_prices = prices[ELECTRICITY]
     return DayCosts(
         plan.compute_cost() + float(payments.sum()),
         standalone.compute_cost() + float(payments[HEAT]),
-        power_w[ELECTRICITY] / W_PER_KW,
+        draw_kw,
         import_kw - export_kw,
-        prices[ELECTRICITY] - prices[ELECTRICITY].clip(export_prices, import_prices),
+        congestion_prices,
     )
 
 

@@ -409,6 +409,13 @@ class ConnectionLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return round(self.max_draw_kw * 1000)
 
 
+class Tariff(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a site pays a supplier of its own for electricity, and gets from it, per kWh."""
+
+    import_price: Series
+    export_price: Series = 0.0
+
+
 class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     id: Name
     kind: str = ""
@@ -417,6 +424,8 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     heat: ConnectionLimits = ConnectionLimits()
     devices: Annotated[tuple[Device, ...], Meta(max_length=MAX_DEVICE_COUNT)] = ()
     cost_mask_fraction: Annotated[float, Meta(ge=0, le=0.5)] | None = None
+    # Only behind a shared limit.
+    tariff: Tariff | None = None
     # None stands for `feeder`.
     heat_feeder: Name | None = None
 

@@ -31,7 +31,8 @@ class Day(
     namedtuple(
         "Day",
         "intervals height previous_height cutoff_height rent_pool balancing_pool suspense_payments_micros "
-        "account_payments_micros bills documents",
+        "account_payments_micros bills documents overruns",
+        defaults=((),),
     )
 ):
     """`account_payments_micros` is of the balancing account and the default fund."""
@@ -79,7 +80,7 @@ def _are_parts(day_leaf, leaves):
 
 
 def decode_day(height, day_leaf, leaves, documents):
-    (first_interval, count, rent, balancing, suspense, *payments), *heights, _ = decode(day_leaf)
+    (first_interval, count, rent, balancing, suspense, *payments, overruns), *heights, _ = decode(day_leaf)
     intervals = range(first_interval, first_interval + count)
     bills = [
         FinalBill(site, interval, [Energy(*item) for item in energies], blackouts, bill_lines)
@@ -87,7 +88,16 @@ def decode_day(height, day_leaf, leaves, documents):
     ]
     replaced = [document for document in documents if document.interval in intervals]
     return Day(
-        intervals, height, *heights, Pool(*rent), Pool(*balancing), dict(suspense), payments, bills, replaced
+        intervals,
+        height,
+        *heights,
+        Pool(*rent),
+        Pool(*balancing),
+        dict(suspense),
+        payments,
+        bills,
+        replaced,
+        overruns,
     )
 
 

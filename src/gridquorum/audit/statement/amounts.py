@@ -14,11 +14,14 @@ from gridquorum.market.membership.terms import get_billed_parameters
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.charges import OWN_KINDS, compute_own_lines
 from gridquorum.market.settlement.deviations import create_terms
+from gridquorum.market.settlement.overruns import charge_overruns, charge_unmetered_room, find_unmetered_sites
 from gridquorum.market.settlement.positions import Position, create_empty_position
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import MARKET_COUNT, QWH_PER_WH
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH
 
 LineKey = tuple[LineKind, int | None]
 Amounts = dict[LineKey, int]
@@ -45,7 +48,7 @@ def compute_own_amounts(
     interval: BilledInterval,
     position: Position,
     has_row: bool,
-    adder: int,
+    parameters: MarketParameters,
     net_wh: Sequence[int],
     is_blackout: bool,
 ) -> Amounts:
@@ -54,7 +57,11 @@ def compute_own_amounts(
         np.array([position.prices_micros_per_kwh]),
         interval.summary.reference_prices_micros_per_kwh,
     )
-    terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
+    adder, has_shared_limit = (
+        parameters.metering.deviation_adder_micros_per_kwh,
+        parameters.shared_limit.is_set,
+    )
+    terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices, has_shared_limit)
     postings = compute_own_lines(terms, np.array([net_wh]), np.array([is_blackout]))
     return {(kind, market): int(amounts_micros[0]) for kind, market, amounts_micros in postings}
 
@@ -69,19 +76,18 @@ def create_billed_position(interval: BilledInterval) -> Position:
     )
 
 
-def get_adder(members: Members, interval: BilledInterval) -> int:
-    parameters = get_billed_parameters(members, interval.height, interval.bill.interval)
-    return parameters.metering.deviation_adder_micros_per_kwh
+def get_parameters(members: Members, interval: BilledInterval) -> MarketParameters:
+    return get_billed_parameters(members, interval.height, interval.bill.interval)
 
 
 def finalize_interval(members: Members, interval: BilledInterval, day: BilledDay) -> BilledInterval:
     """Return a provisional bill as its final `day` has it: with that energy, and the own lines for that."""
-    bill, final, adder = interval.bill, day.bill, get_adder(members, interval)
+    bill, final, parameters = interval.bill, day.bill, get_parameters(members, interval)
     index = bill.interval - final.first_interval
     net_wh = tuple(item.metered_wh[index] for item in final.energies) or (0,) * MARKET_COUNT
     is_blackout = bill.interval in final.blackout_intervals
     amounts = compute_own_amounts(
-        interval, create_billed_position(interval), bill.has_row, adder, net_wh, is_blackout
+        interval, create_billed_position(interval), bill.has_row, parameters, net_wh, is_blackout
     )
     lines = [line for line in bill.lines if (line.kind, line.market) not in _REPLACED_KEYS]
     lines += (Line(*key, amount_micros) for key, amount_micros in amounts.items() if amount_micros)
@@ -93,6 +99,39 @@ def finalize_interval(members: Members, interval: BilledInterval, day: BilledDay
         is_blackout=is_blackout,
     )
     return BilledInterval(day.height, replace(interval.summary, is_provisional=False), bill)
+
+
+def compute_limit_amounts(members: Members, day: BilledDay, intervals: Sequence[BilledInterval]) -> Amounts:
+    """Return the lines of a shared limit. `intervals` are the day's, with their provisional heights."""
+    if members.shared_limit_site is None or not intervals:
+        return {}
+    energy, site = day.bill.energies[ELECTRICITY], day.bill.site
+    overrun_prices = {item.interval: item.price_micros_per_kwh for item in day.day.summary.overruns}
+    indexes = [item.bill.interval - day.bill.first_interval for item in intervals]
+    metered_w, qualities = (
+        QWH_PER_WH * np.array(energy.metered_wh)[indexes],
+        np.array(list(energy.qualities))[indexes],
+    )
+    rows_w, has_row, prices, surcharges = np.array(
+        [
+            (
+                bill.scheduled_w[ELECTRICITY],
+                bill.has_row,
+                summary.prices_micros_per_kwh[ELECTRICITY],
+                overrun_prices.get(bill.interval, 0),
+            )
+            for _, summary, bill in intervals
+        ],
+        np.int64,
+    ).T
+    # The final run has the connections of the day's last provisional run.
+    topology = Topology(members.rewind(intervals[-1].height), quorum=1)
+    is_unmetered = find_unmetered_sites(qualities, topology.tree.site_nodes[site, ELECTRICITY])
+    unmetered_micros = charge_unmetered_room(topology.connections_w[site, ELECTRICITY], metered_w, prices)
+    return {
+        (LineKind.OVERRUN, ELECTRICITY): int(charge_overruns(metered_w - rows_w, surcharges) @ has_row),
+        (LineKind.UNMETERED, ELECTRICITY): int((unmetered_micros * is_unmetered) @ has_row),
+    }
 
 
 def compute_day_amounts(day: BilledDay, energy: DayEnergy) -> Amounts:

@@ -10,10 +10,11 @@ from gridquorum.audit.statement.amounts import (
     TRADE_KEYS,
     Amounts,
     compute_day_amounts,
+    compute_limit_amounts,
     compute_own_amounts,
     create_billed_position,
     finalize_interval,
-    get_adder,
+    get_parameters,
     sum_lines,
 )
 from gridquorum.audit.statement.energy import DayEnergy, Energy, EnergyMeter
@@ -25,6 +26,7 @@ from gridquorum.market.settlement.provisional_run import get_window
 from gridquorum.protocol.billed_meters import BilledMeter
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 
 
@@ -94,7 +96,7 @@ class _Recomputer:
                 index = interval - final_day.bill.first_interval
                 energy = Energy._make(values[index : index + 1] for values in day_energy.intervals)
             result.intervals.append(
-                self._check_interval(bills[interval], position, get_adder(self._members, item), energy)
+                self._check_interval(bills[interval], position, get_parameters(self._members, item), energy)
             )
         return result
 
@@ -148,7 +150,7 @@ class _Recomputer:
         )
 
     def _check_interval(
-        self, billed: BilledInterval, position: Position, adder: int, energy: Energy | None
+        self, billed: BilledInterval, position: Position, parameters: MarketParameters, energy: Energy | None
     ) -> CheckedInterval:
         _, summary, bill = billed
         amounts: Amounts = {}
@@ -161,7 +163,7 @@ class _Recomputer:
         if energy is None:
             return CheckedInterval(billed, amounts)
         net_wh = energy.net_wh[0].tolist()
-        amounts |= compute_own_amounts(billed, position, has_row, adder, net_wh, bill.is_blackout)
+        amounts |= compute_own_amounts(billed, position, has_row, parameters, net_wh, bill.is_blackout)
         expected_wh = np.where(energy.is_own[0], net_wh, np.array(None)).tolist()
         return CheckedInterval(billed, amounts, expected_wh, not is_replayed)
 
@@ -178,6 +180,9 @@ class _Recomputer:
         expected_amounts: Amounts = dict.fromkeys(TRADE_KEYS, 0)
         if energy is not None:
             expected_amounts |= compute_day_amounts(day, energy)
+            expected_amounts |= compute_limit_amounts(
+                self._members, day, self._records.select_intervals(intervals)
+            )
         interval = intervals.start
         if first and not self._members.has_leaf(self._site, first[0].summary.previous_height):
             interval = min(max(interval, first[0].bill.interval), intervals[-1])

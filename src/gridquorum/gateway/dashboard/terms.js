@@ -98,6 +98,14 @@ export const LINE_KINDS = {
     name: "Default",
     text: "A share of an invoice that a member did not pay, or its later recovery.",
   },
+  overrun: {
+    name: "Overrun",
+    text: "The members together passed their shared limit, while your site was beyond its row in that direction. This is its share of the excess. The members get it back as rent.",
+  },
+  unmetered: {
+    name: "Unmetered",
+    text: "Your meter has no readings for a time in which the shared limit was congested. This is the congestion price on the rest of your connection.",
+  },
   missed_row: {
     name: "Missed row",
     text: "Your site did not draw or supply part of its row, which is its planned energy, while the price was unusual. This line settles that part at the usual price instead.",

@@ -169,7 +169,7 @@ def open_correction(
         is_single_interval=schedule is not None and schedule.plan.first_interval < interval,
         traded_qwh=tuple(outlook_qwh.sum(0).tolist()),
     )
-    errors_w = project_limit_meters(inputs, interval).errors_w
+    errors_w = project_limit_meters(inputs, time_ms).errors_w
     is_estimated = errors_w > _get_min_surplus_w(list_current_limits(inputs, interval))
     estimated_limits = [key for key in balancing.estimated_limits if not task.is_threatened[key]]
     estimated_limits += map(tuple, np.argwhere(task.is_threatened & is_estimated).tolist())
@@ -303,14 +303,14 @@ def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMet
     limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
-    return project_limit_meters(inputs, interval), limits_w
+    return project_limit_meters(inputs, time_ms), limits_w
 
 
 def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Projection:
     topology = inputs.topology
     position = inputs.positions[interval]
     deviations_w, power_deviations_w, is_unknown = project_site_deviations(inputs, time_ms)
-    own = project_limit_meters(inputs, interval)
+    own = project_limit_meters(inputs, time_ms)
     site_w = position.power_w + deviations_w
     own_w, limits_w = own.flows_w, list_watched_limits(inputs, interval)
     if time_ms >= get_reading_deadline_ms(inputs.balancing):

@@ -8,7 +8,7 @@ Only a correction changes the interval in progress, so any other solve also plan
 latest power causes until its end. The carried drift has the opposite sign until the readings catch up.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import Final
 
 import numpy as np
@@ -88,8 +88,8 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
     used_qwh = np.abs((counted_qwh, planned_qwh, counted_qwh - planned_qwh)).max(axis=0)
     earlier = (*drift.earlier_used_qwh, used_qwh)[-REPAYMENT_INTERVAL_COUNT:]
     accounts = []
-    for account, power_w in zip(drift.accounts, draw_w, strict=True):
-        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, power_w)
+    for market, account in enumerate(drift.accounts):
+        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, draw_w, market)
         kept_qwh = clip_magnitude(account.carried_qwh, max_carry_qwh)
         accounts.append(_write_off(account, account.carried_qwh - kept_qwh))
     share_ppm, min_qwh = topology.parameters.drift_threshold_ppm, _get_min_drift_qwh(topology)
@@ -347,15 +347,18 @@ def _add_drift(
 
 def _compute_shift_bounds(topology: Topology, position: ScheduledInterval, market: int) -> tuple[int, int]:
     """In a shortage or under congestion, the grid connection would buy a further shift back at a loss."""
-    cap_w = _get_shift_cap_w(topology, position.draw_w[market])
+    cap_w = _get_shift_cap_w(topology, position.draw_w, market)
     old_w = clip_magnitude(position.shift_w[market], cap_w)
     grid_w = position.congested_grid_w if market == ELECTRICITY else 0
     is_scarce = grid_w < 0 or 0 < position.price_caps[market] <= position.shadow_prices[market]
     return min(old_w, 0) if grid_w > 0 else -cap_w, max(old_w, 0) if is_scarce else cap_w
 
 
-def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:
-    return min(draw_w * topology.parameters.shift_cap_ppm // PPM, MAX_POWER_W)
+def _get_shift_cap_w(topology: Topology, draw_w: Sequence[int], market: int) -> int:
+    """The members of a shared limit buy from their own suppliers, so the district has no energy to repay."""
+    if market == ELECTRICITY and topology.shared_limit_site is not None:
+        return 0
+    return min(draw_w[market] * topology.parameters.shift_cap_ppm // PPM, MAX_POWER_W)
 
 
 def _write_off(account: DriftAccount, energy_qwh: int) -> DriftAccount:

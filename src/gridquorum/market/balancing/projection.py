@@ -3,6 +3,7 @@
 An interval's energy in quarter Wh is also its mean power in W.
 """
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -21,12 +22,13 @@ from gridquorum.market.metering.usage import (
     START_MS,
 )
 from gridquorum.market.topology.limit_flows import (
+    GRID_LIMIT,
     get_own_flows,
     list_limit_meters,
     split_directions,
     sum_by_limit,
 )
-from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # A site whose meter has missed two periodic readings has no known power.
 MAX_READING_AGE_MS: Final = 150_000
@@ -48,9 +50,9 @@ class LimitMeters(NamedTuple):
     is_mixed: Mask
 
 
-def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
+def project_limit_meters(inputs: BalancingInput, time_ms: int) -> LimitMeters:
     topology, metering = inputs.topology, inputs.metering
-    drift = inputs.balancing.drift
+    drift, interval = inputs.balancing.drift, time_ms // INTERVAL_MS
     start_ms, end_ms, meters = (
         interval * INTERVAL_MS,
         (interval + 1) * INTERVAL_MS,
@@ -79,9 +81,40 @@ def project_limit_meters(inputs: BalancingInput, interval: int) -> LimitMeters:
         is_unaware = change.find_unaware_spans(last) & is_known
         is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
         flows_w = flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
+    if topology.shared_limit_site is not None:
+        key, is_known[GRID_LIMIT] = (GRID_LIMIT, ELECTRICITY), True
+        flows_w[key], errors_w[key], upper_errors_w[key], energy_errors_w[key] = _project_shared_flow(
+            inputs, time_ms
+        )
+        unchanged_w[key] = flows_w[key]
     # Once a real excess has been proved, the registers' energy is the best estimate of what remains.
     errors_w -= (energy_errors_w - MIN_TOLERANCE_W).clip(0) * is_relieved
     return LimitMeters(unchanged_w, flows_w, errors_w, upper_errors_w, energy_errors_w, is_known, is_mixed)
+
+
+def _project_shared_flow(
+    inputs: BalancingInput, time_ms: int
+) -> tuple[Int64Array, Int64Array, Int64Array, int]:
+    """Return the flow and the three errors of `LimitMeters` for a shared limit, from the members' meters.
+
+    A row stands in for a meter that is silent or flagged.
+    """
+    interval = time_ms // INTERVAL_MS
+    deviations_w, _, _ = project_site_deviations(inputs, time_ms)
+    site_w = inputs.positions[interval].power_w + deviations_w
+    sites, gaps_w, powers = _bound_site_powers(inputs, interval, is_fine_counted=True)
+    is_read = ~_find_unread_sites(inputs, time_ms)[sites]
+    rest_ms = ((interval + 1) * INTERVAL_MS - inputs.metering.reported_until_ms[sites]).clip(0, INTERVAL_MS)
+    energy_error_w = _combine_errors(powers.energy_errors_qwh[is_read, ELECTRICITY])
+    gaps_w = (gaps_w[sites, ELECTRICITY] * rest_ms[:, None] // INTERVAL_MS)[is_read]
+    upper_errors_w = np.array([_combine_errors(item) for item in gaps_w.T], np.int64) + energy_error_w
+    flows_w = split_directions(site_w[sites, ELECTRICITY].sum(0))
+    return flows_w, upper_errors_w[::-1], upper_errors_w, energy_error_w
+
+
+def _combine_errors(errors_w: Int64Array) -> int:
+    """The meters err independently. The sum of their bounds would hide a large step among many of them."""
+    return math.isqrt(sum(error_w * error_w for error_w in errors_w.tolist()))
 
 
 def project_site_errors(inputs: BalancingInput, time_ms: int) -> Int64Array:
@@ -123,7 +156,9 @@ def _get_site_powers(inputs: BalancingInput, interval: int) -> Int64Array:
     return drift.corrected_rows.get_rest_power_w(interval, row_w) + drift.trigger.power_w
 
 
-def _bound_site_powers(inputs: BalancingInput, interval: int) -> tuple[Int64Array, Int64Array, MeterPowers]:
+def _bound_site_powers(
+    inputs: BalancingInput, interval: int, is_fine_counted: bool = False
+) -> tuple[Int64Array, Int64Array, MeterPowers]:
     """Return the member sites, how far each site's power may pass its estimate by direction, and the bounds.
 
     A fine meter's errors are small or cancel, and would let a limit's false meter alone invent a flow.
@@ -132,7 +167,9 @@ def _bound_site_powers(inputs: BalancingInput, interval: int) -> tuple[Int64Arra
     powers, errors_w = bound_powers(inputs.metering.table, sites), np.zeros((*power_w.shape, 2), np.int64)
     gaps_w = np.stack((power_w[sites] - powers.lower_w, powers.upper_w - power_w[sites]), -1)
     # After a correction, the estimate may be outside the bounds of an earlier span.
-    errors_w[sites] = gaps_w.clip(0, ((powers.upper_w - powers.lower_w) * powers.is_coarse)[..., None])
+    errors_w[sites] = gaps_w.clip(
+        0, ((powers.upper_w - powers.lower_w) * (powers.is_coarse | is_fine_counted))[..., None]
+    )
     return sites, errors_w, powers
 
 

@@ -6,7 +6,14 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.protocol.encoding import Record, decode_power_vector, decode_vector32
+from gridquorum.protocol.encoding import (
+    Record,
+    decode_power_vector,
+    decode_vector32,
+    encode_power_vector,
+    encode_vector32,
+)
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, Int64Array
 
@@ -44,6 +51,17 @@ class GridTerms(Record, frozen=True):
         surcharge = price - self.import_price if is_import else self.export_price - price
         tolerance = (abs(price) + self.excess_price) // TARIFF_TOLERANCE_DIVISOR
         return self.excess_price > 0 and surcharge >= max(self.excess_price - tolerance, 1)
+
+
+def create_shared_tariffs(members: Members) -> Tariffs:
+    """Return the tariff of the district's shared limit, if it has one. It is an offer at a price of 0."""
+    if (site := members.shared_limit_site) is None:
+        return {}
+    limit = members.parameters.shared_limit
+    limits_w = np.array([[limit.max_import_w], [limit.max_export_w]], np.int64).repeat(HORIZON, 1)
+    vectors = encode_vector32(0 * limits_w), encode_power_vector(limits_w)
+    price = limit.excess_price_micros_per_kwh
+    return {site: Tariff(site, 0, 0, *vectors, is_offer=True, excess_price_micros_per_kwh=price)}
 
 
 def get_import_prices(tariffs: Iterable[Tariff], intervals: range, power_w: Int64Array) -> Int64Array:

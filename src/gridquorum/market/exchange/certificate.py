@@ -51,6 +51,7 @@ from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, SCARC
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits, expand_steps
 from gridquorum.protocol.units import (
+    ELECTRICITY,
     HORIZON,
     MARKET_COUNT,
     PRICE_BITS,
@@ -122,12 +123,20 @@ class Regrets(Struct, frozen=True):
 
 
 def create_tolerances(
-    congestion: Congestion, prices: Int64Array, volume_w: Int64Array, balance_tolerance_w: int
+    congestion: Congestion,
+    prices: Int64Array,
+    volume_w: Int64Array,
+    balance_tolerance_w: int,
+    has_shared_limit: bool = False,
 ) -> Tolerances:
-    """`volume_w` has each zone's sum of the bids' magnitudes, which counts every trade twice."""
+    """`volume_w` has each zone's sum of the bids' magnitudes, which counts every trade twice.
+
+    Behind a shared limit, the prices lack the members' tariffs, for which PRICE_FLOOR stands in V.
+    """
     magnitudes = np.abs(prices)
     ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
     discounted_prices = ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR
+    discounted_prices[:, ELECTRICITY] += PRICE_FLOOR * has_shared_limit
     max_imbalance_w = congestion.sum_pool(volume_w) // IMBALANCE_VOLUME_DIVISOR
     return Tolerances(
         congestion,

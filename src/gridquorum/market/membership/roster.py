@@ -24,9 +24,9 @@ class Roster:
         self.committee = members.epochs.committee
         self.topology = Topology(members, self.committee.quorum)
         self.sites = members.sites
-        # None for a site that has left.
+        # None for a site that has left, and for a shared limit.
         self.bidding_keys = tuple(
-            None if site in members.final_intervals else card.bidding_key
+            None if site in members.final_intervals or card.is_shared_limit else card.bidding_key
             for site, card in enumerate(self.sites)
         )
         # A last row, which no bid matches, stands for the sites that do not exist.

@@ -27,6 +27,8 @@ class MeterNetwork(Record, frozen=True, dict=True):
     connections_w: Int64Array
     grid_sites: tuple[int, ...]
     parameters: MeteringParameters
+    # It is among `grid_sites`, but has no meter. So the district has no balance.
+    shared_limit_site: int | None = None
 
     @property
     def site_count(self) -> int:
@@ -62,7 +64,7 @@ class MeterNetwork(Record, frozen=True, dict=True):
         """By meter and market: the node in whose balance it is upstream, or NO_INDEX."""
         nodes = np.full((self.meter_count, MARKET_COUNT), NO_INDEX)
         nodes[self.site_count :] = np.arange(1, self.node_count)[:, None]
-        nodes[list(self.grid_sites), ELECTRICITY] = ROOT
+        nodes[list(self.grid_sites), ELECTRICITY] = ROOT if self.shared_limit_site is None else NO_INDEX
         return nodes
 
     @cached_property
@@ -92,6 +94,16 @@ class MeterNetwork(Record, frozen=True, dict=True):
         sums = sum_rows(np.moveaxis(values, -2, 0)[1:], self.parents[1:], self.node_count)
         return np.moveaxis(sums, 0, -2)
 
+    def add_shared_flow(self, net_wh: Int64Array) -> Int64Array:
+        """Return `net_wh`, which begins with the sites, with the members' sum as a shared limit's flow."""
+        if self.shared_limit_site is None:
+            return net_wh
+        net_wh = net_wh.copy()
+        net_wh[self.shared_limit_site, ELECTRICITY] = -net_wh[: self.site_count][
+            self.is_member, ELECTRICITY
+        ].sum(0)
+        return net_wh
+
     def get_upstream_signs(self, meters: Int64Array) -> Int64Array:
         """Return the sign of each meter's net draw in the flow into its own balance."""
         return np.where(meters < self.site_count, -1, 1)
@@ -100,7 +112,12 @@ class MeterNetwork(Record, frozen=True, dict=True):
 def create_network(topology: Topology) -> MeterNetwork:
     tree, grid_sites = topology.tree, tuple(topology.grid_sites)
     return MeterNetwork(
-        tree.parents, tree.site_nodes, topology.connections_w, grid_sites, topology.parameters
+        tree.parents,
+        tree.site_nodes,
+        topology.connections_w,
+        grid_sites,
+        topology.parameters,
+        topology.shared_limit_site,
     )
 
 

@@ -27,7 +27,7 @@ from gridquorum.market.settlement.open_days import record_interval
 from gridquorum.market.settlement.payout_blocks import block_payouts, find_released_sites
 from gridquorum.market.settlement.peak_charges import record_peaks
 from gridquorum.market.settlement.penalties import post_penalties, post_surcharges
-from gridquorum.market.settlement.pools import merge_postings, sum_by_site
+from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, sum_by_site
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
@@ -70,14 +70,14 @@ def freeze_interval(
 ) -> IntervalTerms:
     """Return the terms of the oldest unsettled interval, which has `position`."""
     interval, parameters = settlement.unsettled_interval, topology.members.parameters
-    departed_sites = topology.get_departed_sites(interval)
+    departed_sites = topology.get_departed_sites(interval) - {topology.shared_limit_site}
     import_prices = [
         rent.terms.import_price for site, rent in position.rents.items() if site not in departed_sites
     ]
     reference_prices = get_reference_prices(
         parameters, settlement.price_history, interval, position.prices_micros_per_kwh, import_prices
     )
-    redispatch = credit.ranges.redispatches.get(interval)
+    redispatch, cap = credit.ranges.redispatches.get(interval), parameters.billing.price_cap_micros_per_kwh
     claims = [item for item in credit.claims if item.interval == interval]
     return freeze_terms(
         network,
@@ -89,6 +89,7 @@ def freeze_interval(
         denials=list_last_denials(topology.tree, position),
         rulings=list_gap_rulings(credit.cases.resolutions),
         claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],
+        overrun_price_micros_per_kwh=min(parameters.shared_limit.excess_price_micros_per_kwh or cap, cap),
     )
 
 
@@ -121,6 +122,10 @@ def bill_interval(
         post_adjustments(topology.members, interval),
         post_invoices(topology, old.invoices),
     ]
+
+    fixed_postings, metered_postings = (
+        remove_limit_lines(network, item) for item in (fixed_postings, metered_postings)
+    )
 
     gaps = value_gaps(network, terms, energy.net_wh, energy.gross_wh)
     is_in_doubt = is_undecided | np.isin(np.arange(network.node_count), list_gap_nodes(cases))

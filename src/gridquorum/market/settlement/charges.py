@@ -13,6 +13,7 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering.network import MeterNetwork, add_by_node
+from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
 from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs, create_terms
 from gridquorum.market.settlement.interval_terms import (
@@ -21,6 +22,12 @@ from gridquorum.market.settlement.interval_terms import (
     get_last_prices,
     sum_zones,
 )
+from gridquorum.market.settlement.overruns import (
+    charge_overruns,
+    charge_unmetered_room,
+    find_overrun,
+    find_unmetered_sites,
+)
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
@@ -28,6 +35,7 @@ from gridquorum.market.settlement.uncertified_trades import charge_denials
 from gridquorum.market.settlement.unused_relief import charge_unused_relief
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.final_bills import Overrun
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # Beside the trades.
@@ -64,7 +72,9 @@ def create_site_terms(network: MeterNetwork, terms: IntervalTerms) -> Terms:
     has_row = find_bound_sites(network, position)
     prices = network.tree.spread_to_sites(get_last_prices(position, network.tree))
     adder = terms.plan.parameters.deviation_adder_micros_per_kwh
-    return create_terms(position, prices, has_row, adder, terms.reference_prices)
+    return create_terms(
+        position, prices, has_row, adder, terms.reference_prices, network.shared_limit_site is not None
+    )
 
 
 def compute_own_lines(terms: Terms, net_wh: Int64Array, is_blackout: Mask) -> list[Posting]:
@@ -110,6 +120,30 @@ def charge_interval(
             postings=postings + feeders.postings, rent_micros=rent_micros + feeders.rent_micros
         )
     return IntervalCharges(postings, rent_micros)
+
+
+def charge_shared_limit(
+    network: MeterNetwork, terms: IntervalTerms, interval: int, energy: Series
+) -> tuple[list[Posting], Overrun | None]:
+    """Return the lines of `overruns.py`, which only the final run charges."""
+    if (site := network.shared_limit_site) is None or (rent := terms.position.rents.get(site)) is None:
+        return [], None
+    position, sites = terms.load_position(network.site_count), slice(network.site_count)
+    metered_w, is_bound = QWH_PER_WH * energy.net_wh[sites, ELECTRICITY], find_bound_sites(network, position)
+    deviations_w = (metered_w - position.power_w[:, ELECTRICITY]) * is_bound
+    price, flow_w = position.prices_micros_per_kwh[ELECTRICITY], -int(metered_w[site])
+    overrun = find_overrun(
+        interval, rent.terms, price, terms.overrun_price_micros_per_kwh, flow_w, deviations_w
+    )
+    is_unmetered = find_unmetered_sites(
+        energy.quality[sites, ELECTRICITY], network.site_nodes[:, ELECTRICITY]
+    )
+    unmetered_micros = charge_unmetered_room(network.connections_w[:, ELECTRICITY], metered_w, price)
+    overrun_micros = charge_overruns(deviations_w, overrun.price_micros_per_kwh if overrun else 0)
+    return [
+        Posting(LineKind.OVERRUN, ELECTRICITY, overrun_micros),
+        Posting(LineKind.UNMETERED, ELECTRICITY, unmetered_micros * (is_unmetered & is_bound)),
+    ], overrun
 
 
 def sum_residuals(network: MeterNetwork, values: Int64Array) -> Int64Array:

@@ -9,11 +9,11 @@ from gridquorum.market.core.arrays import Mask
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
 
 
 class Terms(NamedTuple):
-    """By item and market; `adders` has one column. Prices are in micros per kWh."""
+    """By item and market. Prices are in micros per kWh."""
 
     row_w: Int64Array
     prices: Int64Array
@@ -31,12 +31,18 @@ class DeviationCosts(NamedTuple):
 
 
 def create_terms(
-    position: Position, prices: Int64Array, has_row: Mask, adder: int, reference_prices: Sequence[int]
+    position: Position,
+    prices: Int64Array,
+    has_row: Mask,
+    adder: int,
+    reference_prices: Sequence[int],
+    has_shared_limit: bool = False,
 ) -> Terms:
     """Return the terms by meter, as `prices` is. `has_row` is by site.
 
     Without `has_row` a site has promised nothing, and so pays no adder and forfeits no premium. If unused
     energy were refunded at any price, a phantom bid could set everyone's price at no cost.
+    Behind a shared limit no fee exceeds the congestion price, since a deviation harms nobody without one.
     """
     padding = ((0, len(prices) - len(has_row)), (0, 0))
     is_bound = np.pad(has_row[:, None], padding)
@@ -44,7 +50,10 @@ def create_terms(
     is_cut = np.zeros(prices.shape, np.bool_)
     for market, sites in enumerate(position.cut_sites):
         is_cut[list(sites), market] = True
-    return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound, is_cut)
+    adders = np.full(prices.shape, adder) * is_bound
+    if has_shared_limit:
+        adders[:, ELECTRICITY] = np.minimum(adders, np.abs(prices))[:, ELECTRICITY]
+    return Terms(np.pad(position.power_w, padding), prices, premiums, adders, is_cut)
 
 
 def compute_deviation_costs(deviation_qwh: Int64Array, terms: Terms) -> DeviationCosts:

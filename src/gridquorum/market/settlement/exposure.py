@@ -103,8 +103,10 @@ def record_trades(topology: Topology, clearing: Clearing, interval: int, trades:
         gains_micros=results.gains_micros + compensations_micros,
         overpayments_micros=results.overpayments_micros + compensations_micros,
     )
+    has_account = np.arange(topology.site_count) != topology.shared_limit_site
+    results = TradingResults._make(item * has_account for item in results)
     *days, day = clearing.provisional_days
-    day = replace(day, exposure=record_results(day.exposure, results, refundable_micros))
+    day = replace(day, exposure=record_results(day.exposure, results, refundable_micros * has_account))
     return replace(
         clearing,
         provisional_days=(*days, day),

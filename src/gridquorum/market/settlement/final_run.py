@@ -27,10 +27,15 @@ from gridquorum.market.reconciliation.day_validation import (
 )
 from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
-from gridquorum.market.settlement.charges import charge_interval, sum_residuals, value_gaps
+from gridquorum.market.settlement.charges import (
+    charge_interval,
+    charge_shared_limit,
+    sum_residuals,
+    value_gaps,
+)
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
-from gridquorum.market.settlement.pools import merge_postings, share_pools, sum_postings
+from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
 from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_rulings, settle_gaps
 from gridquorum.market.settlement.utility_accounts import (
@@ -43,7 +48,7 @@ from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.final_bills import DaySummary, FinalBill, FinalEnergy, Pool, Quality
+from gridquorum.protocol.final_bills import DaySummary, FinalBill, FinalEnergy, Overrun, Pool, Quality
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # One step does the work of at most this many meters' days.
@@ -78,6 +83,7 @@ class FinalRun(Record, frozen=True):
     is_present: Mask
     # Those of the charged intervals that have not taken effect yet.
     rulings: tuple[GapRuling, ...] = ()
+    overruns: tuple[Overrun, ...] = ()
     # The numbers of intervals that are charged, and of sites whose bills are written.
     charged_count: int = 0
     billed_count: int = 0
@@ -158,8 +164,12 @@ def _charge_intervals(
     series = gather_series(day.chunks, np.arange(network.meter_count), indexes)
     postings, rent_micros, losses_micros = list(run.postings), run.rent_micros, run.losses_micros
     suspense, utility, rulings = run.suspense, history.utility, run.rulings
+    overruns = run.overruns
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
+        energy = energy._replace(net_wh=network.add_shared_flow(energy.net_wh))
+        limit_postings, overrun = charge_shared_limit(network, terms[index], interval, energy)
+        overruns += (overrun,) if overrun else ()
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
         history, penalties = _charge_penalties(network, history, terms[index], interval, energy)
         values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh)
@@ -176,15 +186,16 @@ def _charge_intervals(
         gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
-        postings += (*charges.postings, *penalties, *gaps.postings, advances)
+        postings += (*charges.postings, *penalties, *gaps.postings, advances, *limit_postings)
         suspense, rent_micros, losses_micros = (
             gaps.accounts,
-            rent_micros + charges.rent_micros,
+            rent_micros + charges.rent_micros + sum_postings(limit_postings),
             losses_micros + gaps.losses_micros,
         )
     return replace(
         run,
-        postings=merge_postings(postings, network.site_count),
+        postings=merge_postings(remove_limit_lines(network, postings), network.site_count),
+        overruns=overruns,
         rent_micros=rent_micros,
         losses_micros=losses_micros,
         suspense=suspense,
@@ -232,6 +243,7 @@ def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:
         ),
         history.balancing_micros - shares.remainder_micros,
         pooled_micros - sum_postings(run.postings),
+        run.overruns,
     )
     return replace(
         run,

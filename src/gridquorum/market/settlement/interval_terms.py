@@ -71,6 +71,8 @@ class IntervalTerms(Record, frozen=True):
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
     claims: tuple[FrozenClaim, ...]
+    # What a flow beyond a shared limit costs; see `overruns.py`.
+    overrun_price_micros_per_kwh: int
     digest: Digest = ZERO_DIGEST
 
     def load_position(self, site_count: int) -> Position:
@@ -116,6 +118,7 @@ def freeze_terms(
     denials: Sequence[Denial] = (),
     rulings: Sequence[GapRuling] = (),
     claims: Sequence[FrozenClaim] = (),
+    overrun_price_micros_per_kwh: int = 0,
 ) -> IntervalTerms:
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
@@ -155,6 +158,7 @@ def freeze_terms(
         tuple(denials),
         tuple(rulings),
         tuple(claims),
+        overrun_price_micros_per_kwh,
     )
     return replace(terms, digest=hash_record(b"interval terms", terms))
 

@@ -82,6 +82,17 @@ def sum_by_site(postings: Iterable[Posting], site_count: int, *kinds: LineKind) 
     return sums_micros
 
 
+def remove_limit_lines(network: MeterNetwork, postings: Iterable[Posting]) -> list[Posting]:
+    """A shared limit has no account. Its amounts stay in the balancing account, for the pools."""
+    if (site := network.shared_limit_site) is None:
+        return list(postings)
+    has_account = np.arange(network.site_count) != site
+    return [
+        item._replace(amounts_micros=item.amounts_micros * has_account[: len(item.amounts_micros)])
+        for item in postings
+    ]
+
+
 def merge_postings(postings: Iterable[Posting], site_count: int) -> tuple[Posting, ...]:
     """Return one posting for each line that is not 0, in a canonical order."""
     sums: dict[tuple[LineKind, int], Int64Array] = {}

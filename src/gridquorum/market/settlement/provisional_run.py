@@ -61,6 +61,7 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
             counts.append(count_interruptions(network, meters, measured.series, rows_wh[meters]))
     order = np.argsort(np.concatenate(network.meter_levels))
     energy = Series._make(np.concatenate(items)[order] for items in zip(*parts, strict=True))
+    energy = energy._replace(net_wh=network.add_shared_flow(energy.net_wh))
     is_blackout = np.asarray(find_blackouts(network, np.sum(counts, 0)).any(1))
     is_serviced = days.installations.starts_ms // INTERVAL_MS == interval
     observation = Observation(

@@ -13,12 +13,12 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.columns import SELF_ALIGNED
 from gridquorum.market.core.schedule import Plan
-from gridquorum.market.core.tariffs import Tariffs, get_import_prices
+from gridquorum.market.core.tariffs import Tariffs, create_shared_tariffs, get_import_prices
 from gridquorum.market.credit.cases import get_quarantined_sites
 from gridquorum.market.credit.claims import add_changes
 from gridquorum.market.credit.credit import CreditState
 from gridquorum.market.credit.ranges import record_losses
-from gridquorum.market.metering.installations import NewMeter
+from gridquorum.market.metering.installations import NewMeter, end_installation
 from gridquorum.market.settlement.clearing import (
     Clearing,
     compute_collateral,
@@ -100,9 +100,15 @@ def create_settlement(topology: Topology) -> Settlement:
     meters = [
         describe_meter(topology, *item, interval * INTERVAL_MS) for item in enumerate(topology.meter_cards)
     ]
-    return Settlement(
-        create_open_days(meters, interval), create_clearing(get_base_collateral(topology), interval)
+    days, clearing = (
+        create_open_days(meters, interval),
+        create_clearing(get_base_collateral(topology), interval),
     )
+    if topology.shared_limit_site is not None:
+        # Its installation has no length.
+        ended = end_installation(days.installations, topology.shared_limit_site, interval * INTERVAL_MS, None)
+        days = replace(days, installations=ended)
+    return Settlement(days, clearing, tariffs=create_shared_tariffs(topology.members))
 
 
 def book_plan(

@@ -38,9 +38,8 @@ def apply_invoice(
     if signer not in topology.validator_owner_keys:
         return Reason.WRONG_KEY
     final_interval = days.run.validation.window.first_interval if days.run else days.first_open_interval
-    if (
-        reason := check_invoice(days.history.utility, topology.grid_sites, invoice, final_interval)
-    ) is not None:
+    grid_sites = [site for site in topology.grid_sites if site != topology.shared_limit_site]
+    if (reason := check_invoice(days.history.utility, grid_sites, invoice, final_interval)) is not None:
         return reason
     approvals = add_approval(old.approvals, signer, invoice)
     if not has_honest_witness(topology, supporters := list_supporters(approvals, signer)):

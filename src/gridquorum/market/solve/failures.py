@@ -78,7 +78,7 @@ def list_lost_suppliers(
 def find_silent_sites(solve: Solve) -> Mask:
     bids = solve.bids
     is_stale = (bids.accepted_rounds == 0) | (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
-    is_missing: Mask = is_stale & ~bids.is_contained & (bids.max_width_w > 0)
+    is_missing: Mask = is_stale & ~(bids.is_contained | solve.is_shared_limit) & (bids.max_width_w > 0)
     return is_missing
 
 
@@ -97,6 +97,7 @@ def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple
     movement_w = ((bids.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
     is_implicated = (bids.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
     is_named = is_implicated | (bids.accepted_rounds == 0) | (movement_w > tolerance_w)
+    is_named &= ~solve.is_shared_limit
     order = np.lexsort((-movement_w, ~is_implicated))
     return tuple(order[is_named[order]][:MAX_NAMED_SITE_COUNT].tolist())
 

@@ -18,6 +18,8 @@ class GridOffer(Struct, frozen=True):
     """Arrays are by interval, and prices are in the unit of a solve's."""
 
     site: int
+    # If so, no agent exists that could answer instead.
+    is_shared_limit: bool
     import_prices: Int64Array
     # By step, in the order of the prices, from the lowest export price on: the site's marginal cost while its
     # import is below that limit. An export is a negative import. Beyond the last, it is the import price.

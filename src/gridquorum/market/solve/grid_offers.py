@@ -45,6 +45,7 @@ def create_grid_offer(
     excess_price = tariff.excess_price_micros_per_kwh * PRICE_SCALE // MICROS_PER_CURRENCY
     return GridOffer(
         site,
+        site == state.roster.topology.shared_limit_site,
         import_prices,
         step_prices,
         step_limits_w,

@@ -32,7 +32,7 @@ def check_search(search: Search, observation: Observation) -> Search:
     volume_w = exchange.zones.sum_magnitudes(answers.power_w) + (0 if standing is None else standing.volume_w)
     prices = _compute_mean_prices(exchange, observation, is_tested)
     tolerances = certificate.create_tolerances(
-        observation.congestion, prices, volume_w, search.balance_tolerance_w
+        observation.congestion, prices, volume_w, search.balance_tolerance_w, search.has_shared_limit
     )
     regrets, site_regrets = certificate.sum_regrets(
         tolerances, exchange.zones.site_zones, answers, search.limits_w[search.sites], is_tested

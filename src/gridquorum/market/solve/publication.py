@@ -10,6 +10,7 @@ from gridquorum.market.credit.claims import withdraw_claim
 from gridquorum.market.credit.credit import record_failure
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.settlement.relaxation_caps import cap_prices
+from gridquorum.market.solve.congestion_prices import remove_residual_prices
 from gridquorum.market.solve.correction_shortages import describe_shortage
 from gridquorum.market.solve.deniers import list_deniers
 from gridquorum.market.solve.failures import describe_failure
@@ -25,7 +26,8 @@ from gridquorum.protocol.units import HORIZON
 
 def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -> tuple[State, int]:
     """Return the state with the schedule of the balanced `solve`, and that schedule's largest imbalance."""
-    if (result := limit_relief_prices(state.roster.topology, solve).get_result()) is None:
+    priced = remove_residual_prices(limit_relief_prices(state.roster.topology, solve))
+    if (result := priced.get_result()) is None:
         raise ValueError(f"solve {solve.number} has not ended in balance")
     (plan, warm_start), max_imbalance_w = result, solve.max_imbalance_w
     plan = cap_prices(state.roster.topology, state.settlement, replace(plan, deniers=list_deniers(solve)))

@@ -98,6 +98,7 @@ def start_search(
         target_w,
         limits_w,
         parameters.balance_tolerance_w,
+        parameters.shared_limit.is_set,
         uses_active_sets,
         uses_active_sets and site_count >= ACTIVE_SEARCH_SIZE_FACTOR * min_site_count,
         is_cold,

@@ -96,6 +96,7 @@ class Search(Struct, frozen=True, dict=True):
     # By site and market: the largest supply and draw that it may bid.
     limits_w: Int64Array
     balance_tolerance_w: int
+    has_shared_limit: bool
     # Whether any round may be active, and whether one may before closing.
     uses_active_sets: bool
     searches_with_active_sets: bool

@@ -199,6 +199,14 @@ class Solve(Struct, frozen=True, dict=True):
         return is_at_offer
 
     @property
+    def is_shared_limit(self) -> Mask:
+        """By site: whether it is a shared limit, which has no agent and so is never silent."""
+        offer = self.grid_offer
+        return np.asarray(
+            np.arange(self.site_count) == (offer.site if offer and offer.is_shared_limit else -1)
+        )
+
+    @property
     def is_closing(self) -> bool:
         return self.search.phase != Phase.SEARCHING and not self.has_ended
 
@@ -275,7 +283,10 @@ class Solve(Struct, frozen=True, dict=True):
         # An expired standing answer is awaited until its site has missed too many rounds.
         is_expired = (bids.answered_rounds > 0) & (self.round - bids.answered_rounds > MAX_ACTIVE_ROUND_COUNT)
         is_renewing = is_expired & (self.round - self.tracker.skipped_rounds <= MAX_STALE_ROUND_COUNT)
-        return not (self.is_waiting or ((may_return | is_renewing) & ~bids.is_contained).any())
+        return not (
+            self.is_waiting
+            or ((may_return | is_renewing) & ~(bids.is_contained | self.is_shared_limit)).any()
+        )
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
@@ -346,6 +357,7 @@ class Solve(Struct, frozen=True, dict=True):
         if prices is None or not self.is_published or self.bids.is_relaxed.any():
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
+        rounds = np.where(self.is_shared_limit, self.offer_round, rounds)
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
         is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
         for site, cut_w in task.fallback_cuts_w.items():

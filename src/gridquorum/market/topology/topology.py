@@ -27,6 +27,8 @@ class Topology:
         self.tree = FeederTree(members.feeder_parents, list(map(members.get_site_feeders, sites)))
         # One that has been replaced stays listed, and delivers nothing.
         self.grid_sites = members.list_grid_sites()
+        # It is the only one of `grid_sites`; see `protocol/shared_limit.py`.
+        self.shared_limit_site = members.shared_limit_site
         # The sites whose deviations are their own; the grid connection only absorbs them.
         self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
         self.is_member_meter = np.isin(np.arange(len(self.meter_cards)), self.member_sites)

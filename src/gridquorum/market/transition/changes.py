@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.core.block import BlockInput, Findings
+from gridquorum.market.core.tariffs import create_shared_tariffs
 from gridquorum.market.membership.approvals import is_quorum
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.membership.membership import replace_declarations
@@ -38,8 +39,8 @@ from gridquorum.protocol.changes import (
 )
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import list_lost_handovers
-from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
+from gridquorum.protocol.genesis import UNUSABLE_KEY, Bounds
+from gridquorum.protocol.members import list_new_keys
 
 # More than half a year of solves at the highest rate.
 SKIPPED_SOLVE_COUNT: Final = 1_000_000
@@ -162,7 +163,18 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
             state = _reset_standing(state, site, state.roster.sites[site].bounds)
             tariffs = {grid: tariff for grid, tariff in state.settlement.tariffs.items() if grid != site}
             state = replace(state, settlement=replace(state.settlement, tariffs=tariffs))
-    return state
+    return _update_shared_limit(state)
+
+
+def _update_shared_limit(state: State) -> State:
+    """Its bounds follow from the members' connections, and its tariff from the parameters."""
+    members, settlement = state.roster.members, state.settlement
+    if (site := members.shared_limit_site) is None:
+        return state
+    state = _replace_standing(state, site, SiteDeclarations(members.sites[site].bounds))
+    if (tariffs := create_shared_tariffs(members)) == settlement.tariffs:
+        return state
+    return replace(state, settlement=replace(settlement, tariffs=tariffs), is_solve_requested=True)
 
 
 def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:

@@ -47,6 +47,7 @@ class EnergyLog:
     def __init__(self, genesis: Genesis) -> None:
         self.intervals: list[IntervalReport] = []
         self._is_grid = np.array([card.is_grid_connection for card in genesis.sites])
+        self._has_shared_limit = genesis.parameters.shared_limit.is_set
         self._planned: dict[int, _Planned] = {}
         # By the interval at whose start they were read, and by site.
         self._registers_wh: defaultdict[int, dict[int, Sequence[int]]] = defaultdict(dict)
@@ -89,6 +90,8 @@ class EnergyLog:
     def _describe_interval(self, interval: int, output: Output) -> IntervalReport:
         planned = self._planned.pop(interval)
         members_wh, grid_wh = (self._sum_wh(interval, mask) for mask in (~self._is_grid, self._is_grid))
+        if self._has_shared_limit:
+            grid_wh = None if members_wh is None else -members_wh
 
         def describe_market(market: int) -> MarketEnergy:
             return MarketEnergy(

@@ -22,6 +22,7 @@ from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import CorrectionInputs, DayBills, DeviceState
@@ -116,7 +117,9 @@ class Output:
     def __init__(self, directory: Path, scenario: Scenario) -> None:
         self._directory = directory
         self._timezone = ZoneInfo(scenario.timezone)
-        self._site_ids = [site.id for site in scenario.sites]
+        self._site_ids = [site.id for site in scenario.sites] + [SHARED_LIMIT_ID] * bool(
+            scenario.shared_limit
+        )
         self._feeder_ids = list_feeder_ids(scenario)
         self._unit = choose_account_unit(scenario)
 

@@ -11,6 +11,7 @@ from gridquorum.client import Reader, ReadError, Schedule
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import Flag, Reason, SolveEnd
+from gridquorum.protocol.shared_limit import list_signed_cards
 from gridquorum.protocol.units import MARKETS
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -203,7 +204,7 @@ class Recorder:
         del self._timings[report.solve]
 
     async def _wait_for_rows(self, timing: _Timing, report: SolveReport) -> float:
-        sites = set(range(len(self.genesis.sites))) - timing.excused_sites
+        sites = set(range(len(list_signed_cards(self.genesis.sites)))) - timing.excused_sites
         while missing_sites := sites - timing.row_times_ms.keys():
             if (now_ms := self.clock.get_monotonic_ms()) > timing.end_ms + ROW_TIMEOUT_MS:
                 report.missing_row_count = len(missing_sites)

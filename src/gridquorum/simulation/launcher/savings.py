@@ -9,6 +9,7 @@ from gridquorum.simulation import control
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.report import MemberSavings, SavingsReport
 from gridquorum.simulation.scenario import Scenario, find_grid
+from gridquorum.site.specification import Grid
 
 
 def compute_congestion_adjustments(
@@ -26,7 +27,10 @@ def compute_congestion_adjustments(
 
 async def compute_savings(scenario: Scenario, fleet: Fleet, time_ms: int) -> SavingsReport | None:
     """Cover the first day, and each later one that has begun. Without a grid, a site has no alternative."""
-    if (grid := find_grid(scenario)) is None:
+    limit = scenario.shared_limit
+    if (
+        grid := Grid(limit.max_import_kw, limit.max_export_kw, 0, 0) if limit else find_grid(scenario)
+    ) is None:
         return None
     # By site: both costs, and both peaks.
     costs: defaultdict[int, np.ndarray] = defaultdict(lambda: np.zeros(2))

@@ -8,6 +8,7 @@ import numpy as np
 
 from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.shared_limit import list_signed_cards
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.simulation.events import Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
@@ -51,7 +52,10 @@ class PhysicalDistrict:
         self.buildings = Buildings(scenario)
         meter_keys = [site.meter for site in keys.sites] + [feeder.check_meter for feeder in keys.feeders]
         self.meters = [SimulatedMeter(key, genesis.fingerprint) for key in meter_keys]
-        self._fleet = MeterFleet(scenario, self.meters, Members(genesis).list_meters(), reading_period_ms)
+        # A shared limit has no meter, so here the check meters follow the scenario's sites.
+        cards = list_signed_cards(genesis.sites)
+        meter_cards = [card.meter for card in cards] + [card.check_meter for card in genesis.feeders]
+        self._fleet = MeterFleet(scenario, self.meters, meter_cards, reading_period_ms)
         self._owners = FeederOwners(scenario, district)
         self._scenario = scenario
         self._site_keys = keys.sites
@@ -60,14 +64,14 @@ class PhysicalDistrict:
         # Rows of site, market and a feeder that carries its flow.
         covered = [
             (site, market, feeder)
-            for site, card in enumerate(genesis.sites)
+            for site, card in enumerate(cards)
             for market, site_feeder in enumerate(members.get_site_feeders(card))
             for feeder in members.list_feeder_path(site_feeder)
         ]
         self._coverage = np.array(covered, np.intp).reshape(-1, 3).T
-        self._site_feeders = [members.get_site_feeders(card)[ELECTRICITY] for card in genesis.sites]
+        self._site_feeders = [members.get_site_feeders(card)[ELECTRICITY] for card in cards]
         self._has_losses = np.array([feeder is not None for feeder in self._site_feeders])
-        self._grid_sites = [index for index, card in enumerate(genesis.sites) if card.is_grid_connection]
+        self._grid_sites = [index for index, card in enumerate(cards) if card.is_grid_connection]
         self._start_ms = scenario.start_interval * INTERVAL_MS
         self._time_ms = self._start_ms - 1
         # By the event's identity: a scenario may have equal events.

@@ -37,5 +37,5 @@ class FeederOwners:
             bounds = tuple(Bounds(*pair) for pair in limits_w[offset:][:MAX_RESTRICTION_LENGTH].tolist())
             payload = FeederRestriction(feeder, offset, market, self._start_interval + offset, bounds)
             entry = sign_entry(payload, self._district.keys.feeders[feeder].owner, genesis.fingerprint)
-            entries.append(DueReading(time_ms, len(genesis.sites) + feeder, entry))
+            entries.append(DueReading(time_ms, len(self._district.keys.sites) + feeder, entry))
         return entries

@@ -108,7 +108,7 @@ class MeterFleet:
                 period_ms,
                 card.resolutions_wh,
                 card.max_sample_ages_ms,
-                guards_limit[meter],
+                guards_limit[meter] or scenario.shared_limit is not None,
             )
             for meter, card in enumerate(cards)
         ]

@@ -21,6 +21,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.network import Clock
 from gridquorum.network.http_server import has_bearer_token, listen_http
 from gridquorum.protocol.encoding import hash_record
+from gridquorum.protocol.shared_limit import list_signed_cards
 from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.physics.district import PhysicalDistrict, PhysicalState
@@ -64,7 +65,7 @@ class PhysicalShare:
         self.buildings = {
             site: Building(scenario, site, clock, self._adopt_own_power, states.get(site)) for site in sites
         }
-        cards = trial.district.genesis.sites
+        cards = list_signed_cards(trial.district.genesis.sites)
         self._network_keys = {
             i: keys.sites[i].meter for i, card in enumerate(cards) if card.is_grid_connection
         }

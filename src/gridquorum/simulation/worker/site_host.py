@@ -206,8 +206,9 @@ class SiteHost(ControlledProcess):
             self._held_rows[schedule.solve][site] = self.clock.get_monotonic_ms()
 
     def _compare_costs(self, day: int) -> Iterator[control.MemberCosts]:
-        genesis, tariff = self._setup.genesis, self._setup.tariff
+        genesis = self._setup.genesis
         for core, plans in self._day_plans.items():
+            tariff = core.planner.specification.tariff or self._setup.tariff
             for plan in plans:
                 if tariff is not None and get_day_number(genesis, plan.first_interval) == day:
                     planner = core.planner

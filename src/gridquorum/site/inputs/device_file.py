@@ -11,7 +11,7 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Bounds, MeterCard, SiteCard, sign_card
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.site.specification import Grid, SiteSpecification
+from gridquorum.site.specification import ConnectionLimits, Grid, SiteSpecification
 
 
 class _Layout(msgspec.Struct):
@@ -31,6 +31,23 @@ def read_device_file(path: Path) -> SiteSpecification:
 
 def is_grid_connection(site: SiteSpecification) -> bool:
     return any(isinstance(device, Grid) for device in site.devices)
+
+
+def check_tariff(location: str, site: SiteSpecification, has_shared_limit: bool) -> None:
+    """Raise an InputError unless the plan counts the site's electricity at one tariff."""
+    if site.tariff is not None and not has_shared_limit:
+        raise InputError(
+            f"{location}: remove `tariff`, since a district without a `shared_limit` bills the energy itself"
+        )
+    if has_shared_limit and is_grid_connection(site):
+        raise InputError(
+            f"{location}: behind a `shared_limit`, a site has a `tariff` instead of a `grid` device"
+        )
+    if has_shared_limit and site.tariff is None and site.devices and site.electricity != ConnectionLimits():
+        raise InputError(
+            f"{location}: behind a `shared_limit`, a site needs its supplier's prices, or it would plan as "
+            "if energy were free; add a line such as `tariff = { import_price = 0.25, export_price = 0.05 }`"
+        )
 
 
 def create_bounds(site: SiteSpecification) -> tuple[Bounds, Bounds]:

@@ -68,8 +68,9 @@ _READING_BY_QUANTITY: Mapping[Quantity, str] = {
 def list_column_names(
     sites: Iterable[spec.SiteSpecification], keys: Collection[str] = _QUANTITIES_BY_KEY.keys()
 ) -> set[str]:
-    """Return the profile columns that the devices of `sites` use for one of `keys`."""
-    columns = (item for site in sites for device in site.devices for item in _get_columns(device).items())
+    """Return the profile columns that the devices and tariffs of `sites` use for one of `keys`."""
+    users = (user for site in sites for user in (*site.devices, site.tariff))
+    columns = (item for user in users for item in _get_columns(user).items())
     return {name for key, name in columns if key in keys}
 
 
@@ -78,6 +79,7 @@ def list_non_negative_names(sites: Iterable[spec.SiteSpecification]) -> set[str]
     names: set[str] = set()
     other_names: set[str] = set()
     for site in sites:
+        other_names.update(_get_columns(site.tariff).values())
         for device in site.devices:
             is_one_way = isinstance(device, spec.Pv | spec.CurtailableLoad) or (
                 isinstance(device, spec.FixedLoad)
@@ -95,7 +97,7 @@ def describe_quoted_number(column_names: Iterable[str]) -> str:
     return "; write a constant without quotes" * is_number
 
 
-def _get_columns(device: spec.Device) -> dict[str, str]:
+def _get_columns(device: spec.Device | spec.Tariff | None) -> dict[str, str]:
     return {key: value for key in _QUANTITIES_BY_KEY if isinstance(value := getattr(device, key, None), str)}
 
 
@@ -129,8 +131,12 @@ class SiteChecker:
 
     def check_devices(self, site: spec.SiteSpecification, pending_names: Collection[str]) -> None:
         """Like `check_site`, but without the connection's limits."""
-        for number, device in enumerate(site.devices, start=1):
-            self._subject = f"site {site.id!r}, device {number} ({device.type_name})"
+        subjects: dict[str, spec.Device | spec.Tariff] = {
+            f"device {number} ({device.type_name})": device
+            for number, device in enumerate(site.devices, start=1)
+        }
+        for subject, device in (subjects | ({"`tariff`": site.tariff} if site.tariff else {})).items():
+            self._subject = f"site {site.id!r}, {subject}"
             columns = _get_columns(device)
             pending_keys = {key for key, name in columns.items() if name in pending_names}
             self._check_columns_exist({key: columns[key] for key in columns if key not in pending_keys})
@@ -168,7 +174,7 @@ class SiteChecker:
             file_names = ", ".join(path.name for path in list(headers)[:5]) or "`profiles`, which is empty"
             raise InputError(self._describe(f"`{key}` = {name!r} is not a column in {file_names}{hint}"))
 
-    def _check_device(self, device: spec.Device) -> None:
+    def _check_device(self, device: spec.Device | spec.Tariff) -> None:
         for key, name in _get_columns(device).items():
             if key in LIMIT_KEYS:
                 self._check_non_negative(key, name)
@@ -199,8 +205,8 @@ class SiteChecker:
                 self._check_storage(device)
             case spec.ThermalZone():
                 self._check_thermal_zone(device)
-            case spec.Grid():
-                self._check_grid(device)
+            case spec.Grid() | spec.Tariff():
+                self._check_tariff(device)
 
     def _check_non_negative(self, key: str, series: spec.Series) -> None:
         if (index := self._find_excess(0.0, series)) is not None:
@@ -273,7 +279,7 @@ class SiteChecker:
             problem = f"`max_kw` never reaches `min_on_kw` = {unit.min_on_kw:g}, so the device stays off"
             self._warn("min_on", problem, unit.max_kw)
 
-    def _check_grid(self, grid: spec.Grid) -> None:
+    def _check_tariff(self, grid: spec.Grid | spec.Tariff) -> None:
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
                 f"`export_price` {self._get_values(grid.export_price)[index]:g} exceeds `import_price` "

@@ -25,6 +25,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.site.forecasting.derived_columns import check_settings
 from gridquorum.site.forecasting.settings import ForecastSettings
 from gridquorum.site.inputs.device_file import (
+    check_tariff,
     create_bounds,
     is_grid_connection,
     list_device_names,
@@ -116,6 +117,7 @@ def load_site_setup(
         )
         _logger.warning("%s", warnings[-1])
     _check_against_card(devices_path, specification, card)
+    check_tariff(str(devices_path), specification, members.shared_limit_site is not None)
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
     check_settings(path, config.forecast, list_column_names([specification]))

@@ -47,7 +47,7 @@ from gridquorum.site.inputs.profiles import (
 )
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner, get_max_price
-from gridquorum.site.specification import Device, Grid, Pv, SiteSpecification, ThermalZone
+from gridquorum.site.specification import Device, Grid, Pv, SiteSpecification, Tariff, ThermalZone
 
 MAX_FORECAST_DAY_COUNT: Final = 400
 # A shorter file is a patch, whose spacing says nothing about later ones.
@@ -381,8 +381,8 @@ def _check_grid_prices(
 ) -> None:
     """A solve takes an interval that needs a higher price for infeasible, and then publishes nothing."""
     limit = get_max_price(parameters)
-    for device in site.devices:
-        for name in (device.import_price, device.export_price) if isinstance(device, Grid) else ():
+    for item in (*site.devices, site.tariff):
+        for name in (item.import_price, item.export_price) if isinstance(item, Grid | Tariff) else ():
             if isinstance(name, str) and (is_beyond := np.abs(forecast.columns.get(name, 0)) >= limit).any():
                 index = int(is_beyond.argmax())
                 raise InputError(

@@ -23,8 +23,8 @@ from gridquorum.site.inputs.profile_units import find_suggested_unit
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
-from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan
+from gridquorum.site.specification import SiteSpecification, Tariff
 
 MAX_STORED_DAY_COUNT: Final = 400
 _KIND: Final = "day plan"

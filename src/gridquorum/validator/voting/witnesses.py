@@ -85,7 +85,7 @@ class WitnessGate:
     @property
     def required_site_count(self) -> int:
         members = self._chain.tip.state.roster.members
-        return (len(members.sites) - len(members.final_intervals)) // 2 + 1
+        return members.agent_count // 2 + 1
 
     def create_request(self) -> WitnessRequest:
         return WitnessRequest(self._nonce, self.known_epoch, self.witnessed_height)

@@ -17,7 +17,8 @@ from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.tables_3 import EstimateColumns as Estimate
 from gridquorum.market.migration.tables_3 import MeterColumns as Meter
 from gridquorum.market.migration.tables_3 import SpanColumns as Span
-from gridquorum.protocol.members import UNUSABLE_KEY, Members
+from gridquorum.protocol.genesis import UNUSABLE_KEY
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH, NARROW_REGISTER_MODULUS, REGISTER_COUNT
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
