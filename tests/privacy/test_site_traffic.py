@@ -12,6 +12,7 @@ from gridquorum.protocol.encoding import decode, decode_union, decode_vector32, 
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.outcome import Request
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
+from gridquorum.protocol.stages import CommitmentStage, StageKind
 from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
@@ -121,6 +122,29 @@ async def test_sites_with_equal_net_power_send_equal_bytes():
     frames = set(await record_frames(cluster, plain))
     assert set(await record_frames(cluster, with_generator)) == frames
     assert set(await record_frames(cluster, [spec.FixedLoad("electricity", 1.0, 101)])) != frames
+
+
+@pytest.mark.parametrize("kind", StageKind)
+def test_bid_shows_of_its_switchable_devices_only_whether_any_is_relaxed(kind):
+    def sign_bid(*devices):
+        ledger = FakeLedger(create_genesis([1] * 4))
+        ledger.price = 0.1
+        header = ledger.open_round()
+        request = decode(ledger.requests.leaves[SITE], Request)
+        stage = CommitmentStage(1, kind, threshold_w=1_000_000)
+        (entry,) = create_core(ledger.genesis, devices).answer_request(
+            header, structs.replace(request, stage=stage)
+        )
+        return entry
+
+    idle = spec.Generator("electricity", 150, 0.9, min_on_kw=70, min_up_minutes=120)
+    load, heat_pump = (
+        spec.FixedLoad("electricity", 1.0, 100),
+        spec.HeatPump(30, 0.5, min_on_kw=9, start_cost=5),
+    )
+    entry = sign_bid(load, idle)
+    assert entry.data == sign_bid(load, heat_pump, heat_pump).data
+    assert entry.payload == structs.replace(sign_bid(load).payload, is_relaxed=kind is not StageKind.FIRM)
 
 
 def infer_curtailment_cost(mask_fraction):

@@ -95,6 +95,8 @@ def run_simulate(
             f"Billed {bills.final_interval_count} final intervals, and projected the final bills of "
             f"{bills.projected_interval_count} more (see bills.csv)"
         )
+    if count := report.broken_set_point_count:
+        typer.echo(f"warning: {count} set-points broke a minimum load, a minimum time or a run", err=True)
     published_count = sum(solve.outcome == "published" for solve in report.solves)
     typer.echo(
         f"{published_count} of {len(report.solves)} solves published; {len(report.validators)} replicas "

@@ -338,6 +338,8 @@ class SetPointsChanged(Message, frozen=True):
     """By site, a first interval, and its draw from then on: little-endian int64 W by market and interval."""
 
     by_site: dict[int, tuple[int, bytes]]
+    # How many set-points their plant has refused since the last such message.
+    broken_count: int = 0
 
 
 class PhaseReached(Message, frozen=True):

@@ -53,6 +53,7 @@ class InProcessDistrict:
         self.solve_ends: list[SolveEnd] = []
         self.flags: list[Flag] = []
         self.rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
+        self.broken_set_point_count = 0
         self.final_bills: list[FinalBill] = []
         self.bills: list[tuple[BillsSummary, list[Bill]]] = []
         self._scenario, self._reading_period_ms, self._on_block = scenario, reading_period_ms, on_block
@@ -176,5 +177,6 @@ class InProcessDistrict:
                     self.submit(*item)
         while self._changed_sites:
             site = self._changed_sites.pop()
-            interval, planner = self.agents[site].controller.interval, self.agents[site].planner
-            self.physics.buildings.adopt_set_points(site, interval, planner.compute_draw_w(interval))
+            agent = self.agents[site]
+            self.physics.buildings.adopt_set_points(site, agent.controller.interval, agent.compute_draw_w())
+            self.broken_set_point_count += agent.pop_broken_count()

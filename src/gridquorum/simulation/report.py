@@ -185,5 +185,7 @@ class Report(Struct, kw_only=True):
     simulated_minutes: float
     wall_seconds: float
     sample_spacing: int = 1
+    # By switchable device and ended interval: the set-points that broke a minimum load, time or run.
+    broken_set_point_count: int = 0
     savings: SavingsReport | None = None
     bills: BillsReport | None = None

@@ -5,6 +5,8 @@ import random
 from collections.abc import Callable, Mapping
 from typing import Final
 
+import numpy as np
+
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
@@ -13,9 +15,10 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import INTERVAL_MS, FloatArray, Int64Array
 from gridquorum.simulation.control import CorrectionInputs, DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
+from gridquorum.simulation.physics.plant import SimulatedPlant
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
@@ -23,9 +26,10 @@ from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import DeviceRecord, SiteRecord
 from gridquorum.site.devices.model import Pattern, State
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalProblem, SitePlanner
-from gridquorum.site.problem import DeviceInput
+from gridquorum.site.problem import W_PER_KW, DeviceInput
 from gridquorum.site.specification import SiteSpecification
 
 MAX_RECORDED_SOLVE_COUNT: Final = 16
@@ -72,13 +76,61 @@ class SimulatedCore(AgentCore):
         # By solve and device index, the on/off values behind the latest bid.
         self._patterns: BoundedMap[int, Mapping[int, Pattern]] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
         self.correction_inputs: BoundedMap[int, CorrectionInputs] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
+        self._plants = {
+            index: SimulatedPlant(
+                timeline.model,
+                self.planner.forecast,
+                controller.interval * INTERVAL_MS,
+                timeline.project_state(self.planner.forecast, controller.interval),
+            )
+            for index, timeline in enumerate(self.planner.timelines)
+            if isinstance(timeline.model, SwitchableModel)
+        }
 
     def advance_time(self) -> None:
         """A resumed building has kept its set-points, so the first row applies from the interval's start."""
         time_ms = self.clock.get_time_ms()
         if self._is_resumed and self.row is None:
             time_ms -= time_ms % INTERVAL_MS
+        if self._plants:
+            self._send_set_points()
+            for plant in self._plants.values():
+                plant.advance(time_ms)
         self.controller.set_time(time_ms)
+
+    def compute_draw_w(self) -> Int64Array:
+        """Return what the devices draw from the current interval on. Plant refuses what it cannot follow."""
+        planner, interval = self.planner, self.controller.interval
+        draw_w, intervals = planner.compute_draw_w(interval), range(interval, planner.end_interval)
+        for index, set_points_kw in self._send_set_points().items():
+            errors_kw = self._plants[index].project_power_kw(intervals) - set_points_kw
+            draw_kw = planner.timelines[index].model.compute_draw_kw(
+                planner.forecast, interval, errors_kw[None]
+            )
+            draw_w += np.rint(W_PER_KW * draw_kw).astype(np.int64)
+        return draw_w
+
+    def pop_broken_count(self) -> int:
+        """Return how many set-points the plant has refused in the intervals that have ended since."""
+        count, interval = 0, self.controller.interval
+        for plant in self._plants.values():
+            ended = {item for item in plant.broken_set_points if item.interval < interval}
+            plant.broken_set_points -= ended
+            count += len(ended)
+        return count
+
+    def _send_set_points(self) -> dict[int, FloatArray]:
+        """Return those of the plant, by device index."""
+        planner, interval = self.planner, self.controller.interval
+        planner.cover_intervals(interval + 1)
+        set_points_kw = {}
+        for index, plant in self._plants.items():
+            (power_kw,) = planner.timelines[index].list_controls(
+                planner.forecast, interval, planner.end_interval
+            )
+            plant.set_set_points(dict(enumerate(power_kw.tolist(), interval)))
+            set_points_kw[index] = power_kw
+        return set_points_kw
 
     def start_event(self, key: int, event: Event) -> None:
         if isinstance(event, DeviceOutage):
@@ -168,7 +220,9 @@ class SimulatedCore(AgentCore):
         time_ms = self.clock.get_time_ms()
         time = datetime.datetime.fromtimestamp(time_ms / 1000, datetime.UTC)
         self.advance_time()
-        for name, record in self.controller.record.devices.items():
+        for index, (name, record) in enumerate(self.controller.record.devices.items()):
             if record.type_name == device_type:
+                if index in self._plants:
+                    self._plants[index].is_in_service = is_in_service
                 measurement = Measurement(name, time, in_service=is_in_service)
                 self.controller.apply_measurement("the scenario", measurement, time_ms)

@@ -18,6 +18,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RequestId, SolveRequest
 from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.stages import CommitmentStage
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import (
     ELECTRICITY,
@@ -87,6 +88,8 @@ class AgentCore:
         # The commitments and the shift of the solve in `_history`.
         self._commitment = StagedCommitment(planner)
         self._shift_w = np.zeros(VECTOR_SHAPE, np.int64)
+        # A problem with its terms, while a slow optimizer of the site's own is deciding on its stage.
+        self._unstaged: tuple[tuple[int, int, CommitmentStage | None], LocalProblem] | None = None
         self._unsigned_plan: tuple[RequestId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
         self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
@@ -174,8 +177,11 @@ class AgentCore:
             self.record_site_count(header.outcome.site_count)
             if history is None:
                 self._commitment = StagedCommitment(self.planner)
-            problem = self._create_problem(solve, request, header)
-            problem = self._commitment.apply_stage(problem, request.stage, step)
+            terms = solve.solve, request.terms_round, request.stage
+            if self._unstaged is None or self._unstaged[0] != terms:
+                self._unstaged = terms, self._create_problem(solve, request, header)
+            problem = self._commitment.apply_stage(self._unstaged[1], request.stage, step)
+            self._unstaged = None
             if problem.patterns and not problem.is_relaxed:
                 self.controller.record_bid_patterns(problem.first_interval, problem.patterns)
             first_round = solve.round if history is None else history.first_round

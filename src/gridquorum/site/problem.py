@@ -30,6 +30,7 @@ from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import ProgramBuilder, Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
 from gridquorum.site.specification import Device, Grid, SiteSpecification, Tariff
+from gridquorum.site.stage import Stage
 
 _logger = logging.getLogger(__name__)
 
@@ -150,7 +151,9 @@ class LocalProblem:
             and index not in self.patterns
         ]
         # Only a problem with switchable devices is built again.
-        self._inputs = (context, rescheduling, trading_limits_w) if self.patterns or self.is_relaxed else None
+        self._inputs = (
+            (context, rescheduling, trading_limits_w) if self.patterns or self.relaxed_indexes else None
+        )
         self.specification, self.first_interval = specification, context.first_interval
         if remainder is not None:
             context.first_fraction = remainder.fraction
@@ -235,6 +238,9 @@ class LocalProblem:
     @property
     def builder(self) -> ProgramBuilder:
         return self._get_inputs()[0].builder
+
+    def announce_stage(self, stage: Stage) -> None:
+        """A problem that makes its own on/off decisions overrides this."""
 
     def fix_patterns(self, patterns: Mapping[int, Pattern]) -> "LocalProblem":
         """Return a new problem of the same inputs, in which only the devices of `patterns` are committed."""

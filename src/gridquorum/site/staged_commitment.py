@@ -1,10 +1,13 @@
 """A site's part in the stages of one solve: which of its devices are committed, and to which patterns."""
 
+import math
+from typing import Final
+
 import numpy as np
 
 from gridquorum.protocol.encoding import decode_vector64
 from gridquorum.protocol.stages import CommitmentStage, StageKind
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_history import StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import W_PER_KW, LocalPlan, LocalProblem
@@ -15,60 +18,75 @@ from gridquorum.site.rounding import (
     keep_patterns,
     measure_distances_kw,
 )
+from gridquorum.site.stage import Stage, StageName
+
+_KIND_NAMES: Final[dict[StageKind, StageName]] = {
+    StageKind.RELAX: "relax",
+    StageKind.WAVE: "wave",
+    StageKind.FIRM: "firm",
+}
 
 
 class StagedCommitment:
     def __init__(self, planner: SitePlanner) -> None:
         self._planner = planner
-        # A leader change can abandon a stage, so the earlier ones stay.
-        self._patterns: dict[CommitmentStage | None, Patterns] = {}
+        # A leader change can abandon a stage, so the earlier ones stay, with their numbers at this site.
+        self._stages: dict[CommitmentStage | None, tuple[int, Patterns]] = {}
 
     def apply_stage(
         self, problem: LocalProblem, stage: CommitmentStage | None, step: StepInput
     ) -> LocalProblem:
         """Return the relaxed `problem` with the commitments of `stage`, whose first request has `step`."""
-        if not problem.is_relaxed:
+        site_stage = self._convert_stage(stage, problem.account_unit_value)
+        problem.announce_stage(site_stage)
+        if not problem.relaxed_indexes:
+            self._stages[stage] = site_stage.number, {}
             return problem
         published = self._planner.list_published_patterns(problem)
-        goal = RoundingGoal(published=published)
-        if stage is not None and (costs := stage.rounding_costs) is not None:
-            prices = np.stack(
-                [decode_vector64(item) for item in (costs.shortage_prices, costs.surplus_prices)]
-            )
-            goal = RoundingGoal(prices.astype(float) * (problem.account_unit_value / PRICE_SCALE), published)
+        goal = RoundingGoal(np.stack((site_stage.shortage_prices, site_stage.surplus_prices)), published)
 
         def solve(candidate: LocalProblem) -> LocalPlan:
             return candidate.solve_step(*step)
 
-        is_new = stage not in self._patterns
-        earlier = published if stage is None and is_new else self._find_patterns(stage)
+        earlier: Patterns = published if stage is None else {}
+        if site_stage.previous_number is not None:
+            earlier = dict(self._stages.values())[site_stage.previous_number]
         plan = keep_patterns(problem, solve, earlier)
         # A device that cannot keep its pattern, such as a batch with a new window, chooses another at once.
         plan = commit_devices(
             plan, solve, goal, [item for item in plan.problem.relaxed_indexes if item in earlier]
         )
-        if stage is not None and stage.kind is StageKind.FIRM:
+        if site_stage.kind == "firm":
             plan = commit_devices(plan, solve, goal)
-        elif stage is not None and stage.kind is StageKind.WAVE and is_new:
-            plan = commit_devices(plan, solve, goal, _select_wave(plan, stage.threshold_w))
-        self._patterns[stage] = plan.problem.patterns
+        elif site_stage.kind == "wave":
+            plan = commit_devices(plan, solve, goal, _select_wave(plan, site_stage.threshold_kw))
+        self._stages[stage] = site_stage.number, plan.problem.patterns
         plan.problem.log_warnings()
         return plan.problem
 
-    def _find_patterns(self, stage: CommitmentStage | None) -> Patterns:
-        """Return those of `stage`, or else of the latest stage before it that a repair has not voided."""
-        if stage is None or stage in self._patterns:
-            return self._patterns[stage]
-        earlier = {
-            item.number: patterns
-            for item, patterns in self._patterns.items()
-            if item is not None and item.number < stage.number and item.repair_count == stage.repair_count
-        }
-        return earlier[max(earlier)] if earlier and stage.kind is not StageKind.RELAX else {}
+    def _convert_stage(self, stage: CommitmentStage | None, account_unit_value: float) -> Stage:
+        prices, threshold_kw = np.zeros((2, *VECTOR_SHAPE)), math.inf
+        if stage is not None and (costs := stage.rounding_costs) is not None:
+            prices[:] = [decode_vector64(item) for item in (costs.shortage_prices, costs.surplus_prices)]
+            prices *= account_unit_value / PRICE_SCALE
+        kind = "keep" if stage is None else _KIND_NAMES[stage.kind]
+        if stage in self._stages:
+            number, _ = self._stages[stage]
+            return Stage(kind, number, number, threshold_kw, *prices)
+        previous_number = None
+        if stage is not None and stage.kind is not StageKind.RELAX:
+            threshold_kw = stage.threshold_w / W_PER_KW
+            earlier = {
+                item.number: number
+                for item, (number, _) in self._stages.items()
+                if item is not None and item.number < stage.number and item.repair_count == stage.repair_count
+            }
+            previous_number = earlier[max(earlier)] if earlier else None
+        return Stage(kind, len(self._stages), previous_number, threshold_kw, *prices)
 
 
-def _select_wave(plan: LocalPlan, threshold_w: int) -> list[int]:
+def _select_wave(plan: LocalPlan, threshold_kw: float) -> list[int]:
     """Take the larger half at most, so that the site's other units can still react to the new prices."""
     distances_kw = measure_distances_kw(plan)
-    indexes = [index for index, distance_kw in distances_kw.items() if W_PER_KW * distance_kw >= threshold_w]
+    indexes = [index for index, distance_kw in distances_kw.items() if distance_kw >= threshold_kw]
     return indexes[: (len(indexes) + 1) // 2]

@@ -42,6 +42,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     rejection_counts: list[tuple[int | None, int, int]]
     # The default lets `read_checkpoint` name the release of an earlier checkpoint.
     open_intervals: OpenIntervals = msgspec.field(default_factory=lambda: OpenIntervals({}, {}))
+    broken_set_point_count: int = 0
 
     @property
     def resume_time_ms(self) -> int:

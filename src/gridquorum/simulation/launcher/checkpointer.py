@@ -63,6 +63,7 @@ class Checkpointer:
             flags=list(recorder.flags),
             intervals=list(meters.energy.intervals),
             open_intervals=meters.energy.get_open_intervals(),
+            broken_set_point_count=meters.broken_set_point_count,
             rejection_counts=[(*key, count) for key, count in recorder.rejection_counts.items()],
         )
 

@@ -40,7 +40,7 @@ class MeterFeed:
         self._history = history
         self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
         self.energy = EnergyLog(district.genesis)
-        self.unsaved_count = 0
+        self.unsaved_count = self.broken_set_point_count = 0
         # Earlier readings are lost: the interrupted run may have submitted others for the same times.
         self._resume_time_ms = 0
         self._unsaved_counts = [0] * len(self.physics.meters)
@@ -62,6 +62,7 @@ class MeterFeed:
         self.physics.restore_state(checkpoint.physical_state)
         self.energy.restore_intervals(checkpoint.intervals, checkpoint.open_intervals)
         self._resume_time_ms = checkpoint.resume_time_ms
+        self.broken_set_point_count = checkpoint.broken_set_point_count
 
     def advance(self, time_ms: int) -> None:
         for reading in self.physics.advance(time_ms):
@@ -74,6 +75,7 @@ class MeterFeed:
             self._submit_backlog(index)
 
     def adopt_set_points(self, changes: control.SetPointsChanged) -> None:
+        self.broken_set_point_count += changes.broken_count
         for site, (first_interval, data) in changes.by_site.items():
             draw_w = np.frombuffer(data, "<i8").reshape(MARKET_COUNT, -1)
             self.physics.buildings.adopt_set_points(site, first_interval, draw_w)

@@ -276,6 +276,7 @@ class _Run:
             simulated_minutes=convert_to_minute(time_ms, self._scenario.start_interval),
             wall_seconds=round(self._get_wall_seconds(), 3),
             sample_spacing=spacing,
+            broken_set_point_count=self._meters.broken_set_point_count,
             savings=savings,
             bills=bills,
         )

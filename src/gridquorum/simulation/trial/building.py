@@ -61,6 +61,7 @@ class Building:
             SimulatedDevice(device, self._forecast, time_ms, states[index] if states else None)
             for index, device in enumerate(specification.devices)
         ]
+        self.plants = {index: item.plant for index, item in enumerate(self.devices) if item.plant is not None}
         self._readings: list[Entry] = []
         self._has_news = asyncio.Event()
         self._forecast_due_ms = self._measurement_due_ms = 0
@@ -75,7 +76,7 @@ class Building:
         self._advance_devices()
         for device in self.devices:
             if device.model.device.type_name == device_type:
-                device.outage_count += 1 if is_start else -1
+                device.change_outage(is_start)
         self._report_power()
         self._measurement_due_ms = 0
         self._has_news.set()
@@ -141,7 +142,8 @@ class Building:
                 if isinstance(device.model.device, ThermalZone)
                 else None,
                 stored_kwh=require_state(device.state) if isinstance(device.model.device, Storage) else None,
-                in_service=not device.outage_count,
+                is_on=None if device.plant is None else device.plant.state.is_on,
+                in_service=device.is_in_service,
             )
             for device in self.devices
         ]
@@ -174,6 +176,12 @@ class Building:
     def _advance_devices(self) -> None:
         for device in self.devices:
             device.advance(self._get_time_ms())
+            while device.plant is not None and device.plant.broken_set_points:
+                interval, rule = device.plant.broken_set_points.pop()
+                name, start = device.model.label, format_time(interval * INTERVAL_MS)
+                _logger.warning(
+                    "site %d: the set-point of %s for %s breaks %s", self._site, name, start, rule
+                )
 
     def _get_time_ms(self) -> int:
         """The devices stand still until the scenario's start."""

@@ -26,6 +26,7 @@ from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.physics.district import PhysicalDistrict, PhysicalState
 from gridquorum.simulation.physics.meters import DueReading
+from gridquorum.simulation.physics.plant import PlantState
 from gridquorum.simulation.trial.building import Building, SitePower
 from gridquorum.simulation.trial.founding import Trial
 from gridquorum.site.devices.model import State
@@ -43,6 +44,8 @@ _logger: Final = logging.getLogger(__name__)
 class _StoredState(msgspec.Struct, frozen=True):
     physics: PhysicalState
     devices: dict[int, list[State]]
+    # By site and device index.
+    plants: dict[int, dict[int, PlantState]] = {}
 
 
 class PhysicalShare:
@@ -58,13 +61,17 @@ class PhysicalShare:
         self._unreported_sites: set[int] = set()
         self._state_path = data_directory / "physics.msgpack"
         states: dict[int, list[State]] = {}
+        plant_states: dict[int, dict[int, PlantState]] = {}
         if self._state_path.exists():
             stored = msgspec.msgpack.decode(self._state_path.read_bytes(), type=_StoredState)
             self._physics.restore_state(stored.physics)
-            states = stored.devices
+            states, plant_states = stored.devices, stored.plants
         self.buildings = {
             site: Building(scenario, site, clock, self._adopt_own_power, states.get(site)) for site in sites
         }
+        for site, building in self.buildings.items():
+            for index, plant in building.plants.items():
+                plant.state = plant_states.get(site, {}).get(index, plant.state)
         cards = list_signed_cards(trial.district.genesis.sites)
         self._network_keys = {
             i: keys.sites[i].meter for i, card in enumerate(cards) if card.is_grid_connection
@@ -114,7 +121,11 @@ class PhysicalShare:
 
     def _encode_state(self) -> bytes:
         states = {site: [item.state for item in value.devices] for site, value in self.buildings.items()}
-        return msgspec.msgpack.encode(_StoredState(self._physics.get_state(), states), enc_hook=float)
+        plants = {
+            site: {index: plant.state for index, plant in building.plants.items()}
+            for site, building in self.buildings.items()
+        }
+        return msgspec.msgpack.encode(_StoredState(self._physics.get_state(), states, plants), enc_hook=float)
 
     def _adopt_own_power(self, power: SitePower) -> None:
         self._powers[power.site] = power

@@ -171,7 +171,8 @@ class SiteHost(ControlledProcess):
         for site in self._sites:
             site.poll()
         if self._changed_cores:
-            self.notify(control.SetPointsChanged(dict(map(_encode_draw, self._changed_cores))))
+            broken_count = sum(core.pop_broken_count() for core in self._changed_cores)
+            self.notify(control.SetPointsChanged(dict(map(_encode_draw, self._changed_cores)), broken_count))
             self._changed_cores.clear()
 
     def _count_connecting_sites(self) -> int:
@@ -234,5 +235,4 @@ class SiteHost(ControlledProcess):
 
 
 def _encode_draw(core: SimulatedCore) -> tuple[int, tuple[int, bytes]]:
-    interval = core.controller.interval
-    return core.site, (interval, core.planner.compute_draw_w(interval).astype("<i8").tobytes())
+    return core.site, (core.controller.interval, core.compute_draw_w().astype("<i8").tobytes())

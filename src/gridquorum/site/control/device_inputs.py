@@ -42,7 +42,7 @@ HYSTERESIS_K: Final = 0.25
 # A zone stays this near to its last measurement or its model, but a sensor that resets reports 85 or 0.
 SPIKE_K: Final = 20.0
 
-_STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw")
+_STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw", "is_on")
 
 
 def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
@@ -66,16 +66,19 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
     elif isinstance(device, Grid) and device.peak_charge_per_kw:
         limit_kw = math.inf if isinstance(device.max_import_kw, str) else device.max_import_kw
         ranges["peak_kw"] = (0.0, MAX_PEAK_PER_LIMIT * limit_kw)
+    elif isinstance(create_model(device, start_interval=0), SwitchableModel):
+        ranges["is_on"] = (0.0, 1.0)
     state = None
     for key in _STATE_KEYS:
         if (value := getattr(measurement, key)) is None:
             continue
         if key not in ranges:
-            raise InputError(f"{location}: a {device.type_name} has no `{key}`")
+            hint = " without `min_on_kw`" * (key == "is_on" and hasattr(device, "min_on_kw"))
+            raise InputError(f"{location}: a {device.type_name}{hint} has no `{key}`")
         lowest, highest = ranges[key]
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
-        state = min(max(value, 0.0), device.capacity_kwh) if isinstance(device, Storage) else value
+        state = min(max(value, 0.0), device.capacity_kwh) if isinstance(device, Storage) else float(value)
     for key in ("vehicles", "trips"):
         if getattr(measurement, key) is not None:
             if not isinstance(device, EvFleet):

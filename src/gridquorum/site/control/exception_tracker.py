@@ -14,6 +14,7 @@ from gridquorum.site.control.segments import Segment, has_exceptions, project_se
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
 from gridquorum.site.devices.model import RunState, State, require_state
+from gridquorum.site.devices.switchable import require_run_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
 from gridquorum.site.specification import ThermalZone
@@ -77,6 +78,14 @@ class ExceptionTracker:
         """Return the state at `time_ms`; None if it changes only between intervals."""
         segment = self._find_segment(index, first_interval, time_ms)
         return None if segment is None else segment.state
+
+    def project_run_state(self, index: int, time_ms: int) -> RunState:
+        """Return a switchable device's state at `time_ms`, or else at the present interval's start."""
+        interval = self._planner.present_interval
+        state = self.project_state(index, interval, time_ms)
+        return require_run_state(
+            state or self.get_timeline(index).project_state(self._planner.forecast, interval)
+        )
 
     def record_window_end(self, index: int, first_interval: int) -> None:
         """A session whose window has ended since `first_interval` may still be extended."""

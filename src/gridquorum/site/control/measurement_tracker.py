@@ -4,6 +4,8 @@ import logging
 from collections.abc import Callable
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
@@ -17,8 +19,12 @@ from gridquorum.site.control.records import (
 from gridquorum.site.control.set_points import MATERIAL_CUT_FRACTION
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import Sessions, ThermalZone
+
+# How long a device may take to start or to stop. It counts from the start of the first whole interval.
+MAX_SWITCH_DELAY_MS: Final = 600_000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -73,7 +79,9 @@ class MeasurementTracker:
         if state is not None and isinstance(device, ThermalZone):
             self._check_temperature_step(location, index, record, state, measured_ms)
             self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
-        if state is not None:
+        if state is not None and measurement.is_on is not None:
+            self._record_running(index, record, measurement.is_on, measured_ms, time_ms)
+        elif state is not None:
             record.measured_state, model = (state, measured_ms), self.planner.timelines[index].model
             if isinstance(model, EvChargerModel):
                 record.session_kwh = state + record.sum_issued_kwh(measured_ms)
@@ -89,6 +97,24 @@ class MeasurementTracker:
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
             self._set_service(index, record, is_in_service, return_interval, time_ms)
         return state is not None or sessions is not None
+
+    def _record_running(
+        self, index: int, record: DeviceRecord, is_on: bool, measured_ms: int, time_ms: int
+    ) -> None:
+        """A report that differs from the set-point is a switch, from which the minimum times count."""
+        previous, record.measured_state = record.measured_state, (float(is_on), measured_ms)
+        model, state = self.planner.timelines[index].model, self._exceptions.project_run_state(index, time_ms)
+        if not isinstance(model, SwitchableModel) or state.is_on == is_on:
+            return
+        # A device takes a while to follow a set-point, unless it has been seen to do so.
+        switch_ms = (self.interval - state.age) * INTERVAL_MS
+        has_followed = previous is not None and previous[0] == state.is_on and previous[1] >= switch_ms
+        if measured_ms < switch_ms + MAX_SWITCH_DELAY_MS and not has_followed:
+            return
+        state = replace(model.switch_state(state, is_on), output_kw=None if is_on else 0.0)
+        fraction = compute_elapsed_fraction(self.interval, time_ms)
+        self.planner.timelines[index].record_state(self.interval, state, fraction)
+        self.record.needs_solve = True
 
     def _set_service(
         self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None, time_ms: int

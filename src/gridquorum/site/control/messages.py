@@ -39,6 +39,8 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stored_kwh: Number | None = None
     delivered_kwh: NonNegative | None = None
     peak_kw: PowerKw | None = None
+    # Whether a switchable unit or a batch is running.
+    is_on: bool | None = None
     # Replaces all of a charging point's sessions.
     sessions: Sessions | None = None
     in_service: bool | None = None

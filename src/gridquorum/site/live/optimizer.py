@@ -18,6 +18,7 @@ from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
 from gridquorum.site.problem import W_PER_KW, Costs, Remainder, expand_limits
 from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.stage import Stage
 
 StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
 """(reference_kw, step_kw, prices) -> the x, in kW and within the solve's limits, that minimizes
@@ -34,6 +35,9 @@ class Optimizer(Protocol):
     That is `start_solve` for a plan whose first interval has begun. Column 0 is then the power in the last
     `fraction` of that interval, and all terms of that column count times `fraction`. Without the method, the
     site keeps its row in a correction.
+
+    With on/off decisions it has `start_stage(stage: Stage) -> bool`, which follows each call of those two. It
+    makes the stage's commitments, and returns whether the step function is still relaxed.
     """
 
     def start_solve(self, first_interval: int, lower_kw: FloatArray, upper_kw: FloatArray) -> StepFunction:
@@ -78,7 +82,7 @@ class OptimizerPlanner(SitePlanner):
         lower_kw, upper_kw = bounds_w / W_PER_KW
         if remainder is None:
             step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
-            return _OptimizerProblem(self.specification, context, step, bounds_w)
+            return _OptimizerProblem(self.specification, context, step, bounds_w, self._optimizer)
         fraction, power_w = remainder.fraction, self._power_w.get(first_interval)
         uncontrolled_kw = (
             remainder.expected_w - fraction * (remainder.expected_w if power_w is None else power_w)
@@ -90,14 +94,18 @@ class OptimizerPlanner(SitePlanner):
         start = None if power_w is None else getattr(self._optimizer, "start_correction", None)
         if correction_step := start and start(first_interval, lower_kw, upper_kw, fraction):
             step = partial(_solve_remainder, correction_step, fraction, uncontrolled_kw)
-            problem = _OptimizerProblem(self.specification, context, step, bounds_w, remainder)
+            problem = _OptimizerProblem(
+                self.specification, context, step, bounds_w, self._optimizer, remainder
+            )
         else:
             row_w = np.array(
                 self.compute_fallback(first_interval) if scheduled_w is None else scheduled_w, np.int64
             )
             row_w[:, 0] = remainder.expected_w
             row_kw = row_w.clip(*bounds_w) / W_PER_KW
-            problem = _OptimizerProblem(self.specification, context, lambda *_: row_kw, bounds_w, remainder)
+            problem = _OptimizerProblem(
+                self.specification, context, lambda *_: row_kw, bounds_w, None, remainder
+            )
         problem.uncontrolled_kw = uncontrolled_kw
         return problem
 
@@ -129,10 +137,26 @@ class _OptimizerProblem(LocalProblem):
         context: PlanContext,
         step: StepFunction,
         bounds_w: Int64Array,
+        optimizer: Optimizer | None,
         remainder: Remainder | None = None,
     ) -> None:
+        """`optimizer` is None if `step` is not one of its functions."""
         super().__init__(site, context, (), remainder=remainder)
-        self._step, self._bounds_w = step, bounds_w
+        self._step, self._bounds_w, self._optimizer = step, bounds_w, optimizer
+        self._stage: Stage | None = None
+        self._is_relaxed = False
+
+    @property
+    def is_relaxed(self) -> bool:
+        return self._is_relaxed
+
+    def announce_stage(self, stage: Stage) -> None:
+        # A call that is repeated after a PlanPendingError is recognized by its argument's identity.
+        self._stage = self._stage or stage
+        start_stage = getattr(self._optimizer, "start_stage", None)
+        self._is_relaxed = bool(start_stage and start_stage(self._stage))
+        if self._is_relaxed and stage.kind == "firm":
+            raise ServiceError("the optimizer's `start_stage` returned True in a firm stage; it must commit")
 
     def _solve_proximal(
         self,

@@ -25,6 +25,7 @@ from gridquorum.protocol.units import FloatArray
 
 if TYPE_CHECKING:
     from gridquorum.site.live.optimizer import Optimizer, StepFunction
+    from gridquorum.site.stage import Stage
 
 STALL_DELAY_S: Final = 10.0
 EXIT_TIMEOUT_S: Final = 1.0
@@ -77,6 +78,9 @@ class OptimizerProcess:
         """Return None if the optimizer lacks the method."""
         number = self._call("start_correction", *arguments)
         return None if number is None else partial(self._call, "step function", number)
+
+    def start_stage(self, stage: "Stage") -> bool:
+        return bool(self._call("start_stage", stage))
 
     def compute_fallback(self, first_interval: int) -> FloatArray:
         return np.asarray(self._call("compute_fallback", first_interval))
@@ -141,6 +145,8 @@ class _CallHandler:
         result = method and method(*arguments)
         if name == "compute_fallback":
             return np.asarray(result, np.float64)
+        if name == "start_stage":
+            return bool(result)
         if name == "adopt_schedule" or (name == "start_correction" and result is None):
             return None
         self._step_function_count += 1

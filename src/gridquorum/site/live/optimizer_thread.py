@@ -16,6 +16,7 @@ from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.units import FloatArray
 from gridquorum.site.agent import PlanPendingError
 from gridquorum.site.live.optimizer import Optimizer, StepFunction
+from gridquorum.site.stage import Stage
 
 # The event loop waits this long for a result. After that it goes on, and is told when to ask again.
 BLOCKING_WAIT_S: Final = 0.05
@@ -58,10 +59,14 @@ class OptimizerThread:
         self, first_interval: int, lower_kw: FloatArray, upper_kw: FloatArray, fraction: float
     ) -> StepFunction | None:
         """Return None if the optimizer lacks the method."""
+        name = "start_correction"
         step = self._call(
-            "start_correction", self._start_correction, first_interval, lower_kw, upper_kw, fraction
+            name, self._call_optional_method, name, first_interval, lower_kw, upper_kw, fraction
         )
         return step and partial(self._call, "step function", step)
+
+    def start_stage(self, stage: Stage) -> bool:
+        return bool(self._call("start_stage", self._call_optional_method, "start_stage", stage))
 
     def compute_fallback(self, first_interval: int) -> FloatArray:
         power_kw: FloatArray = self._call(
@@ -76,9 +81,9 @@ class OptimizerThread:
     def _call_method(self, name: str, *arguments: Any) -> Any:
         return getattr(self._optimizer.result(), name)(*arguments)
 
-    def _start_correction(self, *arguments: Any) -> Any:
-        start = getattr(self._optimizer.result(), "start_correction", None)
-        return start and start(*arguments)
+    def _call_optional_method(self, name: str, *arguments: Any) -> Any:
+        method = getattr(self._optimizer.result(), name, None)
+        return method and method(*arguments)
 
     def _call(self, name: str, function: Callable[..., Any], *arguments: Any) -> Any:
         call = self._finished

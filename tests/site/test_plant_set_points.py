@@ -1,0 +1,149 @@
+"""No set-point breaks a minimum load, a minimum time or a batch's run, whatever happens to the site."""
+
+import datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.site import specification as spec
+from gridquorum.site.control.messages import Override
+from tests.site.builders import create_planner, create_steps, create_vector
+from tests.site.plant_sites import PlantSite, RandomPlantSite, create_step
+
+ENGINE = spec.Generator("electricity", 100, 0.1, min_on_kw=40, min_up_minutes=60, min_down_minutes=30)
+BATCH = spec.BatchLoad("electricity", 50, 60, datetime.time(0), datetime.time(3))
+HIGH_PRICE, LOW_PRICE = create_step(1.0), create_step(-1.0)
+
+
+def start_site(*devices, step=None, **columns):
+    """With `step`, the site has followed its answer to that for 5 minutes."""
+    planner = create_planner(*devices, **columns)
+    site = PlantSite(planner.specification, planner.forecast)
+    if step is not None:
+        site.adopt_plan(site.bid(step, is_correction=True))
+        site.wait(5)
+    return site
+
+
+def override_power(site, power_kw, minutes):
+    until = datetime.datetime.fromtimestamp(site.time_ms / 1000 + 60 * minutes, datetime.UTC)
+    site.controller.apply_override("test", Override("0", {"power_kw": power_kw}, until), site.time_ms)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_plant_can_follow_every_set_point_through_random_events(seed):
+    site = RandomPlantSite(seed)
+    site.simulate_events(20)
+    assert not site.broken_set_points
+
+
+def test_standby_engine_starts_in_a_correction_and_runs_its_minimum_time_across_a_restart():
+    site = start_site(ENGINE, step=LOW_PRICE)
+    plan = site.adopt_plan(site.bid(create_step(create_steps((9.0, 1))), is_correction=True))
+    assert plan.power_w[0, 0] == pytest.approx(-100_000 * 2 / 3, abs=5)
+    assert site.list_set_points()[:6] == [100, 40, 40, 40, 40, 0]
+    site.wait(1)
+    site.restart()
+    site.adopt_plan(site.bid(LOW_PRICE, is_correction=True))
+    assert site.list_set_points()[:6] == [40, 40, 40, 40, 40, 0]
+
+
+def test_held_row_below_the_minimum_load_is_rounded():
+    site = start_site(ENGINE, step=LOW_PRICE)
+    site.adopt_row(site.interval + 1, create_vector(-1000 * create_steps((30, 3), (15, 8))))
+    assert site.list_set_points()[:7] == [0, 40, 40, 40, 40, 0, 0]
+
+
+def test_silent_site_follows_its_fallback_exactly():
+    site = start_site(ENGINE, replace(ENGINE, cost_per_kwh=0.2, min_on_kw=70), BATCH, step=HIGH_PRICE)
+    power_w = site.planner.compute_fallback(site.interval + 1)
+    site.adopt_row(site.interval + 1, power_w)
+    assert site.planner.compute_draw_w(site.interval + 1) == pytest.approx(power_w, abs=3)
+
+
+def test_unit_waits_for_its_down_time_after_an_outage_of_no_length():
+    site = start_site(ENGINE, step=HIGH_PRICE)
+    site.report(in_service=False)
+    site.report(in_service=True)
+    assert site.list_set_points()[:5] == [0, 0, 0, 100, 100]
+
+
+def test_aborted_batch_gets_a_whole_new_run_and_a_complete_one_gets_no_other():
+    site = start_site(BATCH, step=create_step(np.arange(HORIZON) / 100))
+    site.wait(30)
+    site.report(in_service=False)
+    site.wait(15)
+    site.report(in_service=True)
+    site.adopt_plan(site.bid(create_step(np.arange(HORIZON) / 100)))
+    assert site.list_set_points()[:7] == [0, 50, 50, 50, 50, 0, 0]
+    site.restart(down_minutes=70)
+    site.adopt_plan(site.bid(LOW_PRICE))
+    assert not any(site.list_set_points()[:12]) and not site.broken_set_points
+
+
+def test_local_control_runs_a_batch_once_a_day_and_a_boiler_for_a_load_below_its_minimum():
+    boiler = replace(ENGINE, market="heat")
+    store, load = spec.Storage("heat", 200, 100, 100), spec.FixedLoad("heat", 1.0, 15)
+    site, batch_kw = start_site(BATCH, boiler, store, load), []
+    for _ in range(16):
+        batch_kw.append(site.list_set_points()[0])
+        assert site.planner.compute_draw_w(site.interval)[1, 0] <= 2
+        site.wait(15)
+    assert sum(batch_kw) == 200 and not site.broken_set_points
+
+
+def test_report_of_a_stop_begins_the_down_time_unless_the_unit_may_still_be_starting():
+    site = start_site(ENGINE, step=HIGH_PRICE)
+    site.report(is_on=False)
+    assert site.list_set_points()[0] == 100 and not site.controller.record.needs_solve
+    site.wait(1)
+    site.report(is_on=True)
+    site.wait(1)
+    site.report(is_on=False)
+    site.restart()
+    assert site.list_set_points()[:4] == [0, 0, 0, 100] and site.controller.record.needs_solve
+
+
+def test_report_of_a_running_unit_or_batch_lets_its_run_finish():
+    for device, expected_kw in ((ENGINE, 40), (BATCH, 50)):
+        site = start_site(device, step=create_step(-np.arange(HORIZON) / 100))
+        site.report(is_on=True)
+        assert site.list_set_points()[:12] == [expected_kw] * 5 + [0] * 7
+
+
+def test_device_that_does_not_switch_refuses_a_report_of_it():
+    site = start_site(ENGINE, spec.HeatPump(10, 3))
+    with pytest.raises(InputError, match="a heat_pump without `min_on_kw` has no `is_on`"):
+        site.report("1", is_on=True)
+
+
+def test_override_may_stop_a_unit_early_but_not_run_it_below_its_minimum_load():
+    site = start_site(ENGINE, step=HIGH_PRICE)
+    with pytest.raises(InputError, match="30 kW is below the 40 kW that the device takes"):
+        override_power(site, 30, 5)
+    override_power(site, 0, 5)
+    assert site.list_set_points()[:5] == [0, 0, 0, 0, 100]
+    site.wait(12)
+    assert site.list_set_points()[:3] == [0, 0, 100]
+
+
+def test_edit_that_adds_or_removes_min_on_kw_keeps_the_output():
+    plain = spec.Generator("electricity", 100, 0.1, ramp_kw=20)
+    site = start_site(plain, step=HIGH_PRICE)
+    site.wait(10)
+    for device in (replace(plain, min_on_kw=30), plain):
+        site.specification = replace(site.specification, devices=(device,))
+        site.restart()
+        site.adopt_row(site.interval, create_vector())
+        assert site.list_set_points()[:2] == [80, 60]
+
+
+def test_state_survives_a_downtime_of_several_days():
+    site = start_site(ENGINE, BATCH, step=HIGH_PRICE)
+    site.time_ms += 3 * HORIZON * INTERVAL_MS
+    site.restart()
+    site.adopt_plan(site.bid(LOW_PRICE))
+    assert not any(site.list_set_points()[1:]) and 50 in site.list_set_points("1")[:12]
