@@ -22,8 +22,14 @@ from tests.oracle.central import (
 )
 from tests.oracle.mixed_integer import Limits
 from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, PlanInputs
-from tests.oracle.plant_optimum import fix_commitments, get_max_gap, list_attempts, refine_bound
-from tests.oracle.plant_rules import is_plant, is_run_state_reached
+from tests.oracle.plant_optimum import (
+    fix_commitments,
+    get_max_gap,
+    list_attempts,
+    list_planned_plant,
+    refine_bound,
+)
+from tests.oracle.plant_rules import is_run_state_reached
 from tests.oracle.program import InfeasibleError
 from tests.oracle.run_files import (
     RunFileError,
@@ -229,22 +235,15 @@ class RunChecker:
                 ):
                     raise RunFileError(f"{state_path}: {site.id} does not have one state per device")
         commitments = {}
-        for site, index, state in self._list_plant(inputs):
+        for site, index, state in list_planned_plant(scenario, inputs):
             if len(text := state.get("commitment", "")) != INTERVAL_COUNT:
                 raise RunFileError(f"{state_path}: {site.id}'s device {index + 1} has no `commitment`")
             commitments[site.id, index] = np.array(list(text)) == "1"
         return schedule, fix_commitments(scenario, inputs, commitments) if commitments else inputs
 
-    def _list_plant(self, inputs):
-        """Yield the site, the device index and the state of each unit and batch that was planned."""
-        for site in self._scenario.sites:
-            for index, (device, state) in enumerate(zip(site.devices, inputs.get_states(site), strict=True)):
-                if is_plant(device) and site.id not in inputs.held_kw and not state.get("out_of_service"):
-                    yield site, index, state
-
     def _check_plant_cost(self, inputs, result):
         scenario = self._scenario
-        if not (keys := [(site.id, index) for site, index, _ in self._list_plant(inputs)]):
+        if not (keys := [(site.id, index) for site, index, _ in list_planned_plant(scenario, inputs)]):
             return
         has_outage = any(event.type_name == "device_outage" for event in scenario.events)
         max_gap = get_max_gap(len(scenario.sites), has_outage)

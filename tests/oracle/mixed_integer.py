@@ -15,12 +15,16 @@ from tests.oracle.program import InfeasibleError
 
 TANGENT_COUNT = 12
 INFEASIBLE_STATUS = 2
+LAST_TIMEOUT_FACTOR = 6
 
 
 class Limits(NamedTuple):
     timeout_seconds: float = 20.0
     # If given, a directory that keeps the results for identical programs.
     cache_directory: object = None
+
+    def extend_timeout(self):
+        return self._replace(timeout_seconds=LAST_TIMEOUT_FACTOR * self.timeout_seconds)
 
 
 class MixedResult(NamedTuple):

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from gridquorum.market.core.price_bands import compute_band
 from tests.oracle.central import compute_overloads
 from tests.oracle.comparison import (
     MAX_COST_GAP,
@@ -14,7 +15,7 @@ from tests.oracle.comparison import (
     measure_rows,
     measure_schedule,
 )
-from tests.oracle.driver import KINDS
+from tests.oracle.driver import KINDS, STOPPING_FAULTS
 from tests.oracle.plant_districts import PlantDistrict
 from tests.oracle.plant_optimum import (
     count_unit_starts,
@@ -46,6 +47,10 @@ class PlantVerdict:
     convex_round_count: int
     is_published: bool
     is_certified: bool = False
+    # Whether its commitments can balance exactly. Only then are the certificate's bounds checked.
+    is_balanced: bool = False
+    # Whether a price has reached its cap. It is then not optimal by design, so only the cost is checked.
+    is_capped: bool = False
     # Both are above the lower bound, relative to the absolute cost terms. The second is of HiGHS's plan.
     cost_gap: float = np.nan
     solver_gap: float = np.nan
@@ -92,8 +97,12 @@ def judge_plant_solve(driver, verdict, limits):
     scenario, inputs, violations = driver.scenario, driver.describe_inputs(), verdict.violations
     if not verdict.is_published:
         optimum = _try_solve_optimum(scenario, inputs, limits)
-        if optimum and driver.fault == "none":
-            violations.append("false failure" if optimum.commitments else "failure that HiGHS left undecided")
+        if optimum and optimum.cost is None:
+            optimum = _try_solve_optimum(scenario, inputs, limits.extend_timeout())
+        if optimum and driver.fault not in STOPPING_FAULTS:
+            violations.append(
+                "false failure" if optimum.cost is not None else "failure that HiGHS left undecided"
+            )
         return optimum
     verdict.is_certified = driver.state.schedule.plan.is_certified
     violations += _list_broken_limits(driver, inputs)
@@ -111,7 +120,7 @@ def judge_plant_solve(driver, verdict, limits):
     ]
     if violations:
         return None
-    is_balanced = _check_certificate(driver, verdict)
+    verdict.is_balanced = _check_certificate(driver, verdict)
     attempts = list_attempts(limits, get_max_gap(verdict.site_count, verdict.is_after_outage))
     if verdict.kind in ("roll", "drift"):
         # HiGHS takes seconds, so these go without it if they are near the relaxation's bound.
@@ -121,7 +130,7 @@ def judge_plant_solve(driver, verdict, limits):
     except InfeasibleError:
         optimum = None
     if optimum:
-        _compare_with_optimum(driver, inputs, verdict, cost, optimum, is_balanced)
+        _compare_with_optimum(driver, inputs, verdict, cost, optimum)
     elif not _try_solve_optimum(scenario, inputs, limits, scenario.balance_tolerance_kw):
         violations.append("false schedule")
     return optimum
@@ -153,12 +162,12 @@ def _check_certificate(driver, verdict):
         cost_gap, lost_opportunity, price_errors = measure_schedule(driver)
     except InfeasibleError:
         return False
+    verdict.is_capped = _reaches_cap(driver)
     if verdict.is_certified:
-        errors = {
-            "cost gap": (abs(cost_gap), MAX_COST_GAP),
-            "lost opportunity": (lost_opportunity, MAX_LOST_OPPORTUNITY),
-            "price error": (measure_price_error(driver, price_errors), MAX_PRICE_ERROR),
-        }
+        errors = {"cost gap": (abs(cost_gap), MAX_COST_GAP)}
+        if not verdict.is_capped:
+            errors["lost opportunity"] = lost_opportunity, MAX_LOST_OPPORTUNITY
+            errors["price error"] = measure_price_error(driver, price_errors), MAX_PRICE_ERROR
         verdict.violations += [
             f"{name} with fixed commitments: {error:.3%}"
             for name, (error, limit) in errors.items()
@@ -167,12 +176,21 @@ def _check_certificate(driver, verdict):
     return True
 
 
-def _compare_with_optimum(driver, inputs, verdict, cost, optimum, is_balanced):
+def _reaches_cap(driver):
+    plan, tree = driver.state.schedule.plan, driver.state.roster.topology.tree
+    if plan.relaxation is None:
+        return False
+    prices = tree.get_node_prices(plan.prices, plan.premiums)
+    lowest, highest = compute_band(tree.get_node_prices(plan.relaxation.prices, plan.relaxation.premiums))
+    return bool(np.any((prices <= lowest) | (prices >= highest)))
+
+
+def _compare_with_optimum(driver, inputs, verdict, cost, optimum):
     verdict.cost_gap = optimum.compute_gap(cost)
     if verdict.cost_gap > get_max_gap(verdict.site_count, verdict.is_after_outage):
         verdict.violations.append("cost above the bound")
     # Only commitments that need the balance tolerance can cost less than the bound.
-    if verdict.cost_gap < -MAX_COST_GAP and is_balanced:
+    if verdict.cost_gap < -MAX_COST_GAP and verdict.is_balanced:
         verdict.violations.append("cost below the bound")
     if optimum.commitments:
         verdict.solver_gap = optimum.compute_gap(optimum.cost)
@@ -252,6 +270,9 @@ def print_plant_summary(verdicts):
         f"HiGHS's first plans have {column['solver_executed_start_count'].sum()} in those intervals"
     )
     print(f"certified: {column['is_certified'].sum()} of {column['is_published'].sum()} published")
+    print(
+        f"balanced exactly: {column['is_balanced'].sum()}; with a capped price: {column['is_capped'].sum()}"
+    )
     names = [text.partition(":")[0] for verdict in verdicts for text in verdict.violations]
     print(f"violations: { ({name: names.count(name) for name in sorted(set(names))} or 'none') }")
     print(f"missed targets: {'; '.join(list_missed_targets(verdicts)) or 'none'}")

@@ -7,13 +7,13 @@ import numpy as np
 
 from tests.oracle.central import SOLVER_TOLERANCE, build_central
 from tests.oracle.mixed_integer import solve_mixed
-from tests.oracle.plant_rules import count_starts, is_switchable
+from tests.oracle.plant_rules import count_starts, is_plant, is_switchable
+from tests.oracle.program import InfeasibleError
 
 # Of the absolute cost terms. HiGHS stops at this distance between its plan and its bound.
 SOLVER_GAP = 0.0005
 # The most by which one plan may cost more than the bound.
 MAX_GAP, MAX_OUTAGE_GAP, MAX_LARGE_GAP, LARGE_SITE_COUNT = 0.03, 0.05, 0.005, 400
-LAST_TIMEOUT_FACTOR = 6
 
 
 class PlantOptimum(NamedTuple):
@@ -36,10 +36,7 @@ def get_max_gap(site_count, is_after_outage):
 
 def list_attempts(limits, max_gap):
     """A miss may be the bound's fault, so HiGHS gets more time before it counts."""
-    return [
-        (limits, max_gap),
-        (limits._replace(timeout_seconds=LAST_TIMEOUT_FACTOR * limits.timeout_seconds), max_gap),
-    ]
+    return [(limits, max_gap), (limits.extend_timeout(), max_gap)]
 
 
 def refine_bound(scenario, inputs, cost, attempts):
@@ -53,15 +50,19 @@ def refine_bound(scenario, inputs, cost, attempts):
 
 
 def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
-    """Without `limits`, the bound is the relaxation's. Raises InfeasibleError if no plan exists."""
+    """Without `limits`, the bound is the relaxation's. With them, InfeasibleError proves infeasibility."""
     program, models, _ = build_central(scenario, inputs, imbalance_kw)
 
     def sum_costs(solution):
         terms = np.concatenate([model.compute_cost_terms(solution) for model in models.values()])
         return float(terms.sum()), float(np.abs(terms).sum())
 
-    relaxed_solution = program.solve(SOLVER_TOLERANCE)
-    optimum = PlantOptimum(*sum_costs(relaxed_solution))
+    try:
+        relaxed_solution = program.solve(SOLVER_TOLERANCE)
+        optimum = PlantOptimum(*sum_costs(relaxed_solution))
+    except InfeasibleError:
+        # Clarabel also gives up on feasible programs, so only HiGHS's proof counts.
+        relaxed_solution, optimum = None, PlantOptimum(-np.inf, 1.0)
     if limits is None:
         return optimum
     solution, lower_bound = solve_mixed(program, limits, SOLVER_GAP * optimum.absolute_cost, relaxed_solution)
@@ -77,6 +78,14 @@ def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
     return PlantOptimum(lower_bound, absolute_cost, cost, commitments)
 
 
+def list_planned_plant(scenario, inputs):
+    """Yield the site, the device index and the state of each unit and batch that is in service."""
+    for site in scenario.sites:
+        for index, (device, state) in enumerate(zip(site.devices, inputs.get_states(site), strict=True)):
+            if is_plant(device) and site.id not in inputs.held_kw and not state.get("out_of_service"):
+                yield site, index, state
+
+
 def fix_commitments(scenario, inputs, commitments):
     """Return `inputs` with `commitments`, which are by site id and device index. None frees a device."""
     states = {site.id: list(inputs.get_states(site)) for site in scenario.sites}
@@ -88,8 +97,7 @@ def fix_commitments(scenario, inputs, commitments):
 def count_unit_starts(scenario, inputs, commitments, interval_count=None):
     """Return the starts of all switchable units in the plan's first `interval_count` intervals."""
     return sum(
-        count_starts(device, state, commitments[site.id, index][:interval_count])
-        for site in scenario.sites
-        for index, (device, state) in enumerate(zip(site.devices, inputs.get_states(site), strict=True))
-        if is_switchable(device) and (site.id, index) in commitments
+        count_starts(site.devices[index], state, commitments[site.id, index][:interval_count])
+        for site, index, state in list_planned_plant(scenario, inputs)
+        if is_switchable(site.devices[index]) and (site.id, index) in commitments
     )

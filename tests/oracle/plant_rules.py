@@ -69,11 +69,16 @@ def advance_state(device, state, interval, power_kw):
     return {"run_start": interval if is_on else state.get("run_start")}
 
 
-def is_run_state_reached(device, state, first_interval, elapsed_count, next_state):
-    """Return whether following the `commitment` of `state` leads to the on/off part of `next_state`."""
+def advance_commitment(device, state, first_interval, elapsed_count):
+    """Return the state after following the `commitment` of `state` at the lowest power."""
     on_kw = device.min_on_kw if is_switchable(device) else device.power_kw
     for index, is_on in enumerate(state["commitment"][:elapsed_count]):
         state = advance_state(device, state, first_interval + index, is_on * on_kw)
+    return state
+
+
+def is_run_state_reached(device, state, first_interval, elapsed_count, next_state):
+    """Return whether following the `commitment` of `state` leads to the on/off part of `next_state`."""
 
     def describe(item):
         """What is longer ago than a day and a clock change has no effect."""
@@ -81,7 +86,7 @@ def is_run_state_reached(device, state, first_interval, elapsed_count, next_stat
             return item["is_on"], min(item["state_minutes"], 1440)
         return max(item["run_start"] or 0, first_interval - INTERVAL_COUNT - 4)
 
-    return describe(state) == describe(next_state)
+    return describe(advance_commitment(device, state, first_interval, elapsed_count)) == describe(next_state)
 
 
 def count_remaining_intervals(batch, state, first_interval):
@@ -120,7 +125,7 @@ def list_broken_rules(device, state, forecast, first_interval, power_kw):
     expected_kw[: count_remaining_intervals(device, state, first_interval)] = device.power_kw
     for starts in list_start_ranges(device, state, forecast, first_interval):
         start = starts[is_on[starts].argmax()]
-        expected_kw[start : start + device.duration_minutes // INTERVAL_MINUTES] = device.power_kw
+        expected_kw[start : start + device.duration_minutes // INTERVAL_MINUTES] += device.power_kw
     return ["whole run"] * bool(np.abs(power_kw - expected_kw).max() > SET_POINT_TOLERANCE_KW)
 
 

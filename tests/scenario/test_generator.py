@@ -6,13 +6,13 @@ import pytest
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
-from gridquorum.site.specification import BatchLoad, Device, EvCharger
-from tests.oracle.central import solve_central
+from gridquorum.site.specification import BatchLoad, Device, EvCharger, EvFleet
+from tests.oracle.central import list_path, solve_central, sum_flows
 from tests.oracle.model import PlanInputs
 
 
-def generate_and_load(directory, site_count, season="winter", day_count=1):
-    generate_scenario(directory, site_count, season, day_count, seed=1)
+def generate_and_load(directory, site_count, season="winter", day_count=1, **options):
+    generate_scenario(directory, site_count, season, day_count, seed=1, **options)
     return load_scenario(directory)
 
 
@@ -24,7 +24,7 @@ def test_grid_limit_binds_and_energy_centre_is_dispensable(tmp_path, season, sit
     assert (len(scenario.sites), scenario.warnings) == (site_count, ())
     assert {type(device) for site in scenario.sites for device in site.devices} == set(
         typing.get_args(Device)
-    ) - {EvCharger, BatchLoad}
+    ) - {EvCharger, EvFleet, BatchLoad}
 
     optimum = solve_central(scenario)
     assert -optimum.draw_kw[grid.id][0].min() == pytest.approx(grid.electricity.max_supply_kw, abs=0.01)
@@ -84,3 +84,24 @@ def test_no_site_dominates_a_flat_district(tmp_path):
     widths_w = np.array([[limits.upper_w - limits.lower_w for limits in site.limits] for site in sites])
     assert len(sites) == 400
     assert (widths_w.max(axis=0) < 0.1 * widths_w.sum(axis=0)).all()
+
+
+def test_plant_changes_only_units_and_adds_batches(tmp_path):
+    plain, scenario = (generate_and_load(tmp_path / str(flag), 30, has_plant=flag) for flag in (False, True))
+    devices = [device for site in scenario.sites for device in site.devices]
+    assert scenario.warnings == () and any(isinstance(device, BatchLoad) for device in devices)
+    assert all(device.min_on_kw for device in devices if device.type_name in ("generator", "chp"))
+    plain_types = [type(device) for site in plain.sites for device in site.devices]
+    assert [type(device) for device in devices if not isinstance(device, BatchLoad)] == plain_types
+
+
+def test_nested_feeders_have_four_levels_with_limits_that_bind(tmp_path):
+    scenario = generate_and_load(tmp_path, 30, is_nested=True)
+    paths = [list_path(scenario, site, 0) for site in scenario.sites[:-1]]
+    limits_kw = {
+        feeder.id: feeder.electricity.max_draw_kw for feeder in scenario.feeders if feeder.electricity
+    }
+    assert scenario.warnings == () and {len(path) for path in paths} == {4}
+    assert all(limits_kw.keys() & level for level in map(set, zip(*paths, strict=True)))
+    flows_kw = sum_flows(scenario, solve_central(scenario).draw_kw)
+    assert sum(flows_kw[name][0].max() > limit_kw - 0.01 for name, limit_kw in limits_kw.items()) >= 2
