@@ -25,7 +25,7 @@ def run_district(options, name):
     for step in "c" + options.steps:
         result = driver.run_step(step)
         if options.check and result.is_published:
-            cost_gap, lost_opportunity, errors = measure_schedule(driver)
+            cost_gap, lost_opportunity, errors, _ = measure_schedule(driver)
             price_error = measure_price_error(driver, errors)
             result = Result(*result[:5], cost_gap, lost_opportunity, price_error)
         results.append(result)

@@ -7,7 +7,14 @@ import numpy as np
 
 from gridquorum.market.solve.site_tracker import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import PRICE_SCALE
-from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, list_path, solve_central
+from tests.oracle.central import (
+    SOLVER_TOLERANCE,
+    build_district,
+    compute_overloads,
+    list_feeder_flows,
+    list_path,
+    solve_central,
+)
 from tests.oracle.model import DT, INTERVAL_COUNT
 from tests.oracle.plant_optimum import fix_commitments
 from tests.oracle.program import InfeasibleError
@@ -29,6 +36,8 @@ class Comparison(NamedTuple):
     lost_opportunity: float
     # By market and interval: the relative distance from the nearest optimal prices.
     price_errors: np.ndarray
+    # The most by which a site's devices miss its row. The costs are those of the nearest that they can do.
+    deviation_kw: float
 
 
 def is_feasible(driver, imbalance_kw=0.0):
@@ -52,7 +61,8 @@ def measure_schedule(driver):
     shortage_kw = signs * (plan.power_w.sum(0) / 1000 - inputs.target_kw)
     inputs.target_kw = inputs.target_kw + signs * shortage_kw.clip(0, scenario.balance_tolerance_kw)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
-    cost = sum(fit.cost for fit in _fit_sites(driver, inputs).values())
+    fits = _fit_sites(driver, inputs).values()
+    cost = sum(fit.cost for fit in fits)
     optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
     imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
     for site, row_w in zip(scenario.sites, plan.power_w, strict=True):
@@ -62,7 +72,21 @@ def measure_schedule(driver):
         (cost - optimal_cost) / optimum.absolute_cost,
         lost_opportunity / optimum.absolute_cost,
         _compare_prices(driver, optimum),
+        max(fit.deviation_kw for fit in fits),
     )
+
+
+def list_broken_limits(driver):
+    """Return the names of the feeder limits and of the balance that the schedule breaks."""
+    scenario, power_kw = driver.scenario, driver.state.schedule.plan.power_w / 1000
+    rows_kw = {site.id: row_kw for site, row_kw in zip(scenario.sites, power_kw, strict=True)}
+    excesses_kw = {
+        f"overload: {feeder}": overload_kw
+        for feeder, overload_kw in compute_overloads(scenario, driver.interval, rows_kw).items()
+    }
+    imbalance_kw = np.abs(power_kw.sum(0) - driver.shift_w / 1000).max()
+    excesses_kw["imbalance"] = imbalance_kw - scenario.balance_tolerance_kw
+    return [name for name, excess_kw in excesses_kw.items() if excess_kw > 1e-6]
 
 
 def measure_rows(driver):

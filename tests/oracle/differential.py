@@ -20,12 +20,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tests.oracle.central import compute_overloads
 from tests.oracle.comparison import (
     MAX_COST_GAP,
     MAX_LOST_OPPORTUNITY,
     MAX_PRICE_ERROR,
     is_feasible,
+    list_broken_limits,
     measure_price_error,
     measure_schedule,
     measure_stall_error,
@@ -36,6 +36,7 @@ from tests.oracle.nested_feeders import count_binding_levels
 from tests.oracle.plant_differential import list_missed_targets, print_plant_summary, run_plant_district
 from tests.oracle.plant_districts import FAMILIES, Variant
 from tests.oracle.program import InfeasibleError
+from tests.oracle.site_fit import MAX_DEVIATION_KW
 from tests.oracle.stressed_districts import MAX_SITE_COUNT, MIN_SITE_COUNT, StressedDistrict
 
 MIN_CERTIFIED_SHARE = 0.995
@@ -58,6 +59,7 @@ class Verdict(NamedTuple):
     is_certified: bool = False
     # The price error if the sites that have stopped after a bid had gone on.
     stall_error: float = 0.0
+    deviation_kw: float = 0.0
     fault: str = "none"
     # The most limits that bind on one path at once.
     binding_level_count: int = 0
@@ -66,6 +68,7 @@ class Verdict(NamedTuple):
         checks = {
             "false failure": self.is_feasible and not self.is_published and self.fault not in STOPPING_FAULTS,
             "false schedule": self.is_published and not self.is_tolerable,
+            "row that cannot be followed": self.deviation_kw > MAX_DEVIATION_KW,
         }
         if self.is_certified or self.fault == "none":
             checks |= {
@@ -83,20 +86,16 @@ def judge_solve(driver, is_published):
     if not is_published:
         return is_feasible(driver), True
     is_certified = driver.state.schedule.plan.is_certified
-    rows_kw = {
-        site.id: row_w / 1000
-        for site, row_w in zip(driver.scenario.sites, driver.state.schedule.plan.power_w, strict=True)
-    }
-    if max(compute_overloads(driver.scenario, driver.interval, rows_kw).values(), default=0) > 1e-6:
+    if list_broken_limits(driver):
         return True, False
     try:
-        cost_gap, lost_opportunity, errors = measure_schedule(driver)
+        cost_gap, lost_opportunity, errors, deviation_kw = measure_schedule(driver)
     except InfeasibleError:
         return False, is_feasible(driver, tolerance_kw), 0.0, 0.0, 0.0, 0.0, is_certified
     price_error, inexact_share = measure_price_error(driver, errors), np.mean(errors > MAX_PRICE_ERROR)
     stall_error = measure_stall_error(driver) if is_certified and np.isfinite(driver.stop_rounds).any() else 0
     errors = map(float, (cost_gap, lost_opportunity, price_error, inexact_share))
-    return True, True, *errors, is_certified, float(stall_error)
+    return True, True, *errors, is_certified, float(stall_error), deviation_kw
 
 
 def run_district(

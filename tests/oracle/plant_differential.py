@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from gridquorum.market.core.price_bands import compute_band
-from tests.oracle.central import compute_overloads
 from tests.oracle.comparison import (
     MAX_COST_GAP,
     MAX_LOST_OPPORTUNITY,
     MAX_PRICE_ERROR,
+    list_broken_limits,
     measure_price_error,
     measure_rows,
     measure_schedule,
@@ -105,7 +105,7 @@ def judge_plant_solve(driver, verdict, limits):
             )
         return optimum
     verdict.is_certified = driver.state.schedule.plan.is_certified
-    violations += _list_broken_limits(driver, inputs)
+    violations += list_broken_limits(driver)
     for (site, index), power_kw in driver.plant.list_planned_set_points(driver.interval).items():
         site = scenario.sites[site]
         terms = site.devices[index], inputs.states[site.id][index], scenario.forecast, driver.interval
@@ -136,19 +136,6 @@ def judge_plant_solve(driver, verdict, limits):
     return optimum
 
 
-def _list_broken_limits(driver, inputs):
-    scenario, power_kw = driver.scenario, driver.state.schedule.plan.power_w / 1000
-    rows_kw = {site.id: row_kw for site, row_kw in zip(scenario.sites, power_kw, strict=True)}
-    excesses_kw = {
-        f"overload: {feeder}": overload_kw
-        for feeder, overload_kw in compute_overloads(scenario, driver.interval, rows_kw).items()
-    }
-    excesses_kw["imbalance"] = (
-        np.abs(power_kw.sum(0) - inputs.target_kw).max() - scenario.balance_tolerance_kw
-    )
-    return [name for name, excess_kw in excesses_kw.items() if excess_kw > 1e-6]
-
-
 def _try_solve_optimum(*arguments):
     try:
         return solve_plant_optimum(*arguments)
@@ -159,7 +146,7 @@ def _try_solve_optimum(*arguments):
 def _check_certificate(driver, verdict):
     """Apply a convex plan's bounds with the commitments fixed. Return whether those can balance exactly."""
     try:
-        cost_gap, lost_opportunity, price_errors = measure_schedule(driver)
+        cost_gap, lost_opportunity, price_errors, _ = measure_schedule(driver)
     except InfeasibleError:
         return False
     verdict.is_capped = _reaches_cap(driver)

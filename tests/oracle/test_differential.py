@@ -10,7 +10,13 @@ from gridquorum.market.state import State, decode_snapshot, encode_state
 from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
-from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
+from tests.oracle.differential import (
+    MAX_LOST_OPPORTUNITY,
+    MAX_PRICE_ERROR,
+    Verdict,
+    judge_solve,
+    run_district,
+)
 from tests.oracle.stressed_districts import StressedDistrict
 
 
@@ -186,6 +192,25 @@ def test_comparison_detects_prices_that_are_a_tenth_too_high():
     comparison = measure_schedule(driver)
     assert comparison.lost_opportunity > MAX_LOST_OPPORTUNITY
     assert comparison.price_errors.max() > MAX_PRICE_ERROR
+
+
+@pytest.mark.parametrize(
+    ("site_change_kw", "grid_change_kw", "expected_violation"),
+    [(-20, 20, "row that cannot be followed"), (0, 11, "false schedule")],
+)
+def test_comparison_detects_a_wrong_row_that_costs_little(site_change_kw, grid_change_kw, expected_violation):
+    district = StressedDistrict(1, max_site_count=12)
+    driver = district.driver
+    driver.run_solve(district.change_inputs())
+    schedule = driver.state.schedule
+    power_w = schedule.plan.power_w.copy()
+    power_w[[1, driver.is_grid.argmax()], 0, 40] += [1000 * site_change_kw, 1000 * grid_change_kw]
+    driver.state = replace(
+        driver.state, schedule=replace(schedule, plan=replace(schedule.plan, power_w=power_w))
+    )
+    assert Verdict(1, 0, 12, "cold", 1, True, *judge_solve(driver, True)).list_violations() == [
+        expected_violation
+    ]
 
 
 def test_driver_detects_a_bid_that_an_agent_would_withhold(monkeypatch):
