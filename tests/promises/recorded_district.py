@@ -9,7 +9,7 @@ from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
-from tests.promises.checker import corrections, schedules, wire
+from tests.promises.checker import corrections, relaxations, schedules, wire
 from tests.promises.checker.bills import decode_document
 from tests.promises.checker.final_days import decode_day
 from tests.promises.checker.ledger import Block, Ledger
@@ -64,6 +64,7 @@ class RecordedDistrict(InProcessDistrict):
         )
         signed = SignedEntries(district, ledger)
         schedules.check_schedules(district, ledger, signed, self.documents, timeline, verdict)
+        relaxations.check_price_caps(district, ledger, signed, timeline, verdict)
         corrections.check_corrections(district, ledger, signed, timeline, verdict)
         return verdict
 

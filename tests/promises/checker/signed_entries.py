@@ -27,12 +27,16 @@ class SignedEntries:
         self._bids, self._declarations = {}, {}
         # By feeder and market: each restriction's height, first interval and limits.
         self._restrictions = {}
+        # By solve: the sites with a relaxed bid.
+        self.relaxed_sites = {}
         self.meters, self.first_ruling_height = Meters(district, ledger), math.inf
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
                 if tag == wire.BID_TAG:
                     self._bids[site, *fields[:2]] = entry
+                    if any(fields[5:6]):
+                        self.relaxed_sites.setdefault(fields[0], set()).add(site)
                 elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG, wire.TARIFF_TAG):
                     self._declarations.setdefault((tag, site), []).append((height, entry))
                 elif tag == wire.RULING_TAG:
@@ -48,9 +52,10 @@ class SignedEntries:
         return [document for document in documents if document.height < self.first_ruling_height]
 
     def get_bid_w(self, site, solve, round_number):
+        """Return None unless the site has signed a bid that is not relaxed."""
         entry = self._bids.get((site, solve.number, round_number))
         is_valid = entry and self._district.is_entry_signed_by(entry, self._district.sites[site].key)
-        return wire.decode_vector(decode(entry[96:])[4]) if is_valid else None
+        return wire.decode_vector(bid[4]) if is_valid and not any((bid := decode(entry[96:]))[7:8]) else None
 
     def get_bounds_w(self, site, height):
         change = self._find_declaration(wire.BOUNDS_TAG, site, height)

@@ -19,6 +19,7 @@ from tests.promises.checker import (
     pools,
     progress,
     reads,
+    relaxations,
     schedules,
     tampering,
     wire,
@@ -34,7 +35,8 @@ PROMISES = {
     "no_invention": "clients accept only what the ledger holds",
     "balanced": "a published schedule balances within the tolerance",
     "bounded": "each row is within its site's signed bounds, and each feeder within its limits",
-    "signed": "each row is its site's signed bid, or its last row and signed fallback",
+    "signed": "each row is its site's signed firm bid, or its last row and signed fallback",
+    "capped": "on/off decisions take no price beyond about twice its relaxed, usual or traded one",
     "in_force": "only a successful solve replaces the schedule",
     "corrected": "a correction trades only its interval's rest, and removes the excess that the meters show",
     "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",
@@ -150,6 +152,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger, infeasible_inter
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
     days = final_days.collect_days(district, history, ledger, documents, verdict)
     check_accounts(district, ledger, signed, documents, days, timeline, verdict)
+    relaxations.check_price_caps(district, ledger, signed, timeline, verdict)
     corrections.check_corrections(district, ledger, signed, timeline, verdict)
     tampering.check_accepted_bids(district, history, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)

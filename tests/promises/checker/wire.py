@@ -181,6 +181,7 @@ class District:
             for _, key, values in meters
         }
         self.tolerance_w = genesis[6][0]
+        self.starting_prices = [price * 1_000_000 >> PRICE_BITS for price in genesis[6][7]]
         self.feeder_loss_ppm = genesis[6][11][2]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
         self.deposit_micros_per_kw = genesis[6][11][9]
