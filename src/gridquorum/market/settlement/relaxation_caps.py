@@ -5,17 +5,20 @@ A supplier could otherwise bid low while it is relaxed, so that its rivals stay 
 1. The band includes that of the usual prices. Buyers could otherwise narrow it by hiding their demand.
 2. It includes every price at which the interval has been traded. A site could otherwise sell at a high price,
    narrow the band, and buy back at the cap what the others then supply at a loss.
-3. A feeder's premium only shrinks, so a feeder that is not congested keeps its parent's price.
+3. A relaxed price is void where every switching site would gain from its cap, and the plan's own replaces it.
+   One buyer could otherwise cap the prices of a district without any switchable device.
+4. A feeder's premium only shrinks, so a feeder that is not congested keeps its parent's price.
 """
 
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.price_bands import compute_band
-from gridquorum.market.core.schedule import Plan
+from gridquorum.market.core.schedule import Plan, PricedT
 from gridquorum.market.settlement.prices import get_usual_prices
 from gridquorum.market.settlement.settlement import Settlement
-from gridquorum.market.topology.feeder_tree import ROOT, get_node
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.units import HORIZON, PRICE_BITS, Int64Array
@@ -31,11 +34,15 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
     if (prices.clip(*compute_band(relaxed_prices)) == prices).all():
         return plan
     capped = prices.clip(*_compute_limits(topology, settlement, plan.first_interval, relaxed_prices))
-    premiums = []
-    for feeder, premium in plan.premiums:
-        difference = capped[get_node(feeder)] - capped[tree.parents[get_node(feeder)]]
-        premiums.append((feeder, difference.clip(premium.clip(max=0), premium.clip(0))))
-    return replace(plan, prices=capped[ROOT], premiums=tuple(item for item in premiums if item[1].any()))
+    is_void = _find_void_caps(topology, settlement, plan, list(relaxation.sites), np.sign(prices - capped))
+    capped = np.where(is_void, prices, capped)
+    for nodes in tree.levels:
+        premiums, parent_prices = prices[nodes] - prices[tree.parents[nodes]], capped[tree.parents[nodes]]
+        capped[nodes] = capped[nodes].clip(
+            parent_prices + premiums.clip(max=0), parent_prices + premiums.clip(0)
+        )
+    relaxation = _replace_prices(tree, relaxation, np.where(is_void, prices, relaxed_prices))
+    return replace(_replace_prices(tree, plan, capped), relaxation=relaxation)
 
 
 def _compute_limits(
@@ -51,6 +58,28 @@ def _compute_limits(
             limits[0, ..., column] = np.minimum(limits[0, ..., column], lowest)
             limits[1, ..., column] = np.maximum(limits[1, ..., column], highest)
     return limits
+
+
+def _find_void_caps(
+    topology: Topology, settlement: Settlement, plan: Plan, sites: list[int], signs: Int64Array
+) -> Mask:
+    """Apply rule 3. `signs` is by node: 1 where a cap lowers the price, and -1 where it raises it."""
+    bought_w = plan.power_w[sites].astype(np.int64)
+    for column in range(HORIZON):
+        position = settlement.positions.get(plan.first_interval + column)
+        if position is not None and position.final is not None:
+            bought_w[..., column] -= position.final.power_w[sites]
+    is_unconnected = ~topology.connections_w[sites].any(2, keepdims=True)
+    is_bought, is_sold = (((bought_w * sign > 0) | is_unconnected).all(0) for sign in (1, -1))
+    return np.asarray(((signs > 0) & is_bought) | ((signs < 0) & is_sold))
+
+
+def _replace_prices(tree: FeederTree, record: PricedT, node_prices: Int64Array) -> PricedT:
+    differences = node_prices - node_prices[tree.parents]
+    premiums = ((feeder, differences[get_node(feeder)]) for feeder in range(tree.feeder_count))
+    return replace(
+        record, prices=node_prices[ROOT], premiums=tuple(item for item in premiums if item[1].any())
+    )
 
 
 def _convert_micros(micros_per_kwh: Int64Array) -> Int64Array:
