@@ -10,8 +10,8 @@ import sys
 import msgspec
 import numpy as np
 
-from gridquorum.protocol.encoding import encode_power_vector
-from gridquorum.protocol.stages import CommitmentStage, StageKind
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector64
+from gridquorum.protocol.stages import CommitmentStage, RepairTerms, StageKind
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.physics.plant import SimulatedPlant
 from gridquorum.site import specification as spec
@@ -34,6 +34,16 @@ STAGES = (CommitmentStage(1, StageKind.RELAX), CommitmentStage(2, StageKind.WAVE
 def create_step(electricity=0.0, heat=0.0, step_w=STEP_W_FOR_PRICE_TAKER):
     prices = create_vector(np.rint(electricity * PRICE_SCALE), np.rint(heat * PRICE_SCALE))
     return StepInput(create_vector(), create_vector(step_w, step_w), prices)
+
+
+def create_repair(number, max_draw_kw=1e6, max_supply_kw=1e6, price=0.1, excess_price=1.0):
+    """The arguments are for electricity, and may be by interval."""
+    limits_w = (create_vector(np.rint(1000 * item), 10**9) for item in (max_draw_kw, max_supply_kw))
+    prices, excess_prices = (create_vector(np.rint(item * PRICE_SCALE)) for item in (price, excess_price))
+    terms = RepairTerms(
+        encode_vector64(prices), tuple(map(encode_vector64, limits_w)), (encode_vector64(excess_prices),) * 2
+    )
+    return CommitmentStage(number, StageKind.FIRM, repair=terms)
 
 
 def answer_stages(planner, interval, step, stages=(FIRM,), **keys):

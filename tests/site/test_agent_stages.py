@@ -18,7 +18,7 @@ from gridquorum.site.live.optimizer import OptimizerPlanner
 from gridquorum.site.live.optimizer_process import OptimizerProcess
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeLedger, create_genesis, create_key
 from tests.site.builders import create_controller, create_planner
-from tests.site.plant_sites import FIRM, STAGES
+from tests.site.plant_sites import FIRM, STAGES, create_repair
 from tests.site.test_agent import SITE, FixedClock, create_core, get_electricity_w, open_round
 
 # At the ledger's price and reference, its relaxed answer is 30 kW.
@@ -74,9 +74,10 @@ def test_documented_optimizer_commits_in_its_own_process(ledger, tmp_path, pytes
     with closing(OptimizerProcess()) as process:
         core = create_optimizer_core(ledger, process.load_optimizer(tmp_path / "site.toml", "engine:Engine"))
         late_wave = CommitmentStage(2, StageKind.WAVE, threshold_w=11_000)
-        repair = CommitmentStage(10, StageKind.RELAX, repair_count=1)
-        answers = list_answers(core, ledger, [None, late_wave, FIRM, repair])
-    assert answers == [(-30, True), (-30, True), (-40, False), (-30, True)]
+        repairs = [create_repair(10, max_supply_kw=20), create_repair(11, max_draw_kw=-10)]
+        relax = CommitmentStage(12, StageKind.RELAX)
+        answers = list_answers(core, ledger, [None, late_wave, FIRM, *repairs, relax])
+    assert answers == [(-30, True), (-30, True), (-40, False), (0, False), (-40, False), (-30, True)]
 
 
 class RecordingOptimizer:
@@ -97,14 +98,14 @@ class RecordingOptimizer:
 def test_optimizer_is_told_which_commitments_each_stage_starts_from(ledger):
     core = create_optimizer_core(ledger, optimizer := RecordingOptimizer())
     relax, wave, firm = STAGES
-    list_answers(core, ledger, [None, relax, wave, wave, firm, CommitmentStage(12, StageKind.FIRM, 1)])
+    list_answers(core, ledger, [None, relax, wave, wave, firm, CommitmentStage(12, StageKind.RELAX)])
     assert [(item.kind, item.number, item.previous_number) for item in optimizer.stages] == [
         ("keep", 0, None),
         ("relax", 1, None),
         ("wave", 2, 1),
         ("wave", 2, 2),
         ("firm", 3, 2),
-        ("firm", 4, None),
+        ("relax", 4, None),
     ]
     assert [item.threshold_kw for item in optimizer.stages[2:4]] == [0, np.inf]
 

@@ -8,15 +8,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.protocol.encoding import encode_vector64
-from gridquorum.protocol.stages import CommitmentStage, RoundingCosts, StageKind
+from gridquorum.protocol.stages import CommitmentStage, StageKind
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE
 from gridquorum.site import specification as spec
 from gridquorum.site.agent_history import StepInput
 from gridquorum.site.devices.patterns import PatternRules, find_cheapest_pattern
 from gridquorum.site.staged_commitment import StagedCommitment
 from tests.site.builders import adopt_answer, create_planner, create_steps, create_vector, set_outage
-from tests.site.plant_sites import FIRM, answer_stages, create_step
+from tests.site.plant_sites import FIRM, answer_stages, create_repair, create_step
 from tests.site.random_sites import START_INTERVAL as START
 
 ENGINE = spec.Generator("electricity", 100, 0.1, min_on_kw=40)
@@ -185,19 +184,17 @@ def test_waves_commit_the_devices_beyond_the_threshold_and_at_most_half_of_them(
     planner, step = create_planner(*[ENGINE] * 4), create_supply_step(60)
     commitment = StagedCommitment(planner)
 
-    def count_relaxed(number, kind, threshold_kw=0, repair_count=0):
-        stage = CommitmentStage(number, kind, repair_count, 1000 * threshold_kw)
+    def count_relaxed(number, kind, threshold_kw=0):
+        stage = CommitmentStage(number, kind, 1000 * threshold_kw)
         return len(commitment.apply_stage(planner.create_problem(START), stage, step).relaxed_indexes)
 
     assert count_relaxed(1, StageKind.RELAX) == 4
     # Each has 15 kW, and is that far from being off.
     assert count_relaxed(2, StageKind.WAVE, 16) == 4
     assert count_relaxed(3, StageKind.WAVE, 14) == count_relaxed(3, StageKind.WAVE, 14) == 2
-    # A leader change has abandoned the later stage.
-    assert count_relaxed(2, StageKind.WAVE, 16) == 4
     assert count_relaxed(4, StageKind.WAVE) == 1
     assert count_relaxed(5, StageKind.FIRM) == 0
-    assert count_relaxed(7, StageKind.WAVE, 100, repair_count=1) == 4
+    assert count_relaxed(7, StageKind.RELAX) == 4
 
 
 def test_identical_units_of_a_site_do_not_all_round_the_same_way():
@@ -205,17 +202,31 @@ def test_identical_units_of_a_site_do_not_all_round_the_same_way():
     assert set(sum(plan.problem.patterns.values()).tolist()) <= {1, 2}
 
 
-@pytest.mark.parametrize(("supply_kw", "side", "expected_kw"), [(10, 0, 40), (35, 1, 0)])
-def test_repair_rounds_a_unit_the_other_way_where_the_district_was_scarce(supply_kw, side, expected_kw):
-    prices = [create_vector(), create_vector()]
-    prices[side][0, 10] = PRICE_SCALE
-    repair = replace(FIRM, repair_count=1, rounding_costs=RoundingCosts(*map(encode_vector64, prices)))
+@pytest.mark.parametrize(
+    ("supply_kw", "key", "limit_kw", "expected_kw"),
+    [(10, "max_draw_kw", -10, 40), (35, "max_supply_kw", 35, 0)],
+)
+def test_repair_switches_a_unit_only_where_it_passes_a_limit(supply_kw, key, limit_kw, expected_kw):
+    repair = create_repair(10, **{key: create_steps((1e6, 10), (limit_kw, 1), (1e6, 85))})
     plan = answer_stages(create_planner(ENGINE), START, create_supply_step(supply_kw), [FIRM, repair])
     assert plan.get_controls()[0][0, 9:12].round(2).tolist() == [
         40 - expected_kw,
         expected_kw,
         40 - expected_kw,
     ]
+
+
+def test_repair_starts_a_unit_early_enough_to_ramp_up():
+    engine, max_draw_kw = replace(ENGINE, ramp_kw=30), create_steps((0, 10), (-95, 1), (0, 85))
+    stages = [FIRM, create_repair(10, max_draw_kw, price=0.05)]
+    plan = answer_stages(create_planner(engine), START, create_supply_step(0), stages)
+    assert np.flatnonzero(plan.problem.patterns[0]).tolist() == list(range(8, 13))
+
+
+def test_repair_moves_a_batch_to_where_the_others_can_supply_it():
+    stages = [FIRM, create_repair(10, create_steps((49, 40), (50, 12), (49, 44)), excess_price=100)]
+    plan = answer_stages(create_planner(BATCH), START, create_step(0.1), stages)
+    assert np.flatnonzero(plan.power_w[0]).tolist() == list(range(40, 52))
 
 
 def test_request_without_a_stage_keeps_the_published_patterns_whatever_the_prices():

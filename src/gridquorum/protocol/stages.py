@@ -21,28 +21,28 @@ class StageKind(IntEnum):
     FIRM = 2
 
 
-class RoundingCosts(Record, frozen=True):
-    """By market and interval, in price units: what it costs the district if a commitment changes the bid.
+class RepairTerms(Record, frozen=True):
+    """Asks a site to choose its patterns again. Each pair is for its draw, and then for its supply.
 
-    Both are 0 or more. They follow from the prices of the solve's earlier firm stages that were scarce.
+    The prices of a request with these terms are the highest at which its devices count as flexible.
     """
 
-    # For each kWh that the committed site draws more, or supplies less, than in its relaxed bid.
-    shortage_prices: Vector64
-    # For each kWh that it supplies more, or draws less.
-    surplus_prices: Vector64
+    # The site's relaxed prices.
+    prices: Vector64
+    # The most that the other sites can balance. A negative limit calls for the opposite flow.
+    limits_w: tuple[Vector64, Vector64]
+    # What each kWh beyond those limits costs.
+    excess_prices: tuple[Vector64, Vector64]
 
 
 class CommitmentStage(Record, frozen=True):
-    """It changes only with `Request.terms_round`. A site may miss any stage, so each is complete."""
+    """It applies from `Request.terms_round`. A site may miss any stage, so each is complete."""
 
     # Counts the solve's stages. Another revision repeats the number, and changes no device's commitment.
     number: Counter
     kind: StageKind
-    # How many scarce firm stages the solve has had. When it changes, all earlier commitments are void.
-    repair_count: Counter = 0
     # Of a WAVE. A device's *rounding distance* is the mean over the intervals of the power between its
     # relaxed output and the nearest feasible one, summed over the markets. Only the site knows it.
     threshold_w: Counter = 0
-    # None until a repair.
-    rounding_costs: RoundingCosts | None = None
+    # Only in a FIRM stage, if it is the site's turn in a repair.
+    repair: RepairTerms | None = None

@@ -45,8 +45,8 @@ class RoundingGoal(NamedTuple):
 
 def compute_rounding_terms(plan: LocalPlan, index: int, goal: RoundingGoal) -> RoundingTerms:
     """The prices are the site's own marginal ones, which reflect its limits."""
-    model, context = _get_model(plan.problem, index), plan.problem.get_device_context(index)
-    prices, factors = plan.compute_marginal_prices(), _compute_factors(model, context)
+    model, context = get_switchable_model(plan.problem, index), plan.problem.get_device_context(index)
+    prices, factors = plan.compute_marginal_prices(), compute_factors(model, context)
     energy_values = np.abs(factors * prices).sum(0).clip(MIN_ENERGY_VALUE * context.account_unit_value)
     decrease_weights = np.full(HORIZON, INCREASE_WEIGHT)
     if isinstance(model, UnitModel):
@@ -66,10 +66,10 @@ def measure_distances_kw(plan: LocalPlan) -> dict[int, float]:
     """Return each relaxed device's rounding distance, by index and from the largest down."""
     problem, distances_kw = plan.problem, {}
     for index in problem.relaxed_indexes:
-        model, power_kw = _get_model(problem, index), plan.get_controls()[index][0]
+        model, power_kw = get_switchable_model(problem, index), plan.get_controls()[index][0]
         pattern = _choose_pattern(plan, index, RoundingGoal(is_nearest=True))
         errors_kw = np.abs(power_kw.clip(model.min_on_kw) * pattern - power_kw)
-        factors = _compute_factors(model, problem.get_device_context(index))
+        factors = compute_factors(model, problem.get_device_context(index))
         distances_kw[index] = float((np.abs(factors).sum(0) * errors_kw).mean())
     return dict(sorted(distances_kw.items(), key=lambda item: -item[1]))
 
@@ -96,7 +96,7 @@ def continue_patterns(problem: LocalProblem, planned: Patterns) -> dict[int, Pat
     for index in problem.relaxed_indexes:
         if len(planned.get(index, ())):
             context, state = problem.get_device_context(index), problem.devices[index].state
-            pattern = _get_model(problem, index).continue_pattern(context, state, planned[index])
+            pattern = get_switchable_model(problem, index).continue_pattern(context, state, planned[index])
             if pattern is not None:
                 patterns[index] = pattern
     return patterns
@@ -146,20 +146,20 @@ def solve_nearest(
     return plan
 
 
-def _get_model(problem: LocalProblem, index: int) -> SwitchableModel[Device]:
+def get_switchable_model(problem: LocalProblem, index: int) -> SwitchableModel[Device]:
     if not isinstance(model := problem.devices[index].model, SwitchableModel):
         raise TypeError(f"device {index} is not switchable")
     return model
 
 
-def _compute_factors(model: SwitchableModel[Device], context: PlanContext) -> FloatArray:
+def compute_factors(model: SwitchableModel[Device], context: PlanContext) -> FloatArray:
     """Return by market and interval the draw for each kW of the control."""
     return model.compute_draw_kw(context.forecast, context.first_interval, np.ones((1, HORIZON)))
 
 
 def _compute_pattern_costs(plan: LocalPlan, index: int, goal: RoundingGoal) -> tuple[FloatArray, float]:
     """Return the cost of being on by interval, and that of a start."""
-    model, context = _get_model(plan.problem, index), plan.problem.get_device_context(index)
+    model, context = get_switchable_model(plan.problem, index), plan.problem.get_device_context(index)
     if goal.is_nearest:
         power_kw = plan.get_controls()[index][0]
         return (model.min_on_kw - power_kw).clip(0) - power_kw, 0.0
@@ -171,7 +171,7 @@ def _compute_pattern_costs(plan: LocalPlan, index: int, goal: RoundingGoal) -> t
 def _choose_pattern(plan: LocalPlan, index: int, goal: RoundingGoal) -> Pattern:
     problem, costs = plan.problem, _compute_pattern_costs(plan, index, goal)
     context, state = problem.get_device_context(index), problem.devices[index].state
-    return _get_model(problem, index).choose_pattern(context, state, *costs)
+    return get_switchable_model(problem, index).choose_pattern(context, state, *costs)
 
 
 def _search_patterns(plan: LocalPlan, goal: RoundingGoal) -> Patterns | None:
@@ -185,7 +185,7 @@ def _search_patterns(plan: LocalPlan, goal: RoundingGoal) -> Patterns | None:
     for index, (on_costs, start_cost) in costs.items():
         context, state = problem.get_device_context(index), problem.devices[index].state
         if isinstance(control := problem.controls[index][0], int):
-            variables[index] = _get_model(problem, index).add_pattern_variable(
+            variables[index] = get_switchable_model(problem, index).add_pattern_variable(
                 context, state, control, scale * on_costs, scale * start_cost
             )
     if (values := solve_mixed_integer(builder.build_program(), variables.values())) is None:

@@ -1,16 +1,16 @@
 """A site's part in the stages of one solve: which of its devices are committed, and to which patterns."""
 
-import math
 from typing import Final
 
 import numpy as np
 
 from gridquorum.protocol.encoding import decode_vector64
-from gridquorum.protocol.stages import CommitmentStage, StageKind
-from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.stages import CommitmentStage, RepairTerms, StageKind
+from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.site.agent_history import StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import W_PER_KW, LocalPlan, LocalProblem
+from gridquorum.site.repair import repair_patterns
 from gridquorum.site.rounding import (
     Patterns,
     RoundingGoal,
@@ -18,7 +18,7 @@ from gridquorum.site.rounding import (
     keep_patterns,
     measure_distances_kw,
 )
-from gridquorum.site.stage import Stage, StageName
+from gridquorum.site.stage import Repair, Stage, StageName
 
 _KIND_NAMES: Final[dict[StageKind, StageName]] = {
     StageKind.RELAX: "relax",
@@ -30,8 +30,10 @@ _KIND_NAMES: Final[dict[StageKind, StageName]] = {
 class StagedCommitment:
     def __init__(self, planner: SitePlanner) -> None:
         self._planner = planner
-        # A leader change can abandon a stage, so the earlier ones stay, with their numbers at this site.
-        self._stages: dict[CommitmentStage | None, tuple[int, Patterns]] = {}
+        # The latest stage's number on the ledger and at this site, and its patterns. Only a finalized block
+        # changes a site's terms, so no stage is abandoned.
+        self._numbers: tuple[int, int] | None = None
+        self._patterns: Patterns = {}
 
     def apply_stage(
         self, problem: LocalProblem, stage: CommitmentStage | None, step: StepInput
@@ -39,50 +41,55 @@ class StagedCommitment:
         """Return the relaxed `problem` with the commitments of `stage`, whose first request has `step`."""
         site_stage = self._convert_stage(stage, problem.account_unit_value)
         problem.announce_stage(site_stage)
-        if not problem.relaxed_indexes:
-            self._stages[stage] = site_stage.number, {}
-            return problem
+        if problem.relaxed_indexes:
+            problem = self._commit_devices(problem, site_stage, step)
+        self._numbers, self._patterns = (stage.number if stage else 0, site_stage.number), problem.patterns
+        return problem
+
+    def _commit_devices(self, problem: LocalProblem, stage: Stage, step: StepInput) -> LocalProblem:
         published = self._planner.list_published_patterns(problem)
-        goal = RoundingGoal(np.stack((site_stage.shortage_prices, site_stage.surplus_prices)), published)
+        goal = RoundingGoal(published=published)
 
         def solve(candidate: LocalProblem) -> LocalPlan:
             return candidate.solve_step(*step)
 
-        earlier: Patterns = published if stage is None else {}
-        if site_stage.previous_number is not None:
-            earlier = dict(self._stages.values())[site_stage.previous_number]
+        earlier: Patterns = published if stage.kind == "keep" else {}
+        if stage.previous_number is not None:
+            earlier = self._patterns
         plan = keep_patterns(problem, solve, earlier)
         # A device that cannot keep its pattern, such as a batch with a new window, chooses another at once.
         plan = commit_devices(
             plan, solve, goal, [item for item in plan.problem.relaxed_indexes if item in earlier]
         )
-        if site_stage.kind == "firm":
+        if stage.kind == "firm":
             plan = commit_devices(plan, solve, goal)
-        elif site_stage.kind == "wave":
-            plan = commit_devices(plan, solve, goal, _select_wave(plan, site_stage.threshold_kw))
-        self._stages[stage] = site_stage.number, plan.problem.patterns
-        plan.problem.log_warnings()
-        return plan.problem
+        elif stage.kind == "wave":
+            plan = commit_devices(plan, solve, goal, _select_wave(plan, stage.threshold_kw))
+        problem = plan.problem
+        if stage.repair is not None:
+            problem = repair_patterns(problem, stage.repair, step, stage.number)
+        problem.log_warnings()
+        return problem
 
     def _convert_stage(self, stage: CommitmentStage | None, account_unit_value: float) -> Stage:
-        prices, threshold_kw = np.zeros((2, *VECTOR_SHAPE)), math.inf
-        if stage is not None and (costs := stage.rounding_costs) is not None:
-            prices[:] = [decode_vector64(item) for item in (costs.shortage_prices, costs.surplus_prices)]
-            prices *= account_unit_value / PRICE_SCALE
         kind = "keep" if stage is None else _KIND_NAMES[stage.kind]
-        if stage in self._stages:
-            number, _ = self._stages[stage]
-            return Stage(kind, number, number, threshold_kw, *prices)
-        previous_number = None
-        if stage is not None and stage.kind is not StageKind.RELAX:
-            threshold_kw = stage.threshold_w / W_PER_KW
-            earlier = {
-                item.number: number
-                for item, (number, _) in self._stages.items()
-                if item is not None and item.number < stage.number and item.repair_count == stage.repair_count
-            }
-            previous_number = earlier[max(earlier)] if earlier else None
-        return Stage(kind, len(self._stages), previous_number, threshold_kw, *prices)
+        ledger_number, last_number = self._numbers or (None, None)
+        if last_number is not None and ledger_number == (stage.number if stage else 0):
+            return Stage(kind, last_number, last_number)
+        number = 0 if last_number is None else last_number + 1
+        if stage is None or stage.kind is StageKind.RELAX:
+            return Stage(kind, number, None)
+        repair = None if stage.repair is None else _convert_repair(stage.repair, account_unit_value)
+        return Stage(kind, number, last_number, stage.threshold_w / W_PER_KW, repair)
+
+
+def _convert_repair(terms: RepairTerms, account_unit_value: float) -> Repair:
+    prices, limits_w, excess_prices = (
+        np.array([decode_vector64(item) for item in vectors], float)
+        for vectors in ((terms.prices,), terms.limits_w, terms.excess_prices)
+    )
+    scale = account_unit_value / PRICE_SCALE
+    return Repair(prices[0] * scale, limits_w / W_PER_KW, excess_prices * scale)
 
 
 def _select_wave(plan: LocalPlan, threshold_kw: float) -> list[int]:

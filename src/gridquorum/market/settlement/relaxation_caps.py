@@ -18,7 +18,7 @@ from gridquorum.market.core.price_bands import compute_band
 from gridquorum.market.core.schedule import Plan, PricedT
 from gridquorum.market.settlement.prices import get_usual_prices
 from gridquorum.market.settlement.settlement import Settlement
-from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_node
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.units import HORIZON, PRICE_BITS, Int64Array
@@ -75,11 +75,7 @@ def _find_void_caps(
 
 
 def _replace_prices(tree: FeederTree, record: PricedT, node_prices: Int64Array) -> PricedT:
-    differences = node_prices - node_prices[tree.parents]
-    premiums = ((feeder, differences[get_node(feeder)]) for feeder in range(tree.feeder_count))
-    return replace(
-        record, prices=node_prices[ROOT], premiums=tuple(item for item in premiums if item[1].any())
-    )
+    return replace(record, prices=node_prices[ROOT], premiums=tree.list_premiums(node_prices))
 
 
 def _convert_micros(micros_per_kwh: Int64Array) -> Int64Array:

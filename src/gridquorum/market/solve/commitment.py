@@ -1,8 +1,6 @@
 """The stages of the sites' on/off decisions. Each is a convex search, and a revision of one solve.
 
-    keep ---scarce---> RELAX ---> WAVE ---> ... ---> FIRM ---> published
-                                   ^                  |
-                                   +------scarce------+  a repair
+    keep <--> repair ---scarce---> RELAX ---> WAVE ---> ... ---> FIRM <--> repair
 
 1. A stage with a relaxed bid only estimates the prices, and ends without closing. The next one is a wave. It
    is FIRM after the last wave, or if time is short. So no relaxed bid is published.
@@ -10,9 +8,9 @@
    while the others can still make up for them. Sites of similar size take turns, since identical units would
    otherwise all round the same way.
 3. Decisions are *scarce* if they make the solve infeasible, or take a price beyond the band of the relaxed
-   prices. Kept ones are then relaxed.
-4. A *repair* returns to the end of the relaxed stage. Its requests add to what a commitment costs that
-   deviates in the direction of the scarcity. Those costs accumulate, so each repair tries other decisions.
+   prices. A repair (see `repairs.py`) then seeks some that balance within it, and a FIRM stage follows.
+4. If kept decisions are still scarce after that, the relaxed prices are outdated, and all sites relax.
+   Otherwise only infeasible decisions are repaired again, and may then balance at any price.
 5. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
 
 journal/commitment.md has the evidence for the constants.
@@ -23,16 +21,21 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Relaxation
+from gridquorum.market.exchange.zones import Zones
+from gridquorum.market.solve.attendance import find_held_sites
+from gridquorum.market.solve.repairs import SIDE_SIGNS, advance_repair, start_repair
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.solve.staging import Staging
-from gridquorum.market.topology.feeder_tree import ROOT, get_node
+from gridquorum.market.topology.feeder_limits import UNLIMITED_W
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.stages import StageKind
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 
 # A stage's prices are accurate enough at this `Search.gap_percent`: in the relaxed stage, and in a later one.
 RELAXED_GAP_PERCENT: Final = 800
@@ -40,59 +43,100 @@ WAVE_GAP_PERCENT: Final = 800
 MIN_STEP_COUNT: Final = 2
 # Each wave's threshold is the district's mean draw, shifted by this.
 WAVE_SHIFTS: Final = (7, 10, 13)
-# The rounds that a stage must leave for the firm one, and for a wave before it.
+# The rounds that must be left for a firm stage, and for a wave before it.
 FIRM_ROUND_COUNT: Final = 12
 WAVE_ROUND_COUNT: Final = 24
-# How often scarce decisions are repaired: if they are infeasible or pass the price cap, and otherwise.
-MAX_REPAIR_COUNT: Final = 12
-MAX_OPTIONAL_REPAIR_COUNT: Final = 2
+MAX_REPAIR_COUNT: Final = 8
+# What a repair of infeasible decisions may take beyond the turns of a first one.
+EXTRA_TURN_COUNT: Final = 64
+# Such a repair probes at this fraction of the maximum price. A stage that passes it counts as infeasible.
+EXTREME_PRICE_DIVISOR: Final = 4
 # A price beyond the cap may be an overshoot until the stage has had this many steps.
 OVERSHOOT_STEP_COUNT: Final = 6
 
 
-def plan_wave(solve: Solve) -> Task | None:
-    """Apply rules 1 and 2. Return None unless a stage with a relaxed bid has ended."""
+def plan_next_stage(topology: Topology, solve: Solve) -> Task | None:
+    """Return None unless a probe, or a stage with a relaxed bid, has ended."""
+    if solve.task.staging.repair is not None:
+        return _plan_probe(topology.tree, solve)
     if not (solve.bids.is_relaxed.any() and _has_relaxed_stage_ended(solve)):
         return None
-    staging, sites = _record_relaxation(solve), np.flatnonzero(solve.bids.is_relaxed)
-    return replace(solve.task, staging=_open_wave(solve, staging, sites))
+    return replace(solve.task, staging=_open_wave(solve, _record_relaxation(solve)))
 
 
 def plan_repair(topology: Topology, solve: Solve) -> Task | None:
     """Apply rules 3 and 4. Return None unless the decisions in `solve` are scarce."""
-    staging, (_, cap) = solve.task.staging, compute_price_thresholds(topology)
+    staging, zones, max_price = solve.task.staging, solve.exchange.zones, solve.exchange.max_price
     if (band := solve.expected_band) is None or (prices := solve.search.prices) is None:
         return None
-    zones = solve.exchange.zones
-    band = band[:, [ROOT, *map(get_node, zones.feeders)]]
-    is_scarce = (prices < band[0]) | (prices > band[1])
-    is_severe = solve.failure_cause is not None or bool((np.abs(prices[is_scarce]) > cap).any())
-    if staging.repair_count >= (MAX_REPAIR_COUNT if is_severe else MAX_OPTIONAL_REPAIR_COUNT):
-        return None
+    is_kept, nodes = staging.relaxed_search is None, _list_nodes(zones)
+    # By side and zone.
+    is_scarce: Mask = SIDE_SIGNS * (prices - band[::-1, nodes]) > 0
+    scarce_price, (_, cap) = (
+        int(np.abs(prices[is_scarce.any(0)]).max(initial=0)),
+        compute_price_thresholds(topology),
+    )
+    is_optional = is_kept or not staging.repair_count
+    is_severe = scarce_price > (cap if is_optional else max_price // EXTREME_PRICE_DIVISOR)
+    is_severe = solve.failure_cause is not None or (
+        is_severe and solve.search.step_count >= OVERSHOOT_STEP_COUNT
+    )
     is_known = solve.has_ended or _is_accurate(solve, WAVE_GAP_PERCENT)
-    is_known |= is_severe and solve.search.step_count >= OVERSHOOT_STEP_COUNT
-    if not (is_known and (is_severe or is_scarce.any())):
+    if (
+        not (is_severe or (is_optional and is_known and scarce_price))
+        or staging.repair_count >= MAX_REPAIR_COUNT
+    ):
         return None
-    if (start := staging.relaxed_search) is None:
-        return replace(solve.task, staging=staging.relax())
-    changes = (prices - zones.add_premiums(start.prices, start.premiums)).clip(-cap, cap) * is_scarce // 2
-    changes = changes[topology.tree.find_zones(zones.feeders)]
-    costs = np.stack((changes.clip(0), (-changes).clip(0)))
-    if staging.rounding_costs is not None:
-        costs += staging.rounding_costs
-    staging = replace(staging, repair_count=staging.repair_count + 1, wave_count=0, rounding_costs=costs)
-    sites = np.array(staging.switching_sites, np.int64)
-    return replace(solve.task, staging=_open_wave(solve, staging, sites), search=start)
+    if solve.bids.is_relaxed.any():
+        return replace(solve.task, staging=_record_relaxation(solve).move_on(StageKind.FIRM))
+    if is_kept and staging.repair_count:
+        return replace(solve.task, staging=replace(staging.move_on(StageKind.RELAX), repair_count=0))
+    full, scarce_w = solve.include_all_rows(), np.zeros_like(band)
+    tolerance_w = topology.members.parameters.balance_tolerance_w
+    scarce_w[:, nodes] = ((SIDE_SIGNS * full.find_excesses(0)).clip(0) + tolerance_w) * is_scarce
+    probe_prices, extra_turn_count = np.abs(band).max(0), 0
+    if staging.repair_count:
+        probe_prices[:], extra_turn_count = max_price // EXTREME_PRICE_DIVISOR, EXTRA_TURN_COUNT
+    sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
+    prices_and_turns = (
+        probe_prices.clip(max=max_price // EXTREME_PRICE_DIVISOR),
+        max_price if is_severe else scarce_price,
+        extra_turn_count,
+    )
+    repair = start_repair(sites, full.bids.answers.power_w, scarce_w, *prices_and_turns)
+    staging = replace(staging.move_on(StageKind.FIRM), repair_count=staging.repair_count + 1, repair=repair)
+    return replace(solve.task, staging=staging)
 
 
 def list_staged_sites(old: Solve, staging: Staging) -> list[int]:
     """Return the sites whose local problems may change as `old` moves on to `staging`."""
     if staging.number == old.task.staging.number:
         return []
+    if staging.repair is not None and staging.repair.turn_count:
+        return list(staging.repair.limits_w)
     # A site without a bid may have read the last stage.
     sites = np.flatnonzero(old.bids.is_relaxed | (old.bids.accepted_rounds == 0)).tolist()
-    is_reopened = staging.kind == StageKind.RELAX or staging.repair_count > old.task.staging.repair_count
-    return [*sites, *staging.switching_sites * is_reopened]
+    return [*sites, *staging.switching_sites * (staging.kind == StageKind.RELAX)]
+
+
+def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
+    """A site whose decisions stand has the same range as before, so only the first probes await it."""
+    staging, zones = solve.task.staging, solve.exchange.zones
+    if (repair := staging.repair) is None or solve.has_ended:
+        return None
+    has_answered = (solve.bids.answered_rounds >= solve.revision_round) | solve.is_at_offer
+    is_missing = ~has_answered & ~find_held_sites(solve)
+    # Only the first repair may have begun with feasible decisions.
+    if staging.repair_count == 1 and not _has_time(solve, FIRM_ROUND_COUNT):
+        return replace(solve.task, staging=replace(staging, repair=None))
+    if is_missing[list(repair.limits_w) or slice(None)].any():
+        return None
+    limits_w = np.full((2, tree.node_count, *VECTOR_SHAPE), UNLIMITED_W)
+    limits_w[:, _list_nodes(zones)] = zones.upper_w, -zones.lower_w
+    limits_w[:, ROOT] = SIDE_SIGNS[:, 0] * solve.task.shift_w
+    advanced = advance_repair(repair, tree, limits_w, solve.bids.answers.power_w, has_answered)
+    is_new_turn = advanced is not None and advanced.turn_count > repair.turn_count
+    return replace(solve.task, staging=replace(staging, number=staging.number + is_new_turn, repair=advanced))
 
 
 def _has_relaxed_stage_ended(solve: Solve) -> bool:
@@ -129,13 +173,21 @@ def _record_relaxation(solve: Solve) -> Staging:
     return replace(staging, relaxation=relaxation, relaxed_search=search)
 
 
-def _open_wave(solve: Solve, staging: Staging, sites: Int64Array) -> Staging:
-    """`sites` are relaxed as it begins."""
-    staging = replace(staging, number=staging.number + 1, wave_count=staging.wave_count + 1)
-    if staging.wave_count > len(WAVE_SHIFTS) or not _has_time(solve, WAVE_ROUND_COUNT):
-        return replace(staging, kind=StageKind.FIRM, thresholds_w={})
+def _open_wave(solve: Solve, staging: Staging) -> Staging:
+    if staging.wave_count >= len(WAVE_SHIFTS) or not _has_time(solve, WAVE_ROUND_COUNT):
+        return staging.move_on(StageKind.FIRM)
     draw_w = int(solve.include_all_rows().bids.answers.power_w.clip(0).sum()) // HORIZON
-    sites = sites[np.argsort(-solve.bids.max_width_w[sites], kind="stable")]
-    sites = sites[(staging.wave_count + staging.repair_count + 1) % min(len(sites), 2) :: 2]
-    thresholds_w = dict.fromkeys(sites.tolist(), 1 + (draw_w >> WAVE_SHIFTS[staging.wave_count - 1]))
-    return replace(staging, kind=StageKind.WAVE, thresholds_w=thresholds_w)
+    sites = _sort_by_width(solve, np.flatnonzero(solve.bids.is_relaxed))
+    sites = sites[staging.wave_count % min(len(sites), 2) :: 2]
+    thresholds_w = dict.fromkeys(sites.tolist(), 1 + (draw_w >> WAVE_SHIFTS[staging.wave_count]))
+    return replace(
+        staging.move_on(StageKind.WAVE), wave_count=staging.wave_count + 1, thresholds_w=thresholds_w
+    )
+
+
+def _sort_by_width(solve: Solve, sites: Int64Array) -> Int64Array:
+    return sites[np.argsort(-solve.bids.max_width_w[sites], kind="stable")]
+
+
+def _list_nodes(zones: Zones) -> list[int]:
+    return [ROOT, *map(get_node, zones.feeders)]

@@ -3,7 +3,7 @@
 When a round has closed, the first of these that applies is done:
 
 1. The solve takes in a withdrawal or a changed limit (see `revisions.py`).
-2. A stage with relaxed bids has ended, and the next one commits devices (see `commitment.py`).
+2. A probe or a stage with relaxed bids has ended, and the next one begins (see `commitment.py`).
 3. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
 4. It gives up a constraint or its on/off decisions, or a retry contains the bids that stop it (see
    `releases.py`).
@@ -24,7 +24,7 @@ from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.solve.attendance import advance_time
 from gridquorum.market.solve.budget import Budget, Stage
-from gridquorum.market.solve.commitment import plan_wave
+from gridquorum.market.solve.commitment import plan_next_stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.deniers import update_missing_sites
@@ -46,6 +46,7 @@ from gridquorum.market.solve.staging import create_staging
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, Revision, SolveEnd, SolveFailure, Trigger
+from gridquorum.protocol.stages import StageKind
 from gridquorum.protocol.units import INTERVAL_MS
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
@@ -112,7 +113,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     if solve.pending_revisions:
         return take_in_pending(state, solve, block)
-    if task := plan_wave(solve):
+    if task := plan_next_stage(state.roster.topology, solve):
         task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, Revision.COMMITMENT))
         return revise_solve(state, solve, block, task, is_continued=True)
     tolerance_w = state.roster.parameters.balance_tolerance_w
@@ -233,7 +234,7 @@ def _open_solve(
     staging = create_staging(state.schedule, task.trigger, task.first_interval, task.is_repeat)
     if task.staging.number:
         # Under a retry's number, the sites know none of their decisions.
-        staging = task.staging.relax()
+        staging = replace(task.staging.move_on(StageKind.RELAX), repair_count=0)
     solve = create_solve(state, block, replace(task, staging=staging))
     if lagging_sites:
         solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))

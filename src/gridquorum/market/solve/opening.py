@@ -27,7 +27,7 @@ from gridquorum.market.solve.requests import encode_terms
 from gridquorum.market.solve.schedule_document import compute_held_vectors
 from gridquorum.market.solve.site_tracker import SiteTracker
 from gridquorum.market.solve.solve import Solve, Task, create_search
-from gridquorum.market.solve.staging import compute_expected_band, encode_stages
+from gridquorum.market.solve.staging import compute_expected_band, create_probe, encode_stages
 from gridquorum.market.state import State
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.stages import StageKind
@@ -55,7 +55,9 @@ def create_solve(state: State, block: BlockInput, task: Task) -> Solve:
         task.shift_w,
         task.margin_cuts,
     )
-    correction, warm_start = None, task.search or state.warm_start
+    correction, warm_start = None, task.staging.relaxed_search or task.search or state.warm_start
+    if task.staging.repair is not None and warm_start is not None:
+        warm_start = create_probe(topology.tree, task.staging.repair, warm_start)
     if task.correction is not None:
         correction, margins, first_shift_w = plan_correction(
             state.balancing_input,

@@ -81,7 +81,7 @@ def _classify_result(solve: Solve) -> Result:
         return Result.INFEASIBLE
     if solve.is_published:
         return Result.BALANCED
-    return Result(0) if solve.has_ended or solve.is_waiting else Result.OPEN
+    return Result(0) if solve.has_ended or solve.is_waiting or solve.task.staging.repair else Result.OPEN
 
 
 def _contain_contradictions(state: State, solve: Solve) -> Task | None:

@@ -147,6 +147,8 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     parameters, new = state.roster.parameters, create_solve(state, block, task)
     old = replace(solve.include_all_rows(), tracker=solve.tracker.ask_all_sites())
     is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
+    # A probe's requests neither follow from a search, nor lead to one.
+    is_continued = is_continued and old.task.staging.repair is None and task.staging.repair is None
     if is_continued:
         width_w, warm_start = new.bids.bounds_w.sum(2, keepdims=True), _continue_search(old, new)
         exchange = start_exchange(parameters, width_w, warm_start, task.first_interval, exchange.zones)
@@ -157,10 +159,12 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
     if not is_continued or exchange.zones.feeders != old.exchange.zones.feeders:
         bids = replace(bids, rounds={})
     search = create_search(new.task, exchange, bids, parameters, new.is_cold and not is_continued, old.round)
+    # A stage starts from its own prices, which must not hide what a shift has done to the last plan's.
+    is_staged = task.staging.number and exchange.zones.feeders == old.exchange.zones.feeders
     revised = replace(
         new,
         number=old.number,
-        search=replace(search, first_prices=new.search.first_prices),
+        search=replace(search, first_prices=(old if is_staged else new).search.first_prices),
         bids=bids,
         tracker=old.tracker.revise_terms(is_revised).start_grace(parameters.grace_ms, block.time_ms),
         term_start_ms=old.term_start_ms,

@@ -35,7 +35,12 @@ def close_round(
 ) -> Solve:
     """Return `solve` with its next round open, or ended."""
     admitted = admit_round(solve, submissions, roster, check, findings)
-    return admitted if admitted.round > solve.round else _advance_search(admitted, roster.parameters)
+    if admitted.round > solve.round:
+        return admitted
+    if solve.task.staging.repair is not None:
+        # A probe repeats its requests until `commitment.py` ends it.
+        return replace(admitted, round=solve.round + 1)
+    return _advance_search(admitted, roster.parameters)
 
 
 def _advance_search(solve: Solve, parameters: MarketParameters) -> Solve:

@@ -105,7 +105,7 @@ class Task(Struct, frozen=True):
     drift_time_ms: int | None = None
     # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
-    # The overdue search that it resumes, or the relaxed one that it repairs, instead of the last plan.
+    # The overdue search that it resumes, instead of starting from the last plan.
     search: WarmStart | None = None
     # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.
     min_allowed_w: Int64Array | None = None

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 from gridquorum.market.core.price_bands import align_prices, compute_band
 from gridquorum.market.core.schedule import Relaxation, Schedule
 from gridquorum.market.exchange.update import WarmStart
-from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.exchange.weights import WARM_WEIGHT_RANGE
+from gridquorum.market.solve.repairs import Repair
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
 from gridquorum.protocol.column_encoding import Encoded
-from gridquorum.protocol.encoding import MAX_COUNTER, encode_vector64
+from gridquorum.protocol.encoding import MAX_COUNTER
 from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.stages import CommitmentStage, RoundingCosts, StageKind
+from gridquorum.protocol.stages import CommitmentStage, StageKind
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # The sites keep their on/off decisions for this many intervals, unless something changes.
@@ -25,17 +27,17 @@ class Staging(Struct, frozen=True):
     kind: StageKind | None = StageKind.RELAX
     # As in `CommitmentStage`.
     number: int = 0
-    repair_count: int = 0
-    # The waves since the relaxation or the latest repair.
+    # Both since the relaxed stage, if any.
     wave_count: int = 0
+    repair_count: int = 0
     # By site that the wave may commit.
     thresholds_w: dict[int, int] = field(default_factory=dict)
     # Of this solve or else the last plan, from the solve's first interval. None if no site has been relaxed.
     relaxation: Relaxation | None = None
     # Where this solve's relaxed stage has ended; None until then.
     relaxed_search: WarmStart | None = None
-    # The two fields of `RoundingCosts`, each by node.
-    rounding_costs: Int64Array | None = None
+    # Set while the rounds are probes.
+    repair: Repair | None = None
 
     @property
     def switching_sites(self) -> tuple[int, ...]:
@@ -45,9 +47,8 @@ class Staging(Struct, frozen=True):
         """Return the one to publish. A relaxed stage that gives the plan has found no switchable device."""
         return None if self.kind == StageKind.RELAX else self.relaxation
 
-    def relax(self) -> "Staging":
-        """Return the stage in which every device is relaxed."""
-        return replace(self, kind=StageKind.RELAX, number=self.number + 1, wave_count=0)
+    def move_on(self, kind: StageKind) -> "Staging":
+        return replace(self, kind=kind, number=self.number + 1, wave_count=0, thresholds_w={}, repair=None)
 
 
 def create_staging(
@@ -80,18 +81,23 @@ def compute_expected_band(
     return compute_band(*(tree.get_node_prices(*item) for item in references))
 
 
+def create_probe(tree: FeederTree, repair: Repair, start: WarmStart) -> WarmStart:
+    """Return `start` with the requests of the repair's probe, whose steps let every site cross its range."""
+    prices, weights = repair.compute_probe_prices(), np.full_like(start.weights, WARM_WEIGHT_RANGE[1])
+    return replace(start, prices=prices[ROOT], weights=weights, premiums=tree.list_premiums(prices))
+
+
 def encode_stages(tree: FeederTree, staging: Staging) -> Encoded:
     """Return each site's `Request.stage`."""
     indexes = np.zeros(len(tree.site_nodes), np.int64)
     if staging.kind is None:
         return Encoded.from_values([None]).select(indexes)
-    max_threshold_w = MAX_COUNTER * (staging.kind == StageKind.WAVE)
-    common = CommitmentStage(staging.number, staging.kind, staging.repair_count, max_threshold_w)
-    stages = {common: 0}
-    for site in staging.switching_sites:
-        stage = replace(common, threshold_w=staging.thresholds_w.get(site, max_threshold_w))
-        if staging.rounding_costs is not None:
-            costs = staging.rounding_costs[:, tree.site_nodes[site], np.arange(MARKET_COUNT)]
-            stage = replace(stage, rounding_costs=RoundingCosts(*map(encode_vector64, costs)))
-        indexes[site] = stages.setdefault(stage, len(stages))
-    return Encoded.from_values(stages).select(indexes)
+    common = CommitmentStage(staging.number, staging.kind, MAX_COUNTER * (staging.kind == StageKind.WAVE))
+    stages = {site: replace(common, threshold_w=item) for site, item in staging.thresholds_w.items()}
+    if (repair := staging.repair) is not None and (relaxation := staging.relaxation) is not None:
+        node_prices = tree.get_node_prices(relaxation.prices, relaxation.premiums)
+        for site in repair.limits_w:
+            prices = node_prices[tree.site_nodes[site], np.arange(MARKET_COUNT)]
+            stages[site] = replace(common, repair=repair.create_terms(site, prices))
+    indexes[list(stages)] = range(1, 1 + len(stages))
+    return Encoded.from_values((common, *stages.values())).select(indexes)

@@ -179,7 +179,9 @@ def _give_way(
         balancing=balancing,
         is_solve_requested=True,
         drift_wait_start_ms=wait_start_ms,
-        warm_start=save_search(solve.search, solve.task.first_interval),
+        warm_start=warm_start
+        if solve.task.staging.repair
+        else save_search(solve.search, solve.task.first_interval),
     )
     _record_supersession(solve, findings)
     return replace(start_solve(state, block, request), warm_start=warm_start)

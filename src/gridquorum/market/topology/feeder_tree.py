@@ -124,6 +124,11 @@ class FeederTree:
             increments[get_node(feeder)] = premium
         return self.reduce_paths(np.add, increments)
 
+    def list_premiums(self, node_prices: Int64Array) -> tuple[tuple[int, Int64Array], ...]:
+        """Return the premiums from which `get_node_prices` gives `node_prices`."""
+        premiums = enumerate((node_prices - node_prices[self.parents])[1:])
+        return tuple((feeder, premium) for feeder, premium in premiums if premium.any())
+
     def get_site_prices(self, prices: Int64Array, premiums: Iterable[tuple[int, Int64Array]]) -> Int64Array:
         """Like `get_node_prices`, but by site."""
         return self.spread_to_sites(self.get_node_prices(prices, premiums))

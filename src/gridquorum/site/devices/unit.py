@@ -98,8 +98,20 @@ class UnitModel(SwitchableModel[Unit]):
             (margins - terms.increase_costs) / curvature, (margins + terms.decrease_costs) / curvature
         )
         best_kw = np.minimum(best_kw, max_kw).clip(self.min_on_kw)
-        own_costs = (costs + self._quadratic_cost * best_kw) * best_kw + self._switching.running_cost_per_hour
+        own_costs = self.compute_running_costs(context, best_kw)
         return np.asarray(own_costs + terms.compute_costs(best_kw) - terms.compute_costs(0.0))
+
+    def compute_running_costs(self, context: PlanContext, power_kw: FloatArray) -> FloatArray:
+        """Return by interval the cost per hour of being on at `power_kw`."""
+        costs_per_kwh = context.get_series(self._cost_per_kwh) + self._quadratic_cost * power_kw
+        return costs_per_kwh * power_kw + self._switching.running_cost_per_hour
+
+    def list_ramp_reaches_kw(self, max_kw: float) -> list[float]:
+        """Return the highest output in each of a run's first intervals, until that is `max_kw` or more."""
+        reaches_kw = [self._edge_kw]
+        while reaches_kw[-1] < max_kw and len(reaches_kw) < HORIZON:
+            reaches_kw.append(reaches_kw[-1] + self._ramp_kw)
+        return reaches_kw
 
     def choose_pattern(
         self, context: PlanContext, state: State, on_costs: FloatArray, start_cost: float = 0.0
