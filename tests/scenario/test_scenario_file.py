@@ -66,6 +66,7 @@ INVALID_DOCUMENTS = {
     "`window_end` = 01:10:00 must be a local time": build_document(
         [BATCH | {"window_end": datetime.time(1, 10)}]
     ),
+    "can never run, since it would draw at least 9,000 kW": build_document([BATCH | {"power_kw": 9000}]),
     "`max_kw` = 'rating' is not a column": build_document([GENERATOR | {"max_kw": "rating"}]),
     "expected a currency code of three capital letters": build_document() | {"currency": "eur"},
     "unknown key `sead`; did you mean 'seed'?": build_document() | {"sead": 1},
@@ -251,3 +252,15 @@ def chain_feeders(*names):
 def test_invalid_feeder_tree_is_named(tmp_path, feeders, expected):
     with pytest.raises(InputError, match=expected):
         build_scenario(tmp_path, build_document() | {"feeders": feeders})
+
+
+def test_unit_whose_minimum_load_exceeds_the_connection_needs_a_load_that_takes_the_rest(tmp_path):
+    unit = GENERATOR | {"min_on_kw": 600, "max_kw": 700}
+    (warning,) = build_scenario(tmp_path, build_document([unit])).warnings
+    assert "(generator): it can never run, since it would supply at least 600 kW" in warning
+    assert not build_scenario(tmp_path, build_document([unit, build_load(100)])).warnings
+
+
+def test_bound_that_is_a_column_is_checked_against_the_other_bound(tmp_path):
+    with pytest.raises(InputError, match=r"line 2, column 'base_load'.*`min_kw` 0.5 exceeds `max_kw` 0.2"):
+        build_scenario(tmp_path, build_document([GENERATOR | {"min_kw": "base_load", "max_kw": 0.2}]))

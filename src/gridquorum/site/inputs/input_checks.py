@@ -18,7 +18,7 @@ from gridquorum.site import specification as spec
 from gridquorum.site.devices.daily_windows import find_daily_windows
 from gridquorum.site.devices.ev_charger import describe_unreachable_session
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.inputs.input_limits import find_limit_violation
+from gridquorum.site.inputs.input_limits import describe_blocked_start, find_limit_violation
 from gridquorum.site.inputs.profile_units import (
     CONVERSIONS,
     Quantity,
@@ -97,6 +97,10 @@ def describe_quoted_number(column_names: Iterable[str]) -> str:
     return "; write a constant without quotes" * is_number
 
 
+def _describe_device(device: spec.Device, index: int) -> str:
+    return f"device {index + 1} ({device.type_name})"
+
+
 def _get_columns(device: spec.Device | spec.Tariff | None) -> dict[str, str]:
     return {key: value for key in _QUANTITIES_BY_KEY if isinstance(value := getattr(device, key, None), str)}
 
@@ -128,12 +132,17 @@ class SiteChecker:
         self._subject = f"site {site.id!r}"
         if violation := find_limit_violation(site, self._get_range, self._get_values):
             raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
+        for index, device in enumerate(site.devices):
+            self._subject = f"site {site.id!r}, {_describe_device(device, index)}"
+            if problem := describe_blocked_start(site, index, self._get_range):
+                if isinstance(device, spec.BatchLoad):
+                    raise InputError(self._describe(problem))
+                self._warn("blocked", problem)
 
     def check_devices(self, site: spec.SiteSpecification, pending_names: Collection[str]) -> None:
         """Like `check_site`, but without the connection's limits."""
         subjects: dict[str, spec.Device | spec.Tariff] = {
-            f"device {number} ({device.type_name})": device
-            for number, device in enumerate(site.devices, start=1)
+            _describe_device(device, index): device for index, device in enumerate(site.devices)
         }
         for subject, device in (subjects | ({"`tariff`": site.tariff} if site.tariff else {})).items():
             self._subject = f"site {site.id!r}, {subject}"

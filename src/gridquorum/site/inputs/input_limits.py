@@ -3,10 +3,13 @@
 Each device is taken at its most helpful power, whatever its state, so a violation found here is certain.
 """
 
+import math
 from collections.abc import Callable, Iterator
+from itertools import product
 from typing import NamedTuple, get_args
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.protocol.units import FloatArray
 from gridquorum.site import specification as spec
@@ -64,6 +67,41 @@ def find_limit_violation(
                 item = terms[power_kw.argmax()][1]
                 series = item.rating if isinstance(item.rating, str) else item.series
                 return LimitViolation(problem, series, int(indexes[0]))
+    return None
+
+
+def describe_blocked_start(
+    site: spec.SiteSpecification, index: int, get_range: Callable[[spec.Series], tuple[float, float]]
+) -> str | None:
+    """Return why a connection limit never lets the switchable device at `index` run, if that is so."""
+    device = site.devices[index]
+    if isinstance(device, spec.Generator | spec.Chp | spec.HeatPump) and device.min_on_kw is not None:
+        device = replace(device, max_kw=device.min_on_kw)
+    elif not isinstance(device, spec.BatchLoad):
+        return None
+
+    def list_extremes_kw(item: PowerRange) -> list[float]:
+        extremes = product((item.lowest_kw, item.highest_kw), get_range(item.series), get_range(item.rating))
+        return list(map(math.prod, extremes))
+
+    others = [
+        item
+        for other in site.devices[:index] + site.devices[index + 1 :]
+        for item in list_power_ranges(other)
+    ]
+    for own in list_power_ranges(device):
+        sign, verb = (1, "draw") if own.highest_kw > 0 else (-1, "supply")
+        limit_kw = getattr(getattr(site, own.market), f"max_{verb}_kw")
+        power_kw = (own.highest_kw - own.lowest_kw) * get_range(own.series)[0]
+        offset_kw = sum(
+            max(-sign * kw for kw in list_extremes_kw(item)) for item in others if item.market == own.market
+        )
+        if power_kw and power_kw > limit_kw + offset_kw + LIMIT_TOLERANCE_KW:
+            return (
+                f"it can never run, since it would {verb} at least {_format_kw(power_kw)} of {own.market}, "
+                f"and `{own.market}.max_{verb}_kw` and the other devices allow "
+                f"{_format_kw(limit_kw + offset_kw)}"
+            )
     return None
 
 
