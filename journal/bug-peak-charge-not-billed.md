@@ -14,7 +14,7 @@ import, also from late readings, and a `peak_charge` line pays for each rise. Th
 sum from the members. So beyond the district's `peak_charge_micros_per_kw`, which is 0 by default, the holder only
 got back rent that it had paid. A true rate and an invented one were the same entry.
 
-**Closed** by the [utility's invoice](utility-invoice.md). The approved rate is now an advance, and rent pays nothing.
+**Closed** by the [utility's invoice](utility-invoice.md). The approved rate and the rent are now advances.
 
 **Limits.** A holder with several `grid` devices declares no charge, since its one meter does not show their
 peaks. Its own devices count with their planned power.

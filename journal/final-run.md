@@ -188,3 +188,8 @@ three more intervals of that theft, and otherwise the final run opens the case.
 - A register that is renewed at no boundary is billed with a lag of up to one interval.
 - Without opening registers, four random registers take 16 bytes, and 40,000 sites then need a delay of one day.
 - Without an invoice, the members pay a peak charge only up to the approved rate.
+
+## A default's exposure
+Who gives back a gain after a default followed the provisional runs, which count a site without readings as having delivered nothing. So late readings changed the `default` lines of final bills.
+The final run now assesses the trades again with the same functions, and its result replaces the day's exposure. Calls and credit keep the provisional one, since they cannot wait.
+That needs each site's trading result in the open days. The exposure only uses its sum over the markets, so the terms keep one column instead of two.

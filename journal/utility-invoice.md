@@ -22,4 +22,16 @@ interval's advance, energy and income for 128 days.
 ## Limits
 - The invoice has the holder's own draw, so its mean price stands in for that of the district's energy. A holder
   whose own draw is much cheaper than the district's could return too much. The owners can leave the energy out.
-- Without an invoice, a charge above the approved rate is not paid. Release 0.3.0 paid it from the holder's rent.
+- Without an invoice, a charge above the approved rate waits for the holder's rent.
+
+## Rent pays the rest
+The first version paid nothing above the approved rate, which is 0 by default. With default settings, the members then paid a planned peak's charge of 100 in the price, got it back as rent,
+and the holder paid the utility alone. That was a wrong bill, and release 0.3.0 had not had it.
+
+| Option | An honest holder, by default | A false rate gains, until an invoice |
+| --- | --- | --- |
+| Only the approved rate | Loses every peak charge | Nothing, but a false tariff keeps the rent |
+| The declared rate | Is paid | Any sum |
+| **The rest from the holder's later rent** | Is paid for planned peaks at once | The rent, as a false tariff does |
+
+The unpaid rest is a column of the peak's own interval, so an invoice for that interval also ends the payments.

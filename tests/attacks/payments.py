@@ -27,7 +27,7 @@ def compute_payments(state, max_payments=None):
     topology, state = state.roster.topology, deliver_positions(state)
     clearing, final = state.settlement.clearing, finalize_days(state)
     periods = clearing.open_period, *clearing.provisional_days
-    exposure = reduce(merge_exposures, (period.exposure for period in periods))
+    exposure = reduce(merge_exposures, final.exposures, clearing.open_period.exposure)
     energy_qwh = sum(period.energy_qwh for period in periods)
     amounts_micros = periods[0].amounts_micros + list(map(final.sum_lines, range(topology.site_count)))
     for node, gap_micros in enumerate(final.history.suspense.balances_micros.sum(1).tolist()):

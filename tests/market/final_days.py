@@ -10,7 +10,7 @@ class FinalDays:
     """What final runs have published. `bills` is by day and then by site, in dictionaries."""
 
     def __init__(self):
-        self.summaries, self.bills, self.findings = [], [], []
+        self.summaries, self.bills, self.findings, self.exposures = [], [], [], []
         # The state's `History` after the last run.
         self.history = None
         self._day_bills = {}
@@ -20,6 +20,7 @@ class FinalDays:
         self._day_bills |= {bill.site: bill for bill in output.bills}
         if output.summary is not None:
             self.summaries.append(output.summary)
+            self.exposures.append(output.exposure)
             self.bills.append(self._day_bills)
             self._day_bills = {}
 

@@ -86,12 +86,28 @@ def test_each_months_metered_peak_is_paid_once_whenever_its_readings_arrive(seed
 
 @pytest.mark.parametrize("approved_micros_per_kw", [0, PRICE_MICROS_PER_KW])
 @pytest.mark.parametrize("is_congested", [False, True])
-def test_false_charge_gains_only_the_approved_rate(approved_micros_per_kw, is_congested):
+def test_false_charge_gains_only_the_approved_rate_and_the_rent_until_the_invoice(
+    approved_micros_per_kw, is_congested
+):
     district = start_district(0, approved_micros_per_kw, 1 << 59, is_congested)
     run_intervals(district)
     approved_micros = compute_cost_micros(district) * bool(approved_micros_per_kw)
     assert (district.sum_lines(GRID, LineKind.RENT) > 0) == is_congested
-    assert district.sum_lines(GRID, LineKind.PEAK_CHARGE) == -approved_micros
+    kept_micros = -district.sum_lines(GRID, LineKind.PEAK_CHARGE) - approved_micros
+    assert 0 <= kept_micros <= district.sum_lines(GRID, LineKind.RENT)
+    assert sum_invoiced_peaks(district, compute_cost_micros(district)) == compute_cost_micros(district)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("late_count", [0, 9])
+def test_rent_pays_a_peak_once_under_the_default_parameters(seed, late_count):
+    """The rate is so low that the rent covers it."""
+    district = start_district(seed, 0, PRICE_MICROS_PER_KW // 1000, is_congested=True)
+    district.true_wh[:, INTERVAL_COUNT - 3 : INTERVAL_COUNT] = district.true_wh[:, [INTERVAL_COUNT - 4]]
+    run_intervals(district, late_count)
+    cost_micros = compute_cost_micros(district) // 1000
+    assert -district.sum_lines(GRID, LineKind.PEAK_CHARGE) == cost_micros > 0
+    assert sum_invoiced_peaks(district, cost_micros) == cost_micros
 
 
 def test_false_months_do_not_bill_a_peak_again():
@@ -272,8 +288,9 @@ def test_late_peak_is_paid_at_the_approved_rate_of_its_interval(seed):
     assert 0 < totals_micros[0] == totals_micros[1] < compute_cost_micros(district)
 
 
+@pytest.mark.parametrize("approved_micros_per_kw", [0, 400_000, 1_000_000])
 @pytest.mark.parametrize("own_load_kw", [0, 50])
-def test_planned_peak_is_paid_at_the_approved_rate(own_load_kw, tmp_path):
+def test_planned_peak_is_paid_whatever_rate_is_approved(own_load_kw, approved_micros_per_kw, tmp_path):
     """The import is 600 kW in one interval, which is 100 kW above the base."""
     grid = plant_district.create_grid_site(2000, 0, peak_charge_per_kw=1, base_peak_kw=500)
     grid = replace(grid, devices=(*grid.devices, plant_district.create_load(own_load_kw)))
@@ -284,7 +301,9 @@ def test_planned_peak_is_paid_at_the_approved_rate(own_load_kw, tmp_path):
     district = plant_district.start_district(
         (grid, works),
         columns={"load": profile},
-        parameters=MarketParameters(billing=BillingParameters(peak_charge_micros_per_kw=1_000_000)),
+        parameters=MarketParameters(
+            billing=BillingParameters(peak_charge_micros_per_kw=approved_micros_per_kw)
+        ),
         on_block=lambda block, _: inputs.append(block),
     )
     district.run_until(46)

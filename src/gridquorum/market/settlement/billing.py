@@ -139,7 +139,7 @@ def bill_interval(
         withdrawals.amounts_micros,
         run.weights_qwh,
     )
-    clearing = record_trades(topology, old.clearing, interval, trades)
+    clearing = record_trades(topology, network, old.clearing, interval, trades)
     totals_micros = sum_by_site((*fixed_postings, *metered_postings), site_count)
     clearing, defaults = clearing_rules.collect_invoices(parameters, clearing)
     fixed_postings.append(defaults)

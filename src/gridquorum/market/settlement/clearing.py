@@ -32,6 +32,7 @@ from gridquorum.market.settlement.waterfall import (
     Exposure,
     allocate_default,
     compute_charges,
+    extend_exposure,
     limit_allocation,
     merge_exposures,
     record_allocation,
@@ -262,7 +263,12 @@ def recover_arrears(clearing: Clearing) -> tuple[Clearing, Int64Array]:
 
 
 def book_final_day(
-    topology: Topology, clearing: Clearing, postings: Sequence[Posting], energy_qwh: Int64Array, time_ms: int
+    topology: Topology,
+    clearing: Clearing,
+    postings: Sequence[Posting],
+    energy_qwh: Int64Array,
+    exposure: Exposure,
+    time_ms: int,
 ) -> Clearing:
     """Replace the oldest provisional day by its final `postings`, and close the open period if it ends.
 
@@ -275,7 +281,12 @@ def book_final_day(
     # A positive correction counts for the collateral, or a site could hide its draw by reporting it late.
     recurring_micros -= sum_by_site(postings, site_count, LineKind.CORRECTION).clip(max=0)
     energy_qwh = np.pad(energy_qwh, (0, site_count - len(energy_qwh)))
-    final_day = replace(day, amounts_micros=amounts_micros, energy_qwh=energy_qwh)
+    final_day = replace(
+        day,
+        amounts_micros=amounts_micros,
+        energy_qwh=energy_qwh,
+        exposure=extend_exposure(exposure, site_count),
+    )
     clearing = replace(
         clearing,
         open_period=_merge_periods(clearing.open_period, final_day),

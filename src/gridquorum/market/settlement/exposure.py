@@ -2,6 +2,9 @@
 
 Credit counts only the undelivered losses. A default unwinds several times as much of a site's whole loss,
 because a bid beyond its need has also moved the price of the energy that it did deliver.
+
+Calls use the provisional runs' exposure. A day's final run replaces it, so a default's charges do not depend
+on when the readings arrived.
 """
 
 from collections.abc import Collection, Sequence
@@ -12,6 +15,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import compute_values, share_amount, sum_amounts
 from gridquorum.market.settlement.charges import GapValues, IntervalCharges
 from gridquorum.market.settlement.clearing import Clearing
@@ -24,18 +28,20 @@ from gridquorum.market.settlement.positions import (
 )
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros, compute_utility_flow_w
-from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.market.settlement.waterfall import Exposure, record_results
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.final_bills import Quality
+from gridquorum.protocol.parameters import MeteringParameters
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 # How much of a site's whole loss each unit of its undelivered loss exposes to an unwind.
 EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
 
 
 class MeteredTrades(NamedTuple):
-    """One interval's provisional run. The arrays are by site, and some then by market."""
+    """One interval of a provisional or a final run. The arrays are by site, and some then by market."""
 
     position: Position
     # A result of `Position.spread_prices`.
@@ -52,6 +58,22 @@ class MeteredTrades(NamedTuple):
         return sum_by_site(postings, len(self.metered_w), kind)
 
 
+def find_estimated_sites(network: MeterNetwork, energy: Series) -> Mask:
+    """Return by site and market whether it has a connection, and readings are missing.
+
+    `energy` is by site and market, as in the next function.
+    """
+    is_substituted = energy.quality == Quality.SUBSTITUTED
+    energy = energy._replace(quality=np.where(is_substituted, Quality.ESTIMATED, energy.quality))
+    return np.asarray(energy.is_unmeasured & energy.lacks_readings[:, None] & network.connections_w.any(2))
+
+
+def compute_weights_qwh(network: MeterNetwork, energy: Series) -> Int64Array:
+    """Return by site its draw plus supply if it shares the pools."""
+    is_sharing = network.is_member & (energy.quality != Quality.ABSENT).any(1)
+    return np.asarray(np.maximum(QWH_PER_WH * energy.gross_wh.sum(1), 1) * is_sharing)
+
+
 def find_unverified_sites(
     network: MeterNetwork, is_estimated: Mask, gaps: GapValues, is_in_doubt: Mask
 ) -> Mask:
@@ -66,20 +88,40 @@ def find_unverified_sites(
     return np.asarray(is_estimated | is_suspect[network.site_nodes] & network.is_member[:, None])
 
 
-def record_trades(topology: Topology, clearing: Clearing, interval: int, trades: MeteredTrades) -> Clearing:
+def record_trades(
+    topology: Topology, network: MeterNetwork, clearing: Clearing, interval: int, trades: MeteredTrades
+) -> Clearing:
     """Move the interval's losses from the open positions to its day."""
-    position, metered_w, is_unverified = trades.position, trades.metered_w, trades.is_unverified
-    prices, district_prices = trades.prices[0], np.array(position.prices_micros_per_kwh)
-    delivered_w, withdrawal_micros = metered_w * ~is_unverified, trades.withdrawals_micros
     periods = clearing.open_period, *clearing.provisional_days
     mean_qwh = np.sum([item.energy_qwh for item in periods], 0) // max(
         interval - periods[0].first_interval, 1
     )
+    *days, day = clearing.provisional_days
+    exposure, undelivered_micros = add_exposure(network, topology.parameters, day.exposure, trades, mean_qwh)
+    return replace(
+        clearing,
+        provisional_days=(*days, replace(day, exposure=exposure)),
+        settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
+        open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [trades.position]),
+    )
+
+
+def add_exposure(
+    network: MeterNetwork,
+    parameters: MeteringParameters,
+    exposure: Exposure,
+    trades: MeteredTrades,
+    mean_qwh: Int64Array,
+) -> tuple[Exposure, Int64Array]:
+    """Also return by site its undelivered losses. `mean_qwh` is its recent weight per interval."""
+    position, metered_w, is_unverified = trades.position, trades.metered_w, trades.is_unverified
+    prices, district_prices = trades.prices[0], np.array(position.prices_micros_per_kwh)
+    delivered_w, withdrawal_micros = metered_w * ~is_unverified, trades.withdrawals_micros
     transfers_micros = _compute_rent_transfers(trades, prices, district_prices, mean_qwh)
     results = assess_trades(position, trades.prices, delivered_w, transfers_micros)
     undelivered_micros = results.undelivered_losses_micros + withdrawal_micros.clip(0)
     results = _assess_overbids(trades, prices, delivered_w, transfers_micros, -withdrawal_micros.clip(0))
-    refundable_micros, adder = results.overpayments_micros, topology.parameters.deviation_adder_micros_per_kwh
+    refundable_micros, adder = results.overpayments_micros, parameters.deviation_adder_micros_per_kwh
     if (premiums := compute_premiums(prices, trades.reference_prices, adder)).any():
         # A phantom bid may have set the last prices, so the trades are also valued at the reference prices.
         missed_micros = trades.sum_lines(LineKind.MISSED_ROW, range(MARKET_COUNT))
@@ -103,16 +145,9 @@ def record_trades(topology: Topology, clearing: Clearing, interval: int, trades:
         gains_micros=results.gains_micros + compensations_micros,
         overpayments_micros=results.overpayments_micros + compensations_micros,
     )
-    has_account = np.arange(topology.site_count) != topology.shared_limit_site
+    has_account = np.arange(network.site_count) != network.shared_limit_site
     results = TradingResults._make(item * has_account for item in results)
-    *days, day = clearing.provisional_days
-    day = replace(day, exposure=record_results(day.exposure, results, refundable_micros * has_account))
-    return replace(
-        clearing,
-        provisional_days=(*days, day),
-        settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
-        open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
-    )
+    return record_results(exposure, results, refundable_micros * has_account), undelivered_micros
 
 
 def _compute_rent_transfers(

@@ -5,13 +5,14 @@ frozen at its start, so neither the size of its steps nor the blocks between the
 """
 
 from collections.abc import Sequence
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.columns import SELF_ALIGNED
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.credit.ranges import SUPPLY
 from gridquorum.market.metering.billed_meters import describe_meters
@@ -28,10 +29,19 @@ from gridquorum.market.reconciliation.day_validation import (
 from gridquorum.market.reconciliation.findings import Finding
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.charges import (
+    GapValues,
+    IntervalCharges,
     charge_interval,
     charge_shared_limit,
     sum_residuals,
     value_gaps,
+)
+from gridquorum.market.settlement.exposure import (
+    MeteredTrades,
+    add_exposure,
+    compute_weights_qwh,
+    find_estimated_sites,
+    find_unverified_sites,
 )
 from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
@@ -41,9 +51,11 @@ from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_r
 from gridquorum.market.settlement.utility_accounts import (
     EnergySpan,
     UtilityAccounts,
+    pay_charges_from_rent,
     record_energy,
     record_imports,
 )
+from gridquorum.market.settlement.waterfall import Exposure
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
 from gridquorum.market.topology.feeder_tree import get_feeder
 from gridquorum.protocol.bills import Line, LineKind
@@ -81,6 +93,8 @@ class FinalRun(Record, frozen=True):
     # By site and market: its draw plus supply, and whether it had a meter at any time.
     weights_wh: Int64Array
     is_present: Mask
+    # Of the charged intervals.
+    exposure: Annotated[Exposure, SELF_ALIGNED]
     # Those of the charged intervals that have not taken effect yet.
     rulings: tuple[GapRuling, ...] = ()
     overruns: tuple[Overrun, ...] = ()
@@ -101,10 +115,11 @@ class FinalOutput(NamedTuple):
     first_interval: int = 0
     bills: Sequence[FinalBill] = ()
     shown: ShownRanges | None = None
-    # With the last bills: the day's summary, all its lines, and by site its weight in the pools.
+    # With the last bills: the day's summary, its lines, by site its weight in the pools, and its exposure.
     summary: DaySummary | None = None
     postings: Sequence[Posting] = ()
     weights_qwh: Int64Array = np.zeros(0, np.int64)
+    exposure: Exposure = Exposure(np.zeros(0, np.int64), {})
 
 
 def start_run(validation: DayValidation, history: History, postings: Sequence[Posting]) -> FinalRun:
@@ -120,6 +135,7 @@ def start_run(validation: DayValidation, history: History, postings: Sequence[Po
         suspense=history.suspense,
         weights_wh=weights_wh,
         is_present=weights_wh > 0,
+        exposure=Exposure(np.zeros(network.site_count, np.int64), {}),
     )
 
 
@@ -152,7 +168,9 @@ def advance_run(
     run = replace(run, billed_count=run.billed_count + len(sites))
     if run.billed_count == site_count:
         weights_qwh = QWH_PER_WH * run.weights_wh.sum(1)
-        output = output._replace(summary=run.summary, postings=run.postings, weights_qwh=weights_qwh)
+        output = output._replace(
+            summary=run.summary, postings=run.postings, weights_qwh=weights_qwh, exposure=run.exposure
+        )
     return run, history, output
 
 
@@ -165,14 +183,20 @@ def _charge_intervals(
     postings, rent_micros, losses_micros = list(run.postings), run.rent_micros, run.losses_micros
     suspense, utility, rulings = run.suspense, history.utility, run.rulings
     overruns = run.overruns
+    exposure, weights_wh = run.exposure, run.weights_wh
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
         energy = energy._replace(net_wh=network.add_shared_flow(energy.net_wh))
         limit_postings, overrun = charge_shared_limit(network, terms[index], interval, energy)
         overruns += (overrun,) if overrun else ()
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
-        history, penalties = _charge_penalties(network, history, terms[index], interval, energy)
+        history, claims, withdrawals = _charge_penalties(network, history, terms[index], interval, energy)
         values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh)
+        is_suspect = day.is_in_doubt[:, index] | day.is_undecided[:, index]
+        trades = _list_trades(network, terms[index], energy, charges, withdrawals, values, is_suspect)
+        mean_qwh = _compute_mean_weights(utility, weights_wh.sum(1), index)
+        exposure, _ = add_exposure(network, terms[index].plan.parameters, exposure, trades, mean_qwh)
+        weights_wh = weights_wh + energy.gross_wh[sites]
         if index == 0:
             # Late energy was part of its balance's gap in the days of its estimate, so it returns there.
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
@@ -186,7 +210,16 @@ def _charge_intervals(
         gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
-        postings += (*charges.postings, *penalties, *gaps.postings, advances, *limit_postings)
+        utility, repayments = pay_charges_from_rent(utility, trades.sum_lines(LineKind.RENT, (ELECTRICITY,)))
+        postings += (
+            *charges.postings,
+            claims,
+            withdrawals,
+            *gaps.postings,
+            advances,
+            repayments,
+            *limit_postings,
+        )
         suspense, rent_micros, losses_micros = (
             gaps.accounts,
             rent_micros + charges.rent_micros + sum_postings(limit_postings),
@@ -199,16 +232,49 @@ def _charge_intervals(
         rent_micros=rent_micros,
         losses_micros=losses_micros,
         suspense=suspense,
-        weights_wh=run.weights_wh + series.gross_wh[sites].sum(2),
+        weights_wh=weights_wh,
+        exposure=exposure,
         is_present=run.is_present | (series.quality[sites] != Quality.ABSENT).any(2),
         rulings=rulings,
         charged_count=indexes.stop,
     ), replace(history, utility=utility)
 
 
+def _list_trades(
+    network: MeterNetwork,
+    terms: IntervalTerms,
+    energy: Series,
+    charges: IntervalCharges,
+    withdrawals: Posting,
+    gaps: GapValues,
+    is_in_doubt: Mask,
+) -> MeteredTrades:
+    position, sites = terms.load_trades(network), Series._make(item[: network.site_count] for item in energy)
+    return MeteredTrades(
+        position,
+        position.spread_prices(network.tree),
+        terms.reference_prices,
+        QWH_PER_WH * sites.net_wh,
+        find_unverified_sites(network, find_estimated_sites(network, sites), gaps, is_in_doubt),
+        charges,
+        withdrawals.amounts_micros,
+        compute_weights_qwh(network, sites),
+    )
+
+
+def _compute_mean_weights(
+    utility: UtilityAccounts, weights_wh: Int64Array, interval_count: int
+) -> Int64Array:
+    """Return by site the mean, in quarter Wh, of the day's first intervals and of the last final days."""
+    for span in utility.energy_spans[-1:]:
+        weights_wh = weights_wh + np.pad(span.weights_wh, (0, len(weights_wh) - len(span.weights_wh)))
+        interval_count += span.end_interval - span.first_interval
+    return QWH_PER_WH * weights_wh // max(interval_count, 1)
+
+
 def _charge_penalties(
     network: MeterNetwork, history: History, terms: IntervalTerms, interval: int, energy: Series
-) -> tuple[History, list[Posting]]:
+) -> tuple[History, Posting, Posting]:
     """Charge the bids that the final energy refutes."""
     sites = slice(network.site_count)
     metered_w = QWH_PER_WH * energy.net_wh[sites]
@@ -217,7 +283,7 @@ def _charge_penalties(
     max_supply_w = np.maximum(max_supply_w, -metered_w * is_measured)
     claims = charge_claims(network, terms, interval, metered_w, history.charged_solves)
     history = replace(history, max_supply_w=max_supply_w, charged_solves=claims.charged_solves)
-    return history, [claims.posting, charge_withdrawals(network, terms, max_supply_w, metered_w)]
+    return history, claims.posting, charge_withdrawals(network, terms, max_supply_w, metered_w)
 
 
 def _share_pools(run: FinalRun, history: History) -> tuple[FinalRun, History]:

@@ -64,6 +64,8 @@ class IntervalTerms(Record, frozen=True):
     reference_prices: tuple[int, ...]
     # By site whose price is its feeder's own, or may be scarce: its row's value less its trades' cost.
     gains_micros: PackedTable
+    # The same for all sites, summed over the markets.
+    results_micros: PackedTable
     approved_peak_micros_per_kw: int
     projected_deviations: tuple[ProjectedDeviation, ...]
     # By site: the electricity that corrections have added to its row for its projected draw.
@@ -80,6 +82,13 @@ class IntervalTerms(Record, frozen=True):
         return replace(
             self.position, packed_power_w=pack_array(read_rows(self.plan.rows_w, np.arange(site_count)))
         )
+
+    def load_trades(self, network: MeterNetwork) -> Position:
+        """Return `position` with its rows, and with costs that are right in their sum over the markets."""
+        position = self.load_position(network.site_count)
+        costs_micros = compute_values(position.power_w, position.spread_prices(network.tree)[_LAST_PRICES])
+        costs_micros[:, :1] -= read_rows(self.results_micros, np.arange(network.site_count))
+        return replace(position, packed_traded_micros=pack_array(costs_micros))
 
 
 def freeze_claim(
@@ -152,6 +161,7 @@ def freeze_terms(
         ),
         tuple(reference_prices),
         pack_table((values_micros - position.traded_micros) * is_assessed),
+        pack_table((values_micros - position.traded_micros).sum(1, keepdims=True)),
         approved_peak_micros_per_kw,
         projected_deviations,
         pack_table(traded_w[:, [ELECTRICITY]].clip(0) * network.is_member[:, None]),

@@ -19,10 +19,10 @@ from gridquorum.market.reconciliation.gap_monitors import Observation
 from gridquorum.market.reconciliation.meter_inputs import MeterInputs, measure_meters
 from gridquorum.market.reconciliation.residuals import create_sums
 from gridquorum.market.settlement.charges import OWN_KINDS, IntervalCharges, charge_interval
+from gridquorum.market.settlement.exposure import compute_weights_qwh, find_estimated_sites
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.open_days import OpenDays
-from gridquorum.protocol.final_bills import Quality
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
 class ProvisionalRun(NamedTuple):
@@ -77,13 +77,12 @@ def run_provisionally(days: OpenDays, network: MeterNetwork, terms: IntervalTerm
         days.installations.get_meters(network.site_count)[is_serviced].tolist(),
     )
     sites = Series._make(item[: network.site_count] for item in energy)
-    is_sharing = network.is_member & (sites.quality != Quality.ABSENT).any(1)
     return ProvisionalRun(
         observation,
         charge_interval(network, terms, sites.net_wh, is_blackout),
         is_blackout[network.site_nodes[:, ELECTRICITY]],
-        sites.is_unmeasured & sites.lacks_readings[:, None] & network.connections_w.any(2),
-        np.maximum(QWH_PER_WH * sites.gross_wh.sum(1), 1) * is_sharing,
+        find_estimated_sites(network, sites),
+        compute_weights_qwh(network, sites),
     )
 
 

@@ -1,9 +1,12 @@
 """What the members pay a grid connection for the utility's peak charge, and what its invoice changes.
 
 The holder only declares its tariff and its peak charge. So a final run pays a new monthly peak as an
-*advance*, at no more than the rate that the district has approved. Where the owners record the utility's
-invoice, its peak charge replaces the advances of its period. The holder also returns what its declared tariff
-has earned it beyond the invoiced one, since that was congestion rent. The members share both by their energy.
+*advance*: at the rate that the district has approved, and beyond that only from the holder's later rent. The
+charge has raised the price, and a false tariff could keep that rent anyway.
+
+Where the owners record the utility's invoice, its peak charge replaces the advances of its period. The holder
+also returns what its declared tariff has earned it beyond the invoiced one, since that was congestion rent.
+The members share both by their energy.
 """
 
 from collections.abc import Collection, Iterable
@@ -45,7 +48,9 @@ MAX_DAILY_WEIGHT_COUNT: Final = 4_000
 # The columns of an interval: its advance; then for its import and for its export, the energy under the
 # utility's contract, and its value at the price that the connection has kept after the rent.
 _SITE, _INTERVAL, _ADVANCE_MICROS, _IMPORT_QWH, _IMPORT_MICROS, _EXPORT_QWH, _EXPORT_MICROS = range(7)
-_COLUMN_COUNT: Final = _EXPORT_MICROS + 1
+# The part of its declared charge that no advance has paid yet.
+_UNPAID_MICROS: Final = _EXPORT_MICROS + 1
+_COLUMN_COUNT: Final = _UNPAID_MICROS + 1
 _W_PER_KW: Final = 1000
 
 
@@ -81,7 +86,7 @@ def record_imports(
         if energy.quality[site, ELECTRICITY] == Quality.ABSENT:
             continue
         import_w = QWH_PER_WH * _confirm_import_wh(network, site, energy, rounding_wh)
-        advances_micros[site] = advance_peak_charge(
+        advances_micros[site], unpaid_micros = advance_peak_charge(
             peaks, interval, rent.terms, import_w, terms.approved_peak_micros_per_kw
         )
         power_w, price = (
@@ -89,10 +94,22 @@ def record_imports(
             terms.position.prices_micros_per_kwh[ELECTRICITY],
         )
         values = (*_value_import(rent.terms, power_w, price), *_value_export(rent.terms, power_w, price))
-        rows.append((site, interval, advances_micros[site], *values))
+        rows.append((site, interval, advances_micros[site], *values, unpaid_micros))
     is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
+
+
+def pay_charges_from_rent(old: UtilityAccounts, rents_micros: Int64Array) -> tuple[UtilityAccounts, Posting]:
+    """Advance the oldest unpaid charges of each site, up to one interval's `rents_micros`."""
+    rows = np.flatnonzero(old.flows[:, _UNPAID_MICROS] * (rents_micros[old.flows[:, _SITE]] > 0))
+    flows, paid_micros = old.flows.copy() if len(rows) else old.flows, np.zeros_like(rents_micros)
+    for row in rows.tolist():
+        site = flows[row, _SITE]
+        amount_micros = min(flows[row, _UNPAID_MICROS], rents_micros[site] - paid_micros[site])
+        flows[row, [_ADVANCE_MICROS, _UNPAID_MICROS]] += amount_micros, -amount_micros
+        paid_micros[site] += amount_micros
+    return replace(old, flows=flows), Posting(LineKind.PEAK_CHARGE, None, -paid_micros)
 
 
 def record_energy(old: UtilityAccounts, span: EnergySpan) -> UtilityAccounts:
@@ -111,21 +128,22 @@ def record_energy(old: UtilityAccounts, span: EnergySpan) -> UtilityAccounts:
 
 def advance_peak_charge(
     peaks: dict[int, MonthPeak], interval: int, terms: GridTerms, import_w: int, approved_micros_per_kw: int
-) -> int:
-    """Add `import_w` to `peaks` in place, and return the advance for its rise."""
+) -> tuple[int, int]:
+    """Add `import_w` to `peaks` in place. Return the advance for its rise, and the rest of the charge."""
     if (month := open_month(peaks, interval, terms)) is None:
-        return 0
+        return 0, 0
     old_peak, peaks[month] = peaks[month], record_import(peaks[month], terms, import_w)
-    micros_per_kw = min(terms.peak_price_micros_per_kw, approved_micros_per_kw)
-    return (peaks[month].billed_w - old_peak.billed_w) * micros_per_kw // _W_PER_KW
+    rise_w, micros_per_kw = peaks[month].billed_w - old_peak.billed_w, terms.peak_price_micros_per_kw
+    advance_micros = rise_w * min(micros_per_kw, approved_micros_per_kw) // _W_PER_KW
+    return advance_micros, min(rise_w * micros_per_kw // _W_PER_KW - advance_micros, MAX_PAYMENT_MICROS)
 
 
-def add_advances(old: UtilityAccounts, advances: Iterable[tuple[int, int, int]]) -> UtilityAccounts:
-    """Add a site, an interval and an amount for each advance that no final run has made."""
+def add_advances(old: UtilityAccounts, advances: Iterable[tuple[int, int, int, int]]) -> UtilityAccounts:
+    """Add a site, an interval, an advance and the unpaid rest for each charge that no final run has made."""
     rows = [
-        (site, interval, amount_micros, 0, 0, 0, 0)
-        for site, interval, amount_micros in advances
-        if amount_micros
+        (site, interval, amount_micros, 0, 0, 0, 0, min(unpaid_micros, MAX_PAYMENT_MICROS))
+        for site, interval, amount_micros, unpaid_micros in advances
+        if amount_micros or unpaid_micros
     ]
     return replace(old, flows=np.vstack((old.flows, *rows)))
 

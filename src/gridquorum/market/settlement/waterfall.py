@@ -77,6 +77,16 @@ def record_results(exposure: Exposure, results: TradingResults, refundable_micro
     return merge_exposures(exposure, Exposure(losses_micros, unwinds))
 
 
+def extend_exposure(exposure: Exposure, site_count: int) -> Exposure:
+    """Add the sites that have joined since its day."""
+    padding = 0, site_count - len(exposure.losses_micros)
+    unwinds = {
+        key: Unwind(item.loss_micros, np.pad(item.charges_micros, padding))
+        for key, item in exposure.unwinds.items()
+    }
+    return Exposure(np.pad(exposure.losses_micros, padding), unwinds)
+
+
 def merge_exposures(first: Exposure, second: Exposure) -> Exposure:
     losses_micros = first.losses_micros + second.losses_micros
     tracked_sites = _select_tracked(losses_micros)

@@ -52,7 +52,12 @@ def advance_final_run(state: State, block: BlockInput, findings: Findings) -> St
         return state
     return state.replace_clearing(
         book_final_day(
-            topology, state.settlement.clearing, output.postings, output.weights_qwh, block.time_ms
+            topology,
+            state.settlement.clearing,
+            output.postings,
+            output.weights_qwh,
+            output.exposure,
+            block.time_ms,
         )
     )
 

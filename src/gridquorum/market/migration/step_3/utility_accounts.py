@@ -35,13 +35,13 @@ def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tup
     old, advances_micros = accounts.peak_charges, np.zeros(topology.site_count, np.int64)
     peaks = {month: copy_record(peak, MonthPeak) for month, peak in old.peaks.items()}
     advances = [
-        (site, min(month + _MID_MONTH_INTERVAL_COUNT, accounts.unsettled_interval - 1), amount_micros)
-        for site, month, amount_micros in _iterate_paid_charges(topology, accounts)
+        (site, min(month + _MID_MONTH_INTERVAL_COUNT, accounts.unsettled_interval - 1), *amounts_micros)
+        for site, month, amounts_micros in _iterate_paid_charges(topology, accounts)
     ]
     for item in old.imports.queue:
         # As in a final run, a meter without readings confirms whatever it can have drawn.
         is_confirmed = item.power_w <= item.limits.drawn_w + item.limits.tolerance_w
-        amount_micros = advance_peak_charge(
+        amount_micros, unpaid_micros = advance_peak_charge(
             peaks,
             item.interval,
             migrate_grid_terms(item.terms),
@@ -49,7 +49,7 @@ def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tup
             item.limits.approved_micros_per_kw,
         )
         advances_micros[item.site] += amount_micros
-        advances.append((item.site, item.interval, amount_micros))
+        advances.append((item.site, item.interval, amount_micros, unpaid_micros))
     utility = add_advances(UtilityAccounts(peaks=dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])), advances)
     for period in (*accounts.clearing.closed_periods, accounts.clearing.open_period):
         if (end_interval := period.end_interval or accounts.unsettled_interval) > period.first_interval:
@@ -58,8 +58,13 @@ def migrate_peak_charges(topology: Topology, accounts: layout_3.Accounts) -> tup
     return utility, Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
 
 
-def _iterate_paid_charges(topology: Topology, accounts: layout_3.Accounts) -> Iterator[tuple[int, int, int]]:
-    """Yield a grid connection, a month and an amount. Rules 3 kept no rates, so the latest ones stand in."""
+def _iterate_paid_charges(
+    topology: Topology, accounts: layout_3.Accounts
+) -> Iterator[tuple[int, int, tuple[int, int]]]:
+    """Yield a grid connection, a month, and a paid and an unpaid amount.
+
+    Rules 3 kept no rates, so the latest ones stand in.
+    """
     old, approved_micros_per_kw = (
         accounts.peak_charges,
         topology.members.parameters.billing.peak_charge_micros_per_kw,
@@ -71,7 +76,7 @@ def _iterate_paid_charges(topology: Topology, accounts: layout_3.Accounts) -> It
             micros_per_kw = (
                 min(charge.price_micros_per_kw, approved_micros_per_kw) if charge else approved_micros_per_kw
             )
-            yield site, month, peak.billed_w * micros_per_kw // _W_PER_KW
+            yield site, month, (peak.billed_w * micros_per_kw // _W_PER_KW, 0)
     # The rent of the same month and of later ones has paid for the charges beyond the approved rate.
     for site, due_micros in old.due_micros.items():
         rents_micros, unpaid_micros = old.rents_micros.get(site, {}), 0
@@ -80,5 +85,5 @@ def _iterate_paid_charges(topology: Topology, accounts: layout_3.Accounts) -> It
                 unpaid_micros + due_micros.get(month, 0) - max(rents_micros.get(month, 0), 0), 0
             )
         for month, amount_micros in sorted(due_micros.items(), reverse=True):
-            yield site, month, max(amount_micros - unpaid_micros, 0)
+            yield site, month, (max(amount_micros - unpaid_micros, 0), min(amount_micros, unpaid_micros))
             unpaid_micros = max(unpaid_micros - amount_micros, 0)
