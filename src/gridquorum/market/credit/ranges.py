@@ -5,7 +5,7 @@ Every request carries its site's ranges, so a site that runs the agent never vio
 """
 
 from collections.abc import Collection, Sequence
-from typing import Annotated, Final
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec import Struct, field
@@ -77,6 +77,18 @@ class Credit(Record, frozen=True):
     @property
     def losses_micros(self) -> Int64Array:
         return self.collateral_micros - self.available_micros
+
+
+class LaggedDeliveries(NamedTuple):
+    """Ranges of earlier intervals, whose energy a slow register has shown only now."""
+
+    promised_w: Int64Array
+    # An upper bound.
+    delivered_w: Int64Array
+
+    @classmethod
+    def create(cls, site_count: int) -> "LaggedDeliveries":
+        return cls(*np.zeros((2, site_count, MARKET_COUNT, 2), np.int64))
 
 
 class BidRanges(Struct, frozen=True):
@@ -189,6 +201,7 @@ def record_deliveries(
     is_measured: Mask,
     has_failed_solve: bool = False,
     interval: int | None = None,
+    lagged: LaggedDeliveries | None = None,
 ) -> Credit:
     """Add a settled interval. The arrays are by site and market.
 
@@ -203,6 +216,10 @@ def record_deliveries(
         explained_w = measure_range(np.stack((metered_w, metered_w - redispatch.change_w), -1))
         is_missed |= _find_missed_rows(topology, redispatch.row_w, explained_w)
     is_missed &= is_known
+    last_w = np.where(is_known, delivered_w, credit.delivered_w)
+    if lagged is not None:
+        is_lagged_miss = _find_misses(topology, *lagged)
+        is_missed, last_w = is_missed | is_lagged_miss, np.where(is_lagged_miss, lagged.delivered_w, last_w)
     is_missed[topology.grid_sites] = False
     changes = np.where(is_missed, MISS_SCORE * (not has_failed_solve), -1)
     miss_scores = (credit.miss_scores + changes).clip(0, MAX_MISS_SCORE)
@@ -210,7 +227,7 @@ def record_deliveries(
         credit,
         envelope_w=np.maximum(credit.envelope_w, delivered_w * is_known),
         measured_counts=credit.measured_counts + is_measured.all(1),
-        delivered_w=np.where(is_known, delivered_w, credit.delivered_w),
+        delivered_w=last_w,
         miss_scores=miss_scores,
         redispatches=redispatches,
     )
@@ -226,7 +243,10 @@ def record_final_ranges(credit: Credit, sites: range, ranges_w: Int64Array, coun
 
 
 def _find_missed_rows(topology: Topology, row_w: Int64Array, delivered_w: Int64Array) -> Mask:
-    promised_w = measure_range(row_w[..., None])
+    return _find_misses(topology, measure_range(row_w[..., None]), delivered_w)
+
+
+def _find_misses(topology: Topology, promised_w: Int64Array, delivered_w: Int64Array) -> Mask:
     return (
         (2 * delivered_w < promised_w)
         & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)

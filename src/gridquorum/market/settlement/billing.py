@@ -32,6 +32,7 @@ from gridquorum.market.settlement.positions import Position, create_empty_positi
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.provisional_run import ProvisionalRun
 from gridquorum.market.settlement.settlement import Settlement, update_collateral
+from gridquorum.market.settlement.slow_registers import bound_lagged_deliveries
 from gridquorum.market.settlement.uncertified_trades import list_last_denials
 from gridquorum.market.settlement.utility_invoices import post_invoices
 from gridquorum.market.settlement.withdrawn_supply import charge_withdrawals
@@ -111,6 +112,7 @@ def bill_interval(
         ~run.is_estimated,
         any(claim.first_interval == interval for claim in credit.claims),
         interval,
+        bound_lagged_deliveries(old.days, run.is_estimated),
     )
     withdrawals = charge_withdrawals(network, terms, ranges.envelope_w[..., SUPPLY], metered_w)
     metered_postings = [*run.postings, claims.posting, withdrawals]
