@@ -6,3 +6,146 @@ On one machine, 31 validators and 400 sites share 32 cores, so waiting for a cor
 
 1. With a machine for each validator, is a round of 400 sites bound by computing, by its slowest machine, or by waiting? The same at a round trip of 20 ms and 20 Mbit/s.
 2. What breaks first at 40,000 sites under the rules of version 4, which have never run at that size? One machine has neither the memory nor the descriptors for it.
+
+## Method
+
+`benchmarks.timeline` ([its columns](../benchmarks/README.md#where-the-time-goes)) around `benchmarks.resolve` with 31 validators, at e095761e. Each table is one run, without the cold solve. The trace costs a validator about 200 readings of a clock in a round; a run without it was not compared.
+
+| Run | Machines, all virtual AMD EPYC | Options |
+| --- | --- | --- |
+| One machine | 32 idle cores. libsodium took 98 us a signature there, and a sync 5.5 ms. | `--solves 20 --seed 44`; `--sites 4000 --solves 6 --seed 45` |
+| LAN | 4 cores for each validator, and four machines of 8 for the sites. The round trip is 2 ms, through tunnels that use those cores. A signature took 43 to 77 us, and a sync 0.9 to 8.4 ms. | `--solves 20 --seed 44` |
+| WAN | The same, with a round trip of 20 ms and 20 Mbit/s for each validator | The same |
+| City | The LAN, with 16 machines for the sites | `--sites 40000 --solves 4 --seed 46` |
+
+Five schedules of each run of 400 sites passed the central check, and one of 4,000. **No schedule of the city was checked**: my sampling wrote none. Its 31 replicas were identical at the four heights that were compared.
+
+## Time against the limit
+
+The limit of a round counts only what no design that keeps the brief can avoid, along the critical path:
+
+- Each validator spends 20 us on each bid: 13.5 for its signature in eight lanes, 2.5 for handling and 4 for execution. Its 300 frames cost 3 ms. That is 11 ms at 400 sites. With libsodium at 60 us it is 30 ms.
+- A site spends 0.2 ms on its local step and signature.
+- Five message delays and one sync of 1 ms are in sequence. A validator sends 64 kB at 400 sites.
+
+On one machine all CPU time is divided by 32 cores. In the city, a validator's is divided by 4, and the sites' by 128; a round had 9,290 bids in the mean. At 4,000 sites I counted 30% of the sites a round, an estimate.
+The limit of a re-solve is that of a round times the measured rounds, since no lower bound on the rounds is known.
+
+| Run | Round, mean ms | Its limit | Factor | Rounds, median / most | Re-solve, median / slowest, s | Its limit, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 sites, one machine | 114 | 13 | 9 | 10 / 24 | 1.04 / 4.01 | 0.13 / 0.31 |
+| 400, LAN | 90 | 17 | 5 | 11 / 29 | 1.16 / 2.86 | 0.19 / 0.49 |
+| 400, WAN | 183 | 82 | 2.2 | 12 / 26 | 2.38 / 5.35 | 0.98 / 2.1 |
+| 4,000, one machine | 282 | 34 | 8 | 23 / 33 | 6.67 / 9.58 | 0.78 / 1.1 |
+| 40,000, city | 1,037 | 67 | 15 | 32 / 34 | 37.2 / 39.9 | 2.1 / 2.3 |
+
+With 20 re-solves or fewer, the slowest stands for the slowest 1%. Each table's last line has that of the rounds.
+
+## By phase
+
+### 400 sites, one machine
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 2.7 | 14.7 | 32.0 |  |  |  |  |  |  | validator-0 in 7% |
+| Sites: first request received | 3.2 | 8.8 | 14.3 |  |  |  |  |  |  | sites-16 in 7% |
+| Sites: last bid sent | 29.3 | 44.1 | 50.2 | 8.3 | 0.8 | 0.1 | 0.0 | 10.0 | 6.3 | waiting +9.8, no core +7.7; sites-19 in 6% |
+| Validator: its sites' bids relayed | 33.6 | 51.1 | 66.8 | 15.5 | 1.1 | 1.6 | 0.0 | 7.4 | 3.1 | began late +20.3, computing +7.0; validator-27 in 6% |
+| Validator: all bids received | 40.2 | 59.6 | 76.8 | 5.5 | 0.2 | 0.0 | 0.0 | 0.3 | 0.5 | began late +23.0, computing +9.0; validator-19 in 6% |
+| Validator: proposal received and executed | 100.5 | 113.3 | 130.4 | 52.1 | 0.9 | 0.1 | 0.0 | 1.4 | 4.5 | began late +23.0, no core +7.6; validator-0 in 8% |
+| Validator: vote synced and sent | 107.3 | 118.4 | 132.5 | 2.3 | 0.1 | 4.1 | 0.0 | 0.3 | 0.0 | began late +28.1, no core +0.6; validator-0 in 6% |
+| Validator: next round opened | 116.2 | 128.3 | 145.4 | 6.0 | 0.9 | 0.2 | 0.0 | 0.6 | 2.3 | began late +23.2, computing +3.7; validator-0 in 7% |
+| Sites: rows held, from the solve's last block | 18.5 | 23.8 | 27.4 |  |  |  |  |  |  | sites-26 in 15% |
+
+219 rounds: mean 114 ms, p50 110, p99 230. A validator's event loop uses 86 ms of CPU time a round (84 to 89).
+
+### 400 sites, LAN
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 1.6 | 18.9 | 211.6 |  |  |  |  |  |  | validator-14 in 46% |
+| Sites: first request received | 3.0 | 6.1 | 10.0 |  |  |  |  |  |  | sites-9 in 10% |
+| Sites: last bid sent | 19.8 | 33.3 | 39.4 | 6.8 | 0.5 | 0.0 | 0.0 | 0.6 | 8.5 | waiting +15.0, computing +2.0; sites-25 in 13% |
+| Validator: its sites' bids relayed | 19.3 | 41.6 | 216.7 | 13.3 | 1.0 | 0.4 | 0.0 | 0.6 | 1.8 | began late +206.0, own threads +0.0; validator-14 in 46% |
+| Validator: all bids received | 26.2 | 57.2 | 223.4 | 5.5 | 0.2 | 0.0 | 0.0 | 0.1 | 1.3 | began late +191.2, computing +2.2; validator-14 in 45% |
+| Validator: proposal received and executed | 79.6 | 96.5 | 280.3 | 40.9 | 0.9 | 0.0 | 0.0 | 0.7 | 9.0 | began late +190.4, waiting +7.9; validator-5 in 44% |
+| Validator: vote synced and sent | 82.9 | 98.2 | 280.4 | 2.4 | 0.0 | 0.4 | 0.0 | 0.1 | 0.0 | began late +200.0, own threads +0.0; validator-5 in 45% |
+| Validator: next round opened | 91.6 | 108.8 | 309.8 | 5.8 | 0.7 | 0.1 | 0.0 | 0.3 | 3.3 | began late +196.8, computing +14.7; validator-14 in 45% |
+| Sites: rows held, from the solve's last block | 14.2 | 19.6 | 23.4 |  |  |  |  |  |  | sites-9 in 20% |
+
+271 rounds: mean 90 ms, p50 89, p99 139. A validator's event loop uses 71 ms of CPU time a round (65 to 80).
+
+### 400 sites, WAN
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 2.3 | 6.1 | 48.5 |  |  |  |  |  |  | validator-14 in 34% |
+| Sites: first request received | 15.3 | 18.3 | 22.4 |  |  |  |  |  |  | sites-13 in 42% |
+| Sites: last bid sent | 33.4 | 52.7 | 59.6 | 7.0 | 0.5 | 0.1 | 0.0 | 0.5 | 11.9 | waiting +19.9, computing +1.6; sites-26 in 21% |
+| Validator: its sites' bids relayed | 41.6 | 49.2 | 104.4 | 13.3 | 1.0 | 0.4 | 0.0 | 0.6 | 23.4 | began late +42.7, computing +12.5; validator-14 in 34% |
+| Validator: all bids received | 60.8 | 69.7 | 122.8 | 9.0 | 0.2 | 0.0 | 0.0 | 0.2 | 9.1 | began late +54.0, waiting +4.3; validator-14 in 33% |
+| Validator: proposal received and executed | 162.5 | 170.5 | 211.5 | 48.6 | 1.0 | 0.0 | 0.0 | 0.8 | 48.9 | began late +41.1, computing +7.8; validator-14 in 25% |
+| Validator: vote synced and sent | 165.2 | 174.2 | 215.9 | 2.1 | 0.0 | 0.5 | 0.0 | 0.0 | 0.0 | began late +49.9, disk +1.7; validator-14 in 28% |
+| Validator: next round opened | 185.0 | 188.8 | 231.0 | 7.9 | 0.8 | 0.1 | 0.0 | 0.3 | 11.7 | began late +48.5, no core +0.6; validator-14 in 35% |
+| Sites: rows held, from the solve's last block | 46.9 | 66.3 | 71.5 |  |  |  |  |  |  | sites-26 in 20% |
+
+271 rounds: mean 183 ms, p50 175, p99 325. A validator's event loop uses 86 ms of CPU time a round (72 to 99).
+
+### 4,000 sites, one machine
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 3.0 | 20.7 | 42.5 |  |  |  |  |  |  | validator-19 in 6% |
+| Sites: first request received | 8.3 | 19.0 | 28.0 |  |  |  |  |  |  | sites-16 in 10% |
+| Sites: last bid sent | 71.8 | 98.6 | 109.0 | 23.3 | 2.8 | 0.1 | 0.0 | 24.0 | 9.5 | no core +24.4, waiting +9.9; sites-16 in 7% |
+| Validator: its sites' bids relayed | 47.1 | 85.7 | 122.1 | 19.4 | 2.6 | 2.3 | 0.0 | 14.9 | 3.5 | computing +29.3, began late +26.9; validator-12 in 6% |
+| Validator: all bids received | 70.0 | 108.8 | 141.0 | 17.3 | 0.3 | 0.0 | 0.0 | 3.8 | 0.6 | began late +54.0, computing +12.4; validator-12 in 6% |
+| Validator: proposal received and executed | 262.9 | 283.0 | 300.6 | 161.5 | 1.8 | 0.2 | 0.0 | 11.1 | 10.3 | began late +21.6, no core +12.3; validator-0 in 7% |
+| Validator: vote synced and sent | 270.6 | 288.5 | 304.4 | 3.6 | 0.3 | 2.3 | 0.0 | 0.5 | 0.1 | began late +36.1, no core +1.8; validator-19 in 7% |
+| Validator: next round opened | 284.9 | 302.8 | 324.5 | 9.5 | 1.1 | 0.4 | 0.0 | 1.1 | 7.2 | began late +34.5, computing +4.7; validator-0 in 5% |
+| Sites: rows held, from the solve's last block | 85.6 | 93.5 | 97.4 |  |  |  |  |  |  | sites-2 in 29% |
+
+152 rounds: mean 282 ms, p50 133, p99 918. A validator's event loop uses 221 ms of CPU time a round (219 to 224).
+
+### 40,000 sites, city
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 6.4 | 365.7 | 3622.3 |  |  |  |  |  |  | validator-5 in 40% |
+| Sites: first request received | 7.3 | 15.5 | 45.4 |  |  |  |  |  |  | sites-102 in 9% |
+| Sites: last bid sent | 435.8 | 620.4 | 838.3 | 65.5 | 7.3 | 0.1 | 0.0 | 11.7 | 346.7 | waiting +341.3, computing +39.6; sites-102 in 5% |
+| Validator: its sites' bids relayed | 113.4 | 530.2 | 3964.4 | 78.7 | 13.6 | 0.6 | 3.8 | 5.5 | 1.2 | began late +3477.6, computing +293.4; validator-5 in 36% |
+| Validator: all bids received | 227.9 | 616.3 | 3998.8 | 53.8 | 5.0 | 0.0 | 45.1 | 5.5 | 2.8 | began late +3761.0, disk +0.0; validator-5 in 39% |
+| Validator: proposal received and executed | 932.2 | 1343.3 | 4341.7 | 252.8 | 17.4 | 0.0 | 351.9 | 27.8 | 41.4 | began late +3633.5, no core +31.5; validator-5 in 38% |
+| Validator: vote synced and sent | 957.6 | 1343.3 | 4341.7 | 18.1 | 0.3 | 0.3 | 0.0 | 0.3 | 0.1 | began late +3385.1, own threads -0.0; validator-5 in 38% |
+| Validator: next round opened | 1045.5 | 1404.0 | 4721.4 | 40.0 | 2.2 | 0.2 | 1.0 | 0.8 | 61.9 | began late +3334.2, computing +257.4; validator-5 in 40% |
+| Sites: rows held, from the solve's last block | 716.1 | 980.7 | 1885.6 |  |  |  |  |  |  | sites-105 in 25% |
+
+114 rounds: mean 1037 ms, p50 592, p99 3805. A validator's event loop uses 487 ms of CPU time a round (417 to 618).
+
+## What the tables say
+
+**The machines are busy, so each needs less to do.** A validator's event loop is busy for 86 of 114 ms on one machine, and for 71 of 90 on the LAN. Sending takes 3 ms of that, and it is idle on the disk for 1 to 6.
+Over half of the CPU time falls between the last bid and the executed proposal, in which nothing else can proceed. The 14 to 16 ms before its own batch are the previous block's finalization and the requests, and they delay the sites: a site host waits as long for its last request as it computes.
+
+**Only the WAN mostly waits**, for 93 of 183 ms. Of those, 49 are for the proposal, where one message delay is 10. A validator sent 222 kB a round, with the traffic between solves.
+
+**The tail is long, but the round does not wait for it.** On one machine the last validator differs in every round, and has waited for a core. On the LAN and in the city it is one of two or three machines, which begin each round
+two or three rounds late. They were those with the slowest syncs in the test before the run (4 to 8 ms), but in a round they spent only 1 to 5 ms on the disk. In the city the last one computed 27% longer than the median, and never waited.
+So they are slower machines that keep catching up, while a quorum goes on. They cost the others the slack for ten faults.
+
+**The number of rounds is the largest loss at scale.** Release 0.2.0 took a median of 8 rounds at 4,000 sites and 9 at 40,000, with other seeds ([forty-thousand-sites.md](forty-thousand-sites.md)); the certificate takes 23 and 32.
+In the city every fourth round is full, and takes 2.4 to 3.9 s; the others take 0.2 to 1.7. **Both the roll and the drift solve ran out of search time, and were provisional.** A certified plan followed after 49 and 75 s.
+A load step took 47 s to reach a schedule, so a few faults would break the brief's 60 s. The cold solve took 60 s, the start 219 s, and a validator peaked at 4.4 GB.
+
+## Wrong guesses
+
+- I expected the slowest relay to set the pace on the LAN, as in [separate-machines.md](separate-machines.md). Half of the validators have all bids after 26 ms of 90.
+- I took the slow syncs of the last machines for the cause of their lag. The disk's share of their rounds is too small for that.
+
+## What to do, in order
+
+1. Fewer rounds, and above all fewer full ones, at 4,000 sites and more.
+2. The work between the last bid and the vote: signatures in eight lanes, then execution.
+3. Requests before the previous block's remaining work, and cheaper batches and frames.
+4. On the WAN, the wait for the proposal, and the bytes.
