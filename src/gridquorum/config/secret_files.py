@@ -1,6 +1,7 @@
 """Passwords and tokens: one per file, readable by its owner alone."""
 
 import secrets
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -12,11 +13,11 @@ from gridquorum.protocol.errors import InputError
 MIN_TOKEN_LENGTH: Final = 16
 
 
-def ensure_token(path: Path) -> str:
+def ensure_token(path: Path, generate_token: Callable[[], str] = secrets.token_urlsafe) -> str:
     """Return the file's bearer token, which is generated if there is no file."""
     if not path.exists():
         try:
-            create_file(path, f"{secrets.token_urlsafe()}\n".encode(), PRIVATE_MODE)
+            create_file(path, f"{generate_token()}\n".encode(), PRIVATE_MODE)
         except OSError as error:
             raise InputError(f"{path}: cannot write the token: {error.strerror}") from error
     token = read_secret(path)

@@ -30,6 +30,9 @@ class ProblemCode(StrEnum):
     # Of a service that polls equipment.
     DEVICE_UNREACHABLE = "device_unreachable"
     DEVICE_DATA = "device_data"
+    # Of an agent with [ocpp].
+    CHARGER_UNREACHABLE = "charger_unreachable"
+    CHARGER_UNCONTROLLED = "charger_uncontrolled"
     # Of one site.
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
@@ -122,6 +125,14 @@ _DESCRIPTIONS: Final = {
     ProblemCode.DEVICE_DATA: (
         "a device answers without usable values",
         "compare the config with the device's manual, and check it with `gridquorum meter probe meter.toml`",
+    ),
+    ProblemCode.CHARGER_UNREACHABLE: (
+        "a charger is not connected",
+        "check its power, its link, and its URL and password. The other chargers leave room for its fallback",
+    ),
+    ProblemCode.CHARGER_UNCONTROLLED: (
+        "a charger refuses or exceeds its limit",
+        "enable its smart charging, and check its `unit` in [ocpp]. The other chargers leave room for it",
     ),
     ProblemCode.NO_FORECAST: (
         "the forecast lacks a column that a device uses",

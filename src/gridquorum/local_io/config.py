@@ -17,15 +17,21 @@ class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     pass
 
 
-class HttpConfig(Table, frozen=True, kw_only=True):
+class ListenerConfig(Table, frozen=True, kw_only=True):
     host: str = "127.0.0.1"
-    port: Port = 7410
     certificate: PathText | None = None
     private_key: PathText | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate is None) != (self.private_key is None):
             raise ValueError("set both `certificate` and `private_key`, or neither")
+
+
+class HttpConfig(ListenerConfig, frozen=True, kw_only=True):
+    port: Port = 7410
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
         if self.certificate is None and not is_loopback(self.host):
             raise ValueError(
                 f"`host` = {self.host!r} is not loopback, so set `certificate` and `private_key`"

@@ -11,7 +11,7 @@ from aiohttp.typedefs import Handler
 from gridquorum.config.client_config import resolve_path
 from gridquorum.health.certificate import ServerCertificate
 from gridquorum.health.systemd import notify_ready
-from gridquorum.local_io.config import HttpConfig
+from gridquorum.local_io.config import HttpConfig, ListenerConfig
 from gridquorum.local_io.messages import InputHandler
 from gridquorum.local_io.tasks import report_error
 from gridquorum.network.http_server import create_json_response, has_bearer_token, listen_http
@@ -65,7 +65,7 @@ def create_local_application(
     return application
 
 
-def load_certificate(config: HttpConfig, config_path: Path) -> ServerCertificate | None:
+def load_certificate(config: ListenerConfig, config_path: Path) -> ServerCertificate | None:
     if config.certificate is None or config.private_key is None:
         return None
     return ServerCertificate(

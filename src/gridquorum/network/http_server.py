@@ -7,7 +7,8 @@ import logging
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
+from functools import partial
 from typing import Final, cast
 
 import msgspec
@@ -56,10 +57,23 @@ def _create_listeners(host: str, port: int) -> Iterator[socket.socket]:
                 raise
 
 
-@asynccontextmanager
-async def listen_http(
+def listen_http(
     application: web.Application,
     token: str,
+    host: str,
+    port: int,
+    get_context: Callable[[], ssl.SSLContext] | None,
+    port_setting: str,
+) -> AbstractAsyncContextManager[int]:
+    """Like `listen_with_credentials`, for a bearer token."""
+    has_token = partial(has_bearer_token, token=token)
+    return listen_with_credentials(application, has_token, host, port, get_context, port_setting)
+
+
+@asynccontextmanager
+async def listen_with_credentials(
+    application: web.Application,
+    has_credentials: Callable[[web.Request], bool],
     host: str,
     port: int,
     get_context: Callable[[], ssl.SSLContext] | None,
@@ -68,12 +82,12 @@ async def listen_http(
     """Yield the bound port. An error names `port_setting`, by which the user chooses another.
 
     `get_context` is called for each connection, so that it gets the latest certificate; None disables TLS.
-    A connection without `token` gets one answer. The application decides which one.
+    A connection without credentials gets one answer. The application decides which one.
     """
 
     @web.middleware
     async def limit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if has_token := has_bearer_token(request, token):
+        if has_token := has_credentials(request):
             connections.record_token(request.protocol)
         try:
             response = await handler(request)

@@ -95,7 +95,7 @@ def compute_max_delivered_kwh(charger: EvChargerModel, time_ms: int) -> float:
     """Return what the session at `time_ms` can have received. A vacant charger may show any value."""
     if (stay := charger.find_stay(time_ms)) is None or not charger.is_occupied(time_ms):
         return math.inf
-    return _compute_max_session_kwh(_get_rating_kw(charger.device), time_ms - stay.arrival_ms)
+    return compute_max_session_kwh(_get_rating_kw(charger.device), time_ms - stay.arrival_ms)
 
 
 def check_delivered_energy(location: str, charger: EvChargerModel, energy_kwh: float, time_ms: int) -> None:
@@ -105,7 +105,7 @@ def check_delivered_energy(location: str, charger: EvChargerModel, energy_kwh: f
 
 def check_session_energy(location: str, energy_kwh: float, max_kw: float, elapsed_ms: int) -> None:
     """`elapsed_ms` is the time since the session's arrival."""
-    if energy_kwh > (max_kwh := _compute_max_session_kwh(max_kw, elapsed_ms)):
+    if energy_kwh > (max_kwh := compute_max_session_kwh(max_kw, elapsed_ms)):
         raise InputError(
             f"{location}: `delivered_kwh` = {energy_kwh:g} exceeds the {max_kwh:.1f} kWh that `max_kw` = "
             f"{max_kw:g} can deliver since the session's `arrival`; send this session's "
@@ -113,7 +113,7 @@ def check_session_energy(location: str, energy_kwh: float, max_kw: float, elapse
         )
 
 
-def _compute_max_session_kwh(max_kw: float, elapsed_ms: int) -> float:
+def compute_max_session_kwh(max_kw: float, elapsed_ms: int) -> float:
     hours = max(elapsed_ms + MAX_MEASUREMENT_LEAD_MS, 0) / INTERVAL_MS * INTERVAL_HOURS
     return MAX_CHARGING_POWER_PER_RATING * max_kw * hours + DELIVERED_RESOLUTION_KWH
 

@@ -8,6 +8,7 @@ from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
+from gridquorum.chargers.config import OcppConfig
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
@@ -59,6 +60,7 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     files: FilesConfig | None = None
     http: HttpConfig | None = None
     mqtt: MqttConfig | None = None
+    ocpp: OcppConfig | None = None
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from gridquorum.kernels import load_kernels
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.proof_store import remove_stored_proofs
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
-from gridquorum.network import Clock
+from gridquorum.network import Clock, SystemClock
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import BlocksDiscardedError, InputError
 from gridquorum.site.agent_store import FileSolveStore
@@ -24,6 +24,7 @@ from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
+from gridquorum.site.live.ocpp_gateway import OcppGateway, prepare_depot
 from gridquorum.site.live.site import LiveSite
 
 
@@ -40,6 +41,8 @@ def initialize_site(setup: SiteSetup) -> None:
             "a new `state_directory`"
         )
     ensure_token(directory / TOKEN_FILE_NAME)
+    if setup.config.ocpp:
+        prepare_depot(setup, setup.config.ocpp, SystemClock())
     # With a new bidding key, the site keeps its readings, forecast, overrides and outages.
     if not names:
         write_site_record(directory, SiteRecord())
@@ -75,6 +78,7 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     config = site.setup.config
     files = config.files and FileGateway(site, site.setup.resolve_path(config.files.directory))
     mqtt = config.mqtt and MqttGateway(site, config.mqtt)
+    ocpp = config.ocpp and OcppGateway(site, config.ocpp, monitor)
     tasks = [
         monitor.run(),
         serve_status(site.setup.state_directory, site.get_status),
@@ -89,6 +93,8 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
         tasks.append(serve_http(site, config.http))
     else:
         notify_ready()
+    if ocpp:
+        tasks.append(ocpp.run())
     if mqtt:
         tasks.append(mqtt.run())
     await run_tasks(tasks)

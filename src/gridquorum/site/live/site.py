@@ -32,7 +32,7 @@ from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
-from gridquorum.site.control.messages import Measurement, Override, SetPoints
+from gridquorum.site.control.messages import Measurement, Override, SetPoints, Trips
 from gridquorum.site.control.records import SiteRecord, TimedControls, read_site_record
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.forecast import Forecast
@@ -50,6 +50,7 @@ from gridquorum.site.live.savings_log import prepare_day_write
 from gridquorum.site.live.signed_readings import parse_readings
 from gridquorum.site.live.state_saver import StateSaver
 from gridquorum.site.planner import SitePlanner
+from gridquorum.site.specification import Vehicle
 
 TICK_S: Final = 0.5
 # A site that has only missed a solve asks for another, which takes no longer than this.
@@ -80,6 +81,8 @@ class LiveSite:
         # A gateway adds the functions that list its problems and warnings.
         self.problem_sources: list[ProblemSource] = []
         self.warning_sources: list[Callable[[], list[str]]] = []
+        # The fleet whose vehicles the OCPP gateway reports.
+        self.ocpp_fleet_name: str | None = None
         self._loads = LoadMeasurements(setup, self._forecasts)
         self.deviations = DeviationMonitor(setup, self.record_bill, self._loads.needs_bill)
         self._shedding_warnings: list[str] = []
@@ -127,6 +130,17 @@ class LiveSite:
     def get_override(self, device_name: str) -> TimedControls | None:
         device = self._record.devices.get(device_name)
         return None if device is None else device.override
+
+    def get_trips(self, fleet_name: str) -> Trips | None:
+        """Return None while the fleet is not planned."""
+        record = self._record.fleets.get(fleet_name) if self._controller else None
+        return None if record is None else record.trips
+
+    def report_vehicles(self, fleet_name: str, vehicles: tuple[Vehicle, ...]) -> None:
+        """Unlike an input, it is neither checked nor dated."""
+        if self._controller is not None:
+            self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time())
+            self._save_change()
 
     def subscribe(self) -> asyncio.Event:
         """Return an event that is set now, and whenever the set-points or the status change."""
@@ -294,7 +308,10 @@ class LiveSite:
         elif self._controller is None:
             raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
         elif kind is InputKind.STATE:
-            self._controller.apply_measurement(source, decode_message(source, data, Measurement), time_ms)
+            measurement = decode_message(source, data, Measurement)
+            if measurement.vehicles is not None and measurement.device == self.ocpp_fleet_name:
+                raise InputError(f"{source}: [ocpp] reports this fleet's `vehicles`; send `trips` instead")
+            self._controller.apply_measurement(source, measurement, time_ms)
         else:
             self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
 

@@ -1,0 +1,1 @@
+# The fleet device and the OCPP server

@@ -1,0 +1,272 @@
+"""One charger's WebSocket: it answers the charger's calls, and keeps its charging profiles current."""
+
+import asyncio
+import logging
+import math
+from contextlib import suppress
+from typing import Any, Final
+
+from aiohttp import WSMsgType, web
+from ocpp.exceptions import OCPPError, UnknownCallErrorCodeError
+from ocpp.messages import Call, unpack
+from ocpp.routing import on
+from ocpp.v16 import ChargePoint, call, call_result
+
+from gridquorum.chargers.connector import Charger, Connector, Limit
+from gridquorum.chargers.depot import Depot
+from gridquorum.chargers.samples import read_sample
+from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.config.text_files import quote_cell
+from gridquorum.config.times import format_time
+
+# Above this rate a charger's messages wait. Each started block of `BYTES_PER_MESSAGE` counts as one.
+MAX_MESSAGES_PER_S: Final = 20
+MAX_MESSAGE_BURST: Final = 500
+BYTES_PER_MESSAGE: Final = 4096
+HEARTBEAT_INTERVAL_S: Final = 60
+# A charger that has just booted accepts no call before the answer to its BootNotification.
+FIRST_MESSAGE_TIMEOUT_S: Final = 2.0
+# A profile begins this much earlier, so that it applies at once on a charger whose clock is behind.
+CLOCK_MARGIN_MS: Final = 300_000
+# A smaller rise is not worth a message.
+MIN_INCREASE_KW: Final = 0.02
+FALLBACK_PROFILE_ID: Final = 1
+
+_logger: Final = logging.getLogger(__name__)
+# The library would log whole messages, and a traceback for each malformed one.
+_library_logger: Final = logging.Logger("ocpp")
+_library_logger.disabled = True
+
+
+class ChargerLink(ChargePoint):
+    def __init__(
+        self, depot: Depot, charger: Charger, socket: web.WebSocketResponse, transport: asyncio.Transport
+    ) -> None:
+        # The library uses only its connection's `send`.
+        super().__init__(charger.id, self, depot.config.timeout_s, _library_logger)
+        self._depot, self._charger, self._socket = depot, charger, socket
+        self._transport = transport
+        # It is held while a call is answered, since a profile must follow its transaction's id.
+        self._answer_lock = asyncio.Lock()
+        self._is_due, self._has_fallback, self._has_logged_error = asyncio.Event(), False, False
+        self._call_count, self._awaited_id = 0, ""
+        self._invalidate_profiles()
+
+    async def run(self) -> None:
+        """Return when the connection has ended."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                sender = tasks.create_task(self._send_profiles())
+                await self._receive_messages()
+                sender.cancel()
+        except* ConnectionError:
+            pass
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    def update_profiles(self) -> None:
+        is_ready = self._call_count and self._charger.refusal is None
+        if is_ready and any(map(self._find_due_limit, self._charger.connectors)):
+            self._is_due.set()
+
+    async def send(self, text: str) -> None:
+        if text.startswith("[4,"):
+            self._log_error(f"refused a message with {quote_cell(text[text.find(',', 3) + 1 :])}")
+        await self._socket.send_str(text)
+
+    @on("BootNotification")
+    def handle_boot(self, **_: Any) -> Any:
+        self._invalidate_profiles()
+        self._depot.on_change()
+        self._is_due.set()
+        return call_result.BootNotification(self._format_now(), HEARTBEAT_INTERVAL_S, "Accepted")
+
+    @on("Heartbeat")
+    def handle_heartbeat(self) -> Any:
+        return call_result.Heartbeat(self._format_now())
+
+    @on("Authorize")
+    def handle_authorize(self, id_tag: str) -> Any:
+        return call_result.Authorize(self._authorize_tag(id_tag))
+
+    @on("StartTransaction")
+    async def handle_start(
+        self, connector_id: int, id_tag: str, meter_start: int, timestamp: str, **_: Any
+    ) -> Any:
+        if (connector := self._charger.find_connector(connector_id)) is None:
+            self._log_error(f"refused a transaction at connector {connector_id}; raise `connector_count`")
+        transaction_id = await self._depot.start_transaction(connector, id_tag, meter_start, timestamp)
+        info = {"status": "Invalid"} if connector is None else self._authorize_tag(id_tag)
+        return call_result.StartTransaction(transaction_id, info)
+
+    @on("StopTransaction")
+    async def handle_stop(self, transaction_id: int, **_: Any) -> Any:
+        await self._depot.stop_transaction(self._charger, transaction_id)
+        self._is_due.set()
+        return call_result.StopTransaction()
+
+    @on("StatusNotification")
+    async def handle_status(
+        self, connector_id: int, status: str, timestamp: str | None = None, **_: Any
+    ) -> Any:
+        if connector := self._charger.find_connector(connector_id):
+            await self._depot.record_status(connector, status, timestamp)
+        return call_result.StatusNotification()
+
+    @on("MeterValues")
+    async def handle_meter_values(
+        self, connector_id: int, meter_value: list[dict[str, Any]], transaction_id: int | None = None
+    ) -> Any:
+        if connector := self._charger.find_connector(connector_id):
+            samples = [read_sample(item, self._depot.get_time_ms()) for item in meter_value]
+            await self._depot.record_samples(connector, transaction_id, samples)
+        return call_result.MeterValues()
+
+    @on("DataTransfer")
+    def handle_data_transfer(self, **_: Any) -> Any:
+        return call_result.DataTransfer("UnknownVendorId")
+
+    @on("SecurityEventNotification")
+    def handle_security_event(self, **_: Any) -> Any:
+        """A charger queues these like a transaction's messages, and would repeat one that is refused."""
+        return call_result.SecurityEventNotification()
+
+    def _invalidate_profiles(self) -> None:
+        """After a restart or a lost link, the charger may or may not have its profiles."""
+        self._has_fallback = False
+        for connector in self._charger.connectors:
+            if (session := connector.session) and session.accepted:
+                power_kw = connector.get_limit_kw(self._depot.get_time_ms())
+                expiry_ms = (session.unconfirmed or session.accepted).expiry_ms
+                session.accepted, session.unconfirmed = None, Limit(power_kw, expiry_ms)
+
+    async def _receive_messages(self) -> None:
+        bucket, loop = TokenBucket(MAX_MESSAGES_PER_S, MAX_MESSAGE_BURST), asyncio.get_running_loop()
+        async for frame in self._socket:
+            if frame.type is not WSMsgType.TEXT:
+                return
+            await asyncio.sleep(bucket.borrow(1 + len(frame.data) // BYTES_PER_MESSAGE, loop.time()))
+            try:
+                message = unpack(frame.data)
+            except (OCPPError, ValueError):
+                self._log_error(f"ignored a message that is not OCPP: {quote_cell(frame.data)}")
+                continue
+            # The library would queue any number of answers that nothing waits for.
+            if isinstance(message, Call) or (self._awaited_id and message.unique_id == self._awaited_id):
+                if not isinstance(message, Call):
+                    self._awaited_id = ""
+                async with self._answer_lock:
+                    await self.route_message(frame.data)
+                if not self._call_count:
+                    self._is_due.set()
+
+    async def _send_profiles(self) -> None:
+        """After a failure it tries again after a timeout, or when a transaction has stopped."""
+        timeout_s = FIRST_MESSAGE_TIMEOUT_S
+        # The library's `wait_for` can swallow a cancellation before Python 3.12.
+        while not (task := asyncio.current_task()) or not task.cancelling():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    await self._is_due.wait()
+            self._is_due.clear()
+            timeout_s = self._depot.config.timeout_s
+            refusals = [await self._send_fallback()]
+            refusals += [await self._send_limit(connector) for connector in self._charger.connectors]
+            if (refusal := next(filter(None, refusals), None)) != self._charger.refusal:
+                self._charger.refusal = refusal
+                self._depot.on_change()
+
+    async def _send_fallback(self) -> str | None:
+        if self._has_fallback:
+            return None
+        profile = {
+            "charging_profile_id": FALLBACK_PROFILE_ID,
+            "stack_level": 0,
+            "charging_profile_purpose": "TxDefaultProfile",
+            "charging_profile_kind": "Relative",
+            "charging_schedule": self._create_schedule(self._charger.fallback_kw),
+        }
+        self._has_fallback = True  # A BootNotification during the call resets it.
+        refusal = await self._call_set_profile(0, profile)
+        self._has_fallback &= refusal is None
+        return refusal
+
+    async def _send_limit(self, connector: Connector) -> str | None:
+        if (session := connector.session) is None or (limit := self._find_due_limit(connector)) is None:
+            return None
+        start_ms = self._depot.get_time_ms() // 1000 * 1000 - CLOCK_MARGIN_MS
+        period = {"start_schedule": format_time(start_ms), "duration": (limit.expiry_ms - start_ms) // 1000}
+        profile = {
+            "charging_profile_id": FALLBACK_PROFILE_ID + connector.number,
+            "transaction_id": session.transaction.id,
+            "stack_level": 1,
+            "charging_profile_purpose": "TxProfile",
+            "charging_profile_kind": "Absolute",
+            "valid_to": format_time(limit.expiry_ms),
+            "charging_schedule": self._create_schedule(limit.power_kw) | period,
+        }
+        old = session.unconfirmed or limit
+        session.unconfirmed = Limit(max(old.power_kw, limit.power_kw), limit.expiry_ms)
+        refusal = await self._call_set_profile(connector.number, profile)
+        # A newer link may have begun since, and that one alone knows what the charger has.
+        if connector.session is not session or self._transport.is_closing():
+            return None
+        if refusal is None:
+            connector.record_acceptance(session, limit, self._depot.get_time_ms())
+            self._depot.on_change()
+        return refusal
+
+    def _find_due_limit(self, connector: Connector) -> Limit | None:
+        """All profiles expire together. A mix of them and of fallbacks could exceed the fleet's limit."""
+        if (session := connector.session) is None or session.granted_kw is None:
+            return None
+        period_s = self._depot.config.profile_lifetime_s // 2
+        limit = Limit(
+            session.granted_kw, (self._depot.get_time_ms() // 1000 // period_s + 2) * period_s * 1000
+        )
+        accepted = session.accepted
+        if accepted is None or session.unconfirmed is not None or accepted.expiry_ms != limit.expiry_ms:
+            return limit
+        return None if 0 <= limit.power_kw - accepted.power_kw < MIN_INCREASE_KW else limit
+
+    def _create_schedule(self, power_kw: float) -> dict[str, Any]:
+        """A limit is rounded down, to a watt or a tenth of an ampere."""
+        config = self._charger.config
+        period: dict[str, float] = {"start_period": 0, "limit": math.floor(1000 * power_kw + 1e-6)}
+        if config.unit == "A":
+            period["limit"] = math.floor(10 * power_kw / config.kw_per_ampere + 0.01) / 10
+            period["number_phases"] = config.phase_count
+        return {"charging_rate_unit": config.unit, "charging_schedule_period": [period]}
+
+    async def _call_set_profile(self, connector_number: int, profile: dict[str, Any]) -> str | None:
+        """Return None if the charger has accepted it, or else what has happened."""
+        purpose = profile["charging_profile_purpose"]
+        async with self._answer_lock:
+            self._call_count += 1
+            self._awaited_id = str(self._call_count)
+        try:
+            result = await self.call(
+                call.SetChargingProfile(connector_number, profile), False, self._awaited_id
+            )
+        except TimeoutError:
+            return f"does not answer a {purpose}"
+        except (OCPPError, UnknownCallErrorCodeError):
+            return f"answers a {purpose} with an error"
+        finally:
+            self._awaited_id = ""
+        return None if result.status == "Accepted" else f"answers a {purpose} with {result.status}"
+
+    def _authorize_tag(self, id_tag: str) -> dict[str, str]:
+        if self._depot.find_tag(id_tag) is not None:
+            return {"status": "Accepted"}
+        _logger.warning("%s: refused the id tag %r, which is not in `ocpp.tags`", self.id, id_tag)
+        return {"status": "Invalid"}
+
+    def _format_now(self) -> str:
+        return format_time(self._depot.get_time_ms())
+
+    def _log_error(self, message: str) -> None:
+        """Only a connection's first is a warning, so that a faulty charger cannot fill the log."""
+        _logger.log(logging.DEBUG if self._has_logged_error else logging.WARNING, "%s: %s", self.id, message)
+        self._has_logged_error = True

@@ -1,0 +1,62 @@
+"""The open transactions, and their file."""
+
+import asyncio
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.local_io.tasks import report_error
+
+_KIND: Final = "charger state"
+# An id is at least the seconds since then, so an agent that has lost its file repeats none.
+_ID_ORIGIN_S: Final = 1_700_000_000
+
+
+class Transaction(msgspec.Struct):
+    id: int
+    # Empty if the agent has not seen its start.
+    id_tag: str
+    start_ms: int
+    # None until the first sample, if the agent has not seen its start.
+    start_wh: float | None
+    # As the charger wrote it, which identifies a repeated StartTransaction.
+    timestamp: str = ""
+
+
+class _Content(msgspec.Struct):
+    last_id: int = 0
+    # By connector.
+    transactions: dict[str, Transaction] = {}
+
+
+class TransactionStore:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._content = (
+            read_versioned_file(path, _KIND).decode_content(_Content) if path.exists() else _Content()
+        )
+        self.transactions = self._content.transactions
+        self._saved_data, self._lock = encode_versioned_file(_KIND, self._content), asyncio.Lock()
+
+    def allocate_id(self, time_ms: int) -> int:
+        self._content.last_id = max(self._content.last_id + 1, time_ms // 1000 - _ID_ORIGIN_S)
+        return self._content.last_id
+
+    async def save_changes(self) -> None:
+        """Return once all changes are durable. Those that are made during a write share the next."""
+        await asyncio.shield(self._write_file())
+
+    async def _write_file(self) -> None:
+        async with self._lock:
+            if (data := encode_versioned_file(_KIND, self._content)) == self._saved_data:
+                return
+            try:
+                await asyncio.to_thread(replace_file, self._path, data, PRIVATE_MODE)
+            except OSError as error:
+                # The OCPP library would only tell the charger.
+                report_error("saving the transactions failed", error)
+                raise
+            self._saved_data = data

@@ -1,0 +1,171 @@
+"""A depot's agent with no validator running, and chargers that speak OCPP-J to it over real sockets."""
+
+import asyncio
+import base64
+import datetime
+import json
+from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
+
+import aiohttp
+
+from gridquorum.config.times import format_time
+from gridquorum.network import SystemClock
+from gridquorum.site.agent_store import MemorySolveStore
+from gridquorum.site.live.config import load_site_setup
+from gridquorum.site.live.ocpp_gateway import PASSWORD_DIRECTORY_NAME, OcppGateway
+from gridquorum.site.live.site import LiveSite
+from tests.deployment import founders
+from tests.deployment.processes import is_listening
+from tests.network.support import wait_until
+
+FLEET = "max_kw = 120\ncharger_kw = 100\nmin_charging_kw = 5"
+# The default vehicle needs full power throughout.
+OCPP = """
+default_tag = { energy_kwh = 100, stay_hours = 1 }
+tags.Slow = { energy_kwh = 20, stay_hours = 1, max_kw = 20 }
+[[ocpp.chargers]]
+ids = ["a", "b"]
+fallback_kw = 10
+"""
+
+
+def found_depot(root, fleet=FLEET, ocpp=OCPP, max_draw_kw=900):
+    """Found a district whose second site is a depot, and return the path of its config."""
+    founders.create_cards(root)
+    devices = (
+        f'id = "depot"\nelectricity = {{ max_draw_kw = {max_draw_kw} }}\n[[devices]]\ntype = "ev_fleet"\n'
+    )
+    founders.create_site(root, "depot", devices + fleet)
+    for card in (root / "cards").glob("*.card"):
+        if not card.name.startswith(("validator", "grid")):
+            card.unlink()
+    (root / "cards" / "depot.site.card").write_bytes(next((root / "depot").glob("*.card")).read_bytes())
+    founders.create_genesis(root)
+    path = root / "depot" / "site.toml"
+    path.write_text(f"{founders.SITE_CONFIG}[ocpp]\nport = {founders.find_free_ports(1)[0]}\n{ocpp}")
+    return path
+
+
+class OffsetClock(SystemClock):
+    offset_ms = 0
+
+    def get_time_ms(self):
+        return super().get_time_ms() + self.offset_ms
+
+
+class Charger:
+    """`profiles` has each SetChargingProfile. `answer` is their status, or None for silence."""
+
+    def __init__(self, socket, clock):
+        self.socket, self.profiles, self.answer, self._clock = socket, [], "Accepted", clock
+        self._answers, self._call_count = asyncio.Queue(), 0
+        self.receiver = asyncio.create_task(self._receive_messages())
+        self.unanswered_ids = []
+
+    def find_profile(self, purpose="TxProfile"):
+        profiles = (item["csChargingProfiles"] for item in self.profiles[::-1])
+        return next((item for item in profiles if item["chargingProfilePurpose"] == purpose), None)
+
+    def get_limit(self, purpose="TxProfile"):
+        profile = self.find_profile(purpose)
+        return profile and profile["chargingSchedule"]["chargingSchedulePeriod"][0]["limit"]
+
+    def get_expiry_ms(self):
+        return 1000 * datetime.datetime.fromisoformat(self.find_profile()["validTo"]).timestamp()
+
+    async def wait_for_limit(self, expected, tolerance=150):
+        await wait_until(
+            lambda: (limit := self.get_limit()) is not None and abs(limit - expected) <= tolerance
+        )
+
+    async def send_call(self, action, **payload):
+        """Return a result's payload, or an error's code."""
+        self._call_count += 1
+        await self.socket.send_json([2, f"call-{self._call_count}", action, payload])
+        return (await asyncio.wait_for(self._answers.get(), 60))[2]
+
+    async def send_boot(self):
+        return await self.send_call("BootNotification", chargePointVendor="Vendor", chargePointModel="Model")
+
+    async def send_status(self, status):
+        return await self.send_call("StatusNotification", connectorId=1, errorCode="NoError", status=status)
+
+    async def start_transaction(self, id_tag="truck", age_s=0, **payload):
+        timestamp = format_time(self._clock.get_time_ms() - 1000 * age_s)
+        payload = {"connectorId": 1, "idTag": id_tag, "meterStart": 5000, "timestamp": timestamp} | payload
+        self.start_payload, answer = payload, await self.send_call("StartTransaction", **payload)
+        self.transaction_id = answer["transactionId"]
+        return answer["idTagInfo"]["status"]
+
+    async def stop_transaction(self):
+        timestamp = format_time(self._clock.get_time_ms())
+        await self.send_call(
+            "StopTransaction", transactionId=self.transaction_id, meterStop=0, timestamp=timestamp
+        )
+
+    async def send_sample(self, *values):
+        sample = {"timestamp": format_time(self._clock.get_time_ms()), "sampledValue": values}
+        return await self.send_call(
+            "MeterValues", connectorId=1, transactionId=self.transaction_id, meterValue=[sample]
+        )
+
+    async def send_power(self, power_kw):
+        await self.send_sample({"value": str(power_kw), "measurand": "Power.Active.Import", "unit": "kW"})
+
+    async def _receive_messages(self):
+        async for frame in self.socket:
+            message = json.loads(frame.data)
+            if message[0] != 2:
+                self._answers.put_nowait(message)
+                continue
+            self.profiles.append(message[3])
+            if self.answer is None:
+                self.unanswered_ids.append(message[1])
+            else:
+                await self.socket.send_json([3, message[1], {"status": self.answer}])
+
+
+class ChargerClient:
+    def __init__(self, session, setup, clock):
+        self._session, self.setup, self.clock = session, setup, clock
+
+    def read_password(self, charger_id):
+        return (self.setup.state_directory / PASSWORD_DIRECTORY_NAME / charger_id).read_bytes().strip()
+
+    async def connect_charger(self, charger_id, credentials=None, scheme="ws", **options):
+        credentials = credentials or f"{charger_id}:".encode() + self.read_password(charger_id)
+        socket = await self._session.ws_connect(
+            f"{scheme}://127.0.0.1:{self.setup.config.ocpp.port}/ocpp/{charger_id}",
+            headers={"Authorization": f"Basic {base64.b64encode(credentials).decode()}"},
+            **{"protocols": ["ocpp1.6"]} | options,
+        )
+        return Charger(socket, self.clock)
+
+    async def boot_chargers(self, *charger_ids):
+        chargers = [await self.connect_charger(item) for item in charger_ids]
+        for charger in chargers:
+            await charger.send_boot()
+        await wait_until(lambda: all(item.profiles for item in chargers))
+        return chargers
+
+
+def create_session():
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+
+
+@asynccontextmanager
+async def run_agent(path, clock):
+    """Yield the site and a `ChargerClient`. Each call is one boot of the agent."""
+    setup = load_site_setup(path)
+    async with AsyncExitStack() as stack:
+        site = stack.enter_context(closing(LiveSite(setup, MemorySolveStore(), clock)))
+        session = await stack.enter_async_context(create_session())
+        agent = asyncio.gather(OcppGateway(site, setup.config.ocpp, clock).run(), site.keep_time())
+        try:
+            await wait_until(lambda: agent.done() or is_listening(setup.config.ocpp.port))
+            yield site, ChargerClient(session, setup, clock)
+        finally:
+            agent.cancel()
+            with suppress(asyncio.CancelledError):
+                await agent
+            await wait_until(lambda: not is_listening(setup.config.ocpp.port))
