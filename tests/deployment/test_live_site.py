@@ -525,3 +525,17 @@ def test_rejected_entry_is_a_problem_until_a_later_one_is_saved(setup):
             assert expected in message and bool(message) == bool(expected)
 
     run_with_site(setup, check)
+
+
+def test_entry_that_meets_a_full_queue_is_a_problem_until_it_is_submitted(setup, monkeypatch):
+    async def check(site):
+        with monkeypatch.context() as patch:
+            patch.setattr("gridquorum.client.outbox.MAX_QUEUED_COUNT_PER_KEY", 0)
+            send_forecast(site)
+            await wait_until(lambda: "entry_queue_full" in site.get_status().problems)
+        site._agent.client.submit = submit = Mock(wraps=site._agent.client.submit)
+        site.get_controller()
+        assert [type(call.args[0].payload).__name__ for call in submit.call_args_list] == ["Fallback"]
+        assert "entry_queue_full" not in site.get_status().problems
+
+    run_with_site(setup, check)

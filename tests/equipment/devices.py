@@ -79,6 +79,8 @@ class ModbusServer(Server):
             transport
         ]
         self.holding = dict(holding)
+        # Each with its function code, address and words.
+        self.writes, self.unchangeable_addresses = [], set()
         # By unit and function code.
         self.tables = {(1, 3): self.holding}
         # Takes each response's PDU, and returns the one to send, or None.
@@ -89,7 +91,9 @@ class ModbusServer(Server):
             return b""
         unit_id, function, address, count = struct.unpack_from(">BBHH", data, 0 if self._is_rtu else 6)
         words = [self.tables.get((unit_id, function), {}).get(address + index) for index in range(count)]
-        if None in words or count > 125:
+        if function in (6, 16):
+            pdu = self._write_registers(data[1:-2] if self._is_rtu else data[7:])
+        elif None in words or count > 125:
             pdu = bytes([function | 0x80, 2])
         else:
             pdu = struct.pack(f">BB{count}H", function, 2 * count, *words)
@@ -99,6 +103,14 @@ class ModbusServer(Server):
         if self._is_rtu:
             return frame + compute_crc(frame, 0xFFFF).to_bytes(2, "little")
         return data[:4] + len(frame).to_bytes(2) + frame
+
+    def _write_registers(self, pdu):
+        address, count = struct.unpack_from(">HH", pdu, 1)
+        words = [count] if pdu[0] == 6 else list(struct.unpack_from(f">{count}H", pdu, 6))
+        self.writes.append((pdu[0], address, words))
+        if address not in self.unchangeable_addresses:
+            self.holding |= enumerate(words, address)
+        return pdu[:5]
 
 
 class P1Server(Server):

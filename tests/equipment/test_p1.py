@@ -60,7 +60,7 @@ def test_telegram_after_any_part_of_another_is_decoded():
 def test_valid_telegram_is_found_among_invalid_ones(is_serial):
     with P1Server(is_serial) as server:
         server.data = TELEGRAM[50:] + TELEGRAM.replace(b"10.001", b"90.001") + b"\xff\0" + TELEGRAM
-        assert read_snapshot(server, "p1") == (VALUES, {"model": "XYZ5 test"})
+        assert read_snapshot(server, "p1") == (VALUES, {"model": "XYZ5 test"}, {})
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """The polling engine with each driver."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -49,3 +50,19 @@ def test_outage_is_a_problem_until_the_poller_has_reconnected(device_type, monke
     set_register(5)
     with server:
         run_with_driver(driver := create_driver(server, device_type, **settings), interrupt_device)
+
+
+def test_cancellation_ends_the_poller_at_any_point_of_a_request():
+    async def cancel_repeatedly():
+        for pass_count in range(120):
+            task = asyncio.create_task(Poller({"device": driver}, lambda *_: None).run())
+            for _ in range(pass_count % 60):
+                await asyncio.sleep(0)
+                time.sleep(0.0002)
+            task.cancel()
+            if (await asyncio.wait([task], timeout=20))[1]:
+                driver.read_snapshot = None  # Ends it with an error.
+                pytest.fail("the poller has ignored its cancellation")
+
+    with ModbusServer(holding=create_sunspec_image(create_meter_model(5, 0))) as server:
+        run_with_driver(driver := create_driver(server, "sunspec"), cancel_repeatedly)

@@ -24,6 +24,7 @@ from gridquorum.cli import (
     scenario,
     serve,
     simulate,
+    simulate_equipment,
     site,
     statement,
     trial,
@@ -105,6 +106,7 @@ app.add_typer(scenario.app, name="scenario")
 app.add_typer(trial.app, name="trial")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
+app.command("simulate-equipment")(simulate_equipment.run_simulate_equipment)
 app.command("audit")(audit.run_audit)
 app.command(MARKET_AUDIT_NAME)(market_audit.run_market_audit)
 app.command("statement")(statement.run_statement)

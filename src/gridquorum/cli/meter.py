@@ -6,7 +6,8 @@ from typing import Annotated, cast
 
 import typer
 
-from gridquorum.cli.services import FAILURE_EXIT_CODE, ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.cli.probing import report_probes
+from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 from gridquorum.cli.submission import submit_entry
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
@@ -32,23 +33,19 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
 @app.command("probe")
 def run_probe(config_path: ConfigPath) -> None:
     """Print what the config's devices report, and sign nothing. Exit 1 if the service could not use it."""
-    import asyncio
-
     from gridquorum.config.toml_files import read_toml
     from gridquorum.equipment.factory import create_drivers
     from gridquorum.meter.config import MeterConfig
-    from gridquorum.meter.polling import check_devices
-    from gridquorum.meter.probe import probe_devices
+    from gridquorum.meter.polling import check_devices, extract_registers_wh, load_pins
     from gridquorum.protocol.errors import InputError
 
-    if not (devices := read_toml(config_path, MeterConfig).get_devices()):
+    config = read_toml(config_path, MeterConfig)
+    if not (devices := config.get_devices()):
         raise InputError(f"{config_path}: add a device as [electricity] or [heat]")
     check_devices(str(config_path), devices)
-    results = asyncio.run(probe_devices(create_drivers(str(config_path), devices)))
-    for result in results:
-        typer.echo("\n".join(result.format_lines()))
-    if any(result.problem for result in results):
-        raise typer.Exit(FAILURE_EXIT_CODE)
+    pins = load_pins(config.get_chain_base_path(config_path), devices, is_read_only=True)
+    check_snapshot = pins.guard_handler(lambda _, snapshot: extract_registers_wh(snapshot))
+    report_probes(create_drivers(str(config_path), devices), check_snapshot)
 
 
 @app.command("status")

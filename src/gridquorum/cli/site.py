@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from gridquorum.cli.district import load_credentials, read_members
+from gridquorum.cli.probing import report_probes
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 from gridquorum.protocol.errors import InputError, ServiceError
@@ -51,6 +52,17 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
         await run_site(await asyncio.to_thread(_load_setup, config_path), BootClock())
 
     run_service(load_and_run(), log_format)
+
+
+@app.command("probe")
+def run_probe(config_path: ConfigPath) -> None:
+    """Print what the config's devices report, and write nothing. Exit 1 if the agent could not use it."""
+    from gridquorum.site.live.equipment.drivers import SiteEquipment, check_values
+
+    equipment = SiteEquipment.from_file(config_path)
+    if not (drivers := equipment.create_drivers()):
+        raise InputError(f"{config_path}: add a device as [equipment.NAME], or [local_meter]")
+    report_probes(drivers, equipment.load_pins(is_read_only=True).guard_handler(check_values))
 
 
 @app.command("status")

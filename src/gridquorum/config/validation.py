@@ -20,7 +20,7 @@ MAX_SUGGESTED_NAME_LENGTH = 256
 # `import` has 0.67 with `export`.
 MIN_WORD_SIMILARITY = 0.7
 _ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
-_PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
+_PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+|\.\.\.)\])?")
 _UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _ITEM_NAMES = {
     "sites": "site",
@@ -96,6 +96,10 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
         field_types = _get_field_types(value_type, value)
         outer_keys.update(field_types)
         value_type, value = field_types[key], value[key]
+        if index == "...":
+            name = _find_invalid_key(message, document, struct_type, value)
+            value_type, value = _list_members(value_type, msgspec.inspect.DictType)[0].value_type, value[name]
+            key, index = f"{key}.{quote_cell(name)[1:-1]}", ""
         if index and (sequences := _list_members(value_type, msgspec.inspect.CollectionType)):
             value_type, value = sequences[0].item_type, value[int(index)]
         if index and key in _ITEM_NAMES and isinstance(value, dict):
@@ -118,6 +122,26 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
         problem += f" (the value is {quote_cell(value) if isinstance(value, str) else value})"
     problem += next((f"; {hint}" for text, hint in _HINT_BY_PROBLEM.items() if text in problem), "")
     return f"{location}: {problem[0].lower()}{problem[1:]}"
+
+
+def _find_invalid_key(
+    message: str, document: Any, struct_type: type[msgspec.Struct], table: dict[str, Any]
+) -> str:
+    """msgspec's path omits a mapping's key, so find the item of `table` that causes `message` by itself."""
+    items = dict(table)
+    try:
+        for name, item in items.items():
+            table.clear()
+            table[name] = item
+            try:
+                msgspec.convert(document, struct_type)
+            except msgspec.ValidationError as error:
+                if str(error) == message:
+                    return name
+    finally:
+        table.clear()
+        table |= items
+    raise KeyError(message)
 
 
 def _suggest_key(key: str, valid_keys: Collection[str], outer_keys: Collection[str]) -> str:

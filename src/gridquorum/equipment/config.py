@@ -5,20 +5,28 @@ from typing import Annotated, Final, Literal
 from msgspec import Meta
 
 from gridquorum.config.identifiers import is_host_valid
-from gridquorum.equipment.register_map import Address, Point
+from gridquorum.equipment.register_map import Address, Point, RegisterRange
+from gridquorum.equipment.set_point_map import MAX_CONSTANT_COUNT, Constant, SetPointMap
 from gridquorum.local_io.config import Port, Table
 
 MODBUS_TCP_PORT: Final = 502
+# A set-point is written this often within its revert timeout, so that one lost write does not end it.
+WRITES_PER_TIMEOUT: Final = 3
 
 Seconds = Annotated[float, Meta(ge=0.1, le=60)]
 BaudRate = Annotated[int, Meta(ge=300, le=1_000_000)]
 Parity = Literal["none", "even", "odd"]
+RevertTimeout = Annotated[int, Meta(ge=1, le=900)]
+Constants = Annotated[tuple[Constant, ...], Meta(max_length=MAX_CONSTANT_COUNT)]
+RoleName = Literal["meter", "pv", "generator", "storage"]
 
 
 class LinkConfig(Table, frozen=True, kw_only=True):
     host: str | None = None
     port: Port | None = None
     serial_port: str | None = None
+    # By default the first one that the device reports.
+    serial_number: str | None = None
 
     def __post_init__(self) -> None:
         if (self.host is None) == (self.serial_port is None):
@@ -54,7 +62,13 @@ class ModbusLinkConfig(LinkConfig, frozen=True, kw_only=True):
         return self.serial_port or f"{self.host} port {self.port or MODBUS_TCP_PORT}"
 
 
-class Points(Table, frozen=True, kw_only=True):
+class _PointTable(Table, frozen=True, kw_only=True):
+    def get_points(self) -> dict[str, Point]:
+        fields = {name: getattr(self, name) for name in self.__struct_fields__}
+        return {name: value for name, value in fields.items() if isinstance(value, Point)}
+
+
+class Points(_PointTable, frozen=True, kw_only=True):
     drawn_wh: Point | None = None
     supplied_wh: Point | None = None
     power_w: Point | None = None
@@ -67,18 +81,97 @@ class Points(Table, frozen=True, kw_only=True):
         for name in sorted(self.absent & self.get_points().keys()):
             raise ValueError(f"`{name}` is both mapped and `absent`")
 
-    def get_points(self) -> dict[str, Point]:
-        fields = {name: getattr(self, name) for name in self.__struct_fields__}
-        return {name: value for name, value in fields.items() if isinstance(value, Point)}
+
+class StatePoints(_PointTable, frozen=True, kw_only=True):
+    power_w: Point | None = None
+    soc_percent: Point | None = None
+    stored_wh: Point | None = None
+    temperature_c: Point | None = None
+    # Of a charging point's current session.
+    delivered_wh: Point | None = None
+
+    def __post_init__(self) -> None:
+        if self.soc_percent and self.stored_wh:
+            raise ValueError("map either `soc_percent` or `stored_wh`")
+
+
+class ControlTable(Table, frozen=True, kw_only=True):
+    set_point_w: Point
+    # Either the register that takes the timeout, or the device's own timeout.
+    revert_timeout_s: Point | None = None
+    watchdog_s: RevertTimeout | None = None
+    heartbeat: Point | None = None
+    before: Constants = ()
+    after: Constants = ()
+
+    def __post_init__(self) -> None:
+        if (self.revert_timeout_s is None) == (self.watchdog_s is None):
+            raise ValueError(
+                "a set-point must end when the agent is gone, so set either `revert_timeout_s`, the register "
+                "that takes the timeout, or `watchdog_s`, the timeout that the device itself has"
+            )
+        addresses: set[int] = set()
+        for point in self.get_set_point_map().list_points():
+            if point.table != "holding":
+                raise ValueError(f"the input register at {point.address} cannot be written")
+            # A sequence of commands may use one register twice.
+            if not isinstance(point, Constant) and not addresses.isdisjoint(point.addresses):
+                raise ValueError(f"the register at {point.address} overlaps another one that is written")
+            addresses.update(point.addresses)
+
+    def get_set_point_map(self) -> SetPointMap:
+        return SetPointMap(self.revert_timeout_s, self.before, [self.set_point_w], self.after, self.heartbeat)
 
 
 class ModbusConfig(ModbusLinkConfig, frozen=True, kw_only=True, tag="modbus"):
     points: Points
+    serial_registers: RegisterRange | None = None
 
 
 class SunSpecConfig(ModbusLinkConfig, frozen=True, kw_only=True, tag="sunspec"):
-    # Selects one of several meters behind one unit.
+    # Selects one of several devices behind one unit.
     model_address: Address | None = None
+
+
+class _ControlledConfig(ModbusLinkConfig, frozen=True, kw_only=True):
+    revert_timeout_s: RevertTimeout = 60
+    # For a single register.
+    write_function: Literal[6, 16] = 16
+    # The largest mean difference between the power and the set-point. By default a share of the rating.
+    tolerance_kw: Annotated[float, Meta(gt=0)] | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if (timeout_s := self.get_revert_timeout_s()) and WRITES_PER_TIMEOUT * self.period_s > timeout_s:
+            raise ValueError(
+                f"`period_s` = {self.period_s:g} exceeds a third of the revert timeout of {timeout_s} s"
+            )
+
+    def get_revert_timeout_s(self) -> int | None:
+        """Return None if the device takes no set-points."""
+        raise NotImplementedError
+
+
+class ModbusEquipmentConfig(_ControlledConfig, frozen=True, kw_only=True, tag="modbus"):
+    points: StatePoints = StatePoints()
+    control: ControlTable | None = None
+    serial_registers: RegisterRange | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if not (self.points.get_points() or self.control):
+            raise ValueError("add `points` to read, or a `control` table to write")
+
+    def get_revert_timeout_s(self) -> int | None:
+        return (self.control.watchdog_s or self.revert_timeout_s) if self.control else None
+
+
+class SunSpecEquipmentConfig(_ControlledConfig, frozen=True, kw_only=True, tag="sunspec"):
+    model_address: Address | None = None
+    read_only: bool = False
+
+    def get_revert_timeout_s(self) -> int | None:
+        return None if self.read_only else self.revert_timeout_s
 
 
 class P1Config(LinkConfig, frozen=True, kw_only=True, tag="p1"):
@@ -97,3 +190,5 @@ class P1Config(LinkConfig, frozen=True, kw_only=True, tag="p1"):
 
 
 DeviceConfig = ModbusConfig | SunSpecConfig | P1Config
+# A device of a site's device file.
+EquipmentConfig = ModbusEquipmentConfig | SunSpecEquipmentConfig

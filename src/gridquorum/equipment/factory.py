@@ -4,7 +4,15 @@ import importlib.util
 from collections.abc import Mapping
 from typing import Final
 
-from gridquorum.equipment.config import DeviceConfig, ModbusConfig, P1Config, SunSpecConfig
+from gridquorum.equipment.config import (
+    DeviceConfig,
+    EquipmentConfig,
+    ModbusConfig,
+    ModbusEquipmentConfig,
+    P1Config,
+    RoleName,
+    SunSpecConfig,
+)
 from gridquorum.equipment.driver import Driver
 from gridquorum.equipment.p1 import P1Driver
 from gridquorum.protocol.errors import InputError
@@ -12,10 +20,17 @@ from gridquorum.protocol.errors import InputError
 _BUS_KEYS: Final = ("rtu_over_tcp", "baud_rate", "parity", "stop_bits", "timeout_s")
 
 
-def create_drivers(source: str, configs: Mapping[str, DeviceConfig]) -> dict[str, Driver]:
-    """Return them by the name of their table in the file `source`. None of them connects yet."""
+def create_drivers(
+    source: str,
+    configs: Mapping[str, DeviceConfig | EquipmentConfig],
+    role_names: Mapping[str, RoleName] = {},
+) -> dict[str, Driver]:
+    """Return them by the name of their table in the file `source`. None of them connects yet.
+
+    A SunSpec device that `role_names` lacks is a meter.
+    """
     drivers: dict[str, Driver] = {}
-    modbus_configs: dict[str, ModbusConfig | SunSpecConfig] = {}
+    modbus_configs: dict[str, ModbusConfig | SunSpecConfig | EquipmentConfig] = {}
     for name, config in configs.items():
         is_p1 = isinstance(config, P1Config)
         for module in ["pymodbus"] * (not is_p1) + ["serial"] * (config.serial_port is not None):
@@ -26,12 +41,14 @@ def create_drivers(source: str, configs: Mapping[str, DeviceConfig]) -> dict[str
         else:
             modbus_configs[name] = config
     if modbus_configs:
-        drivers |= _create_modbus_drivers(source, modbus_configs)
+        drivers |= _create_modbus_drivers(source, modbus_configs, role_names)
     return {name: drivers[name] for name in configs}
 
 
 def _create_modbus_drivers(
-    source: str, configs: Mapping[str, ModbusConfig | SunSpecConfig]
+    source: str,
+    configs: Mapping[str, ModbusConfig | SunSpecConfig | EquipmentConfig],
+    role_names: Mapping[str, RoleName],
 ) -> dict[str, Driver]:
     """Devices with one endpoint share a bus: a serial line has one client, and many gateways accept one."""
     from gridquorum.equipment.modbus import ModbusDriver
@@ -48,7 +65,8 @@ def _create_modbus_drivers(
                 raise InputError(
                     f"{source}: [{first_name}] and [{name}] share {config.endpoint}, so `{key}` must be equal"
                 )
-        drivers[name] = (
-            ModbusDriver(config, bus) if isinstance(config, ModbusConfig) else SunSpecDriver(config, bus)
-        )
+        if isinstance(config, ModbusConfig | ModbusEquipmentConfig):
+            drivers[name] = ModbusDriver(config, bus)
+        else:
+            drivers[name] = SunSpecDriver(config, bus, role_names.get(name, "meter"))
     return drivers

@@ -3,14 +3,16 @@
 import asyncio
 import logging
 import termios
+from functools import partial
 from typing import Any, Final
 
 from pymodbus import FramerType, ModbusException
 from pymodbus.client import AsyncModbusSerialClient, AsyncModbusTcpClient
 
-from gridquorum.equipment.config import MODBUS_TCP_PORT, ModbusLinkConfig
+from gridquorum.equipment.config import MODBUS_TCP_PORT, EquipmentConfig, ModbusLinkConfig
 from gridquorum.equipment.driver import DeviceError, UnreachableError
 from gridquorum.equipment.register_map import RegisterTable
+from gridquorum.equipment.set_point_map import SetPointWriter
 
 _EXCEPTION_NAMES: Final = {
     1: "illegal function",
@@ -34,13 +36,34 @@ class ModbusBus:
 
     async def read_registers(self, unit_id: int, table: RegisterTable, addresses: range) -> list[int]:
         request = f"{table} registers {addresses[0]} to {addresses[-1]}"
+        method = "read_holding_registers" if table == "holding" else "read_input_registers"
+        response = await self._execute(
+            request, method, addresses.start, count=len(addresses), device_id=unit_id
+        )
+        if len(response.registers) != len(addresses):
+            raise DeviceError(f"the response for {request} has {len(response.registers)} registers")
+        return list(response.registers)
+
+    async def write_registers(self, unit_id: int, function: int, address: int, words: list[int]) -> None:
+        """`function` is the one for a single register, since several always need function 16."""
+        request = f"the write of registers {address} to {address + len(words) - 1}"
+        if function == 6 and len(words) == 1:
+            await self._execute(request, "write_register", address, words[0], device_id=unit_id)
+        else:
+            await self._execute(request, "write_registers", address, words, device_id=unit_id)
+
+    def create_writer(self, config: EquipmentConfig) -> SetPointWriter:
+        read_registers = partial(self.read_registers, config.unit_id)
+        write_registers = partial(self.write_registers, config.unit_id, config.write_function)
+        return SetPointWriter(read_registers, write_registers, config.revert_timeout_s)
+
+    async def _execute(self, request: str, method: str, *arguments: object, **options: object) -> Any:
+        """Call `method` of the client. `request` describes that in errors."""
         async with self._lock:
             if self._client is None or not self._client.connected:
                 await self._connect()
-            client = self._client
-            read = client.read_holding_registers if table == "holding" else client.read_input_registers
             try:
-                response = await read(addresses.start, count=len(addresses), device_id=unit_id)
+                response = await getattr(self._client, method)(*arguments, **options)
             except (ModbusException, OSError) as error:
                 # Discards a late response, which RTU cannot tell from that to the next request.
                 self.close()
@@ -51,9 +74,7 @@ class ModbusBus:
             code = response.exception_code
             error_type = UnreachableError if code in _GATEWAY_EXCEPTION_CODES else DeviceError
             raise error_type(f"exception {code} ({_EXCEPTION_NAMES.get(code, 'other')}) for {request}")
-        if len(response.registers) != len(addresses):
-            raise DeviceError(f"the response for {request} has {len(response.registers)} registers")
-        return list(response.registers)
+        return response
 
     def close(self) -> None:
         if self._client is not None:

@@ -15,6 +15,7 @@ MAX_TELEGRAM_BYTES: Final = 1 << 14
 class P1Driver:
     def __init__(self, config: P1Config) -> None:
         self.description, self.period_s = config.endpoint, 0.0
+        self.revert_timeout_s: int | None = None
         self._config, self._resources = config, ExitStack()
         self._reader: asyncio.StreamReader | None = None
 
@@ -42,6 +43,9 @@ class P1Driver:
             failure = UnreachableError(f"the link has failed: {error}")
         self.close()
         raise failure
+
+    async def write_set_point(self, power_w: float) -> None:
+        raise DeviceError("a P1 port takes no set-point")
 
     def close(self) -> None:
         self._reader = None

@@ -13,6 +13,7 @@ _CRC_POLYNOMIAL: Final = 0xA001
 # By point name: the quantity in its OBIS code.
 _ENERGY_QUANTITIES: Final = {"drawn_wh": 1, "supplied_wh": 2}
 _HEADER: Final = re.compile(rb"/[^/\r\n]*(?<!\))\r\n")
+_EQUIPMENT_IDENTIFIER: Final = re.compile(r"^0-0:96\.1\.1\(([^()\r\n]{1,96})\)", re.MULTILINE)
 _NUMBER: Final = re.compile(r"\((\d{1,15}(?:\.\d{1,9})?)\*(k?)(Wh?)\)")
 
 
@@ -42,7 +43,10 @@ def decode_telegram(data: bytes) -> Snapshot:
     values = {name: _decode_energy_wh(text, quantity) for name, quantity in _ENERGY_QUANTITIES.items()}
     drawn_w, supplied_w = (_decode_numbers(text, rf"{quantity}\.7", "W").get("0") for quantity in (1, 2))
     values["power_w"] = None if drawn_w is None or supplied_w is None else drawn_w - supplied_w
-    return Snapshot(values, {"model": text[1:].partition("\r")[0]})
+    identity = {"model": text[1:].partition("\r")[0]}
+    if match := _EQUIPMENT_IDENTIFIER.search(text):
+        identity["serial_number"] = match[1]
+    return Snapshot(values, identity)
 
 
 def _decode_energy_wh(text: str, quantity: int) -> Decimal | None:

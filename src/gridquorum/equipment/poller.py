@@ -1,25 +1,36 @@
-"""The polling engine: reads any driver periodically, retries after a failure, and names the problem."""
+"""The polling engine: reads any driver periodically, writes its set-point, retries, and names the problem."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing
 from typing import Final
 
+from gridquorum.equipment.config import WRITES_PER_TIMEOUT
 from gridquorum.equipment.driver import DeviceError, Driver, Snapshot, UnreachableError
 from gridquorum.health.problems import Problem, ProblemCode
 
 # After a failed read. A late RTU response arrives meanwhile, and is discarded.
 RETRY_DELAY_S: Final = 1.0
 
-# Takes a device's name. It raises DeviceError if the snapshot is unusable.
+# Takes a device's name. It raises DeviceError if the snapshot is unusable, and no set-point is then written.
 SnapshotHandler = Callable[[str, Snapshot], None]
+# Takes a device's name, and returns its set-point in W. None leaves the device to its own control.
+SetPointSource = Callable[[str], float | None]
 
 
 class Poller:
-    def __init__(self, drivers: Mapping[str, Driver], handle_snapshot: SnapshotHandler) -> None:
+    def __init__(
+        self,
+        drivers: Mapping[str, Driver],
+        handle_snapshot: SnapshotHandler,
+        get_set_point_w: SetPointSource = lambda _: None,
+    ) -> None:
         self._drivers, self._handle_snapshot = drivers, handle_snapshot
+        self._get_set_point_w = get_set_point_w
         # By device name, if its latest poll has failed.
-        self._problems: dict[str, Problem] = {}
+        self.problems: dict[str, Problem] = {}
+        # By device name: the latest set-point since a failure, and the time at which it is written again.
+        self._writes: dict[str, tuple[float, float]] = {}
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -28,11 +39,7 @@ class Poller:
                 tasks.create_task(self._poll_device(name, driver))
 
     def list_problems(self) -> list[Problem]:
-        """Return one problem for each code, as a status has room for."""
-        causes: dict[ProblemCode, list[str]] = {}
-        for _, problem in sorted(self._problems.items()):
-            causes.setdefault(problem.code, []).append(problem.cause)
-        return [Problem(code, "; ".join(texts)) for code, texts in causes.items()]
+        return merge_problems(problem for _, problem in sorted(self.problems.items()))
 
     async def _poll_device(self, name: str, driver: Driver) -> None:
         loop = asyncio.get_running_loop()
@@ -42,14 +49,37 @@ class Poller:
                 try:
                     snapshot = await driver.read_snapshot()
                     self._handle_snapshot(name, snapshot)
-                    self._problems.pop(name, None)
+                    await self._write_set_point(name, driver, due_s)
+                    self.problems.pop(name, None)
                 except DeviceError as error:
-                    self._problems[name] = describe_error(name, driver, error)
-                if snapshot is None:
-                    due_s = max(due_s, loop.time() + RETRY_DELAY_S)
+                    self.problems[name] = describe_error(name, driver, error)
+                    # The device may have restarted without its set-point.
+                    self._writes.pop(name, None)
+                    if snapshot is None or isinstance(error, UnreachableError):
+                        due_s = max(due_s, loop.time() + RETRY_DELAY_S)
+                # pymodbus uses `wait_for`, which in Python 3.11 drops a cancellation that meets a response.
+                if (task := asyncio.current_task()) and task.cancelling():
+                    raise asyncio.CancelledError
                 await asyncio.sleep(max(due_s - loop.time(), 0))
+
+    async def _write_set_point(self, name: str, driver: Driver, next_poll_s: float) -> None:
+        if driver.revert_timeout_s is None or (power_w := self._get_set_point_w(name)) is None:
+            return
+        written_w, refresh_s = self._writes.get(name, (None, 0.0))
+        if power_w != written_w or next_poll_s > refresh_s:
+            refresh_s = asyncio.get_running_loop().time() + driver.revert_timeout_s / WRITES_PER_TIMEOUT
+            await driver.write_set_point(power_w)
+            self._writes[name] = power_w, refresh_s
 
 
 def describe_error(name: str, driver: Driver, error: DeviceError) -> Problem:
     code = ProblemCode.DEVICE_UNREACHABLE if isinstance(error, UnreachableError) else ProblemCode.DEVICE_DATA
     return Problem(code, f"[{name}] at {driver.description}: {error}")
+
+
+def merge_problems(problems: Iterable[Problem]) -> list[Problem]:
+    """Return one problem for each code, as a status has room for."""
+    causes: dict[ProblemCode, list[str]] = {}
+    for problem in problems:
+        causes.setdefault(problem.code, []).append(problem.cause)
+    return [Problem(code, "; ".join(texts)) for code, texts in causes.items()]

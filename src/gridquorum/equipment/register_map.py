@@ -4,10 +4,12 @@ import math
 import struct
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from decimal import Decimal
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, Self
 
 from msgspec import Meta
+from msgspec.structs import replace
 
+from gridquorum.equipment.driver import Snapshot
 from gridquorum.local_io.config import Table
 
 ADDRESS_COUNT: Final = 1 << 16
@@ -16,6 +18,7 @@ MAX_REQUEST_REGISTER_COUNT: Final = 125
 # SunSpec's range. Its "not implemented" code, -32,768, is outside it.
 MAX_SCALE_EXPONENT: Final = 10
 MAX_CODE_COUNT: Final = 16
+_MAX_FLOAT32: Final = 3.4e38
 
 Address = Annotated[int, Meta(ge=0, lt=ADDRESS_COUNT)]
 DataType = Literal["int16", "uint16", "int32", "uint32", "int64", "uint64", "float32", "float64"]
@@ -61,16 +64,65 @@ class Point(Table, frozen=True, kw_only=True):
     def decode_value(self, words: Mapping[int, int]) -> Decimal | None:
         """`words` has the registers of this point's table by address. None means "not available"."""
         struct_format, codes = _ENCODINGS[self.data_type]
-        addresses = self.addresses if self.word_order == "high_first" else reversed(self.addresses)
-        data = b"".join(words[address].to_bytes(2) for address in addresses)
+        data = b"".join(words[address].to_bytes(2) for address in self._ordered_addresses)
         (number,) = struct.unpack(struct_format, data)
-        exponent = 0
-        if self.scale_factor_address is not None:
-            exponent = int.from_bytes(words[self.scale_factor_address].to_bytes(2), signed=True)
+        exponent = self.decode_exponent(words)
         is_code = int.from_bytes(data) in (*codes, *self.not_available) or number in self.not_available
-        if is_code or not math.isfinite(number) or abs(exponent) > MAX_SCALE_EXPONENT:
+        if is_code or not math.isfinite(number) or exponent is None:
             return None
         return (Decimal(number) * Decimal(repr(self.scale))).scaleb(exponent)
+
+    def encode_value(self, value: float, words: Mapping[int, int]) -> dict[int, int] | None:
+        """Return the registers of the nearest value; None if its scale factor in `words` is not available."""
+        if (exponent := self.decode_exponent(words)) is None:
+            return None
+        struct_format, number = _ENCODINGS[self.data_type][0], value / self.scale / 10.0**exponent
+        if self.data_type.startswith("float"):
+            number = min(max(number, -_MAX_FLOAT32), _MAX_FLOAT32)
+        else:
+            is_signed = self.data_type.startswith("int")
+            # The extremes mean "not available".
+            max_number = (1 << 16 * len(self.addresses) - is_signed) - 2
+            number = min(max(round(number), -max_number * is_signed), max_number)
+        encoded = struct.unpack(f">{len(self.addresses)}H", struct.pack(struct_format, number))
+        return dict(zip(self._ordered_addresses, encoded, strict=True))
+
+    def compute_modulus(self, words: Mapping[int, int]) -> Decimal | None:
+        """Return the value at which it overflows, if it is an unsigned integer."""
+        if not self.data_type.startswith("uint") or (exponent := self.decode_exponent(words)) is None:
+            return None
+        return ((1 << 16 * len(self.addresses)) * Decimal(repr(abs(self.scale)))).scaleb(exponent)
+
+    def decode_exponent(self, words: Mapping[int, int]) -> int | None:
+        if self.scale_factor_address is None:
+            return 0
+        exponent = int.from_bytes(words[self.scale_factor_address].to_bytes(2), signed=True)
+        return exponent if abs(exponent) <= MAX_SCALE_EXPONENT else None
+
+    def relocate(self, offset: int, scale: float = 1.0) -> Self:
+        """Return the point `offset` registers further on, with its values multiplied by `scale`."""
+        factor_address = None if self.scale_factor_address is None else self.scale_factor_address + offset
+        return replace(
+            self, address=self.address + offset, scale_factor_address=factor_address, scale=self.scale * scale
+        )
+
+    @property
+    def _ordered_addresses(self) -> range:
+        return self.addresses if self.word_order == "high_first" else self.addresses[::-1]
+
+
+class RegisterRange(Table, frozen=True, kw_only=True):
+    address: Address
+    register_count: Annotated[int, Meta(ge=1, le=32)]
+    table: RegisterTable = "holding"
+
+    def __post_init__(self) -> None:
+        if self.addresses.stop > ADDRESS_COUNT:
+            raise ValueError(f"the range at `address` = {self.address} ends after the last register")
+
+    @property
+    def addresses(self) -> range:
+        return range(self.address, self.address + self.register_count)
 
 
 def plan_requests(addresses: Iterable[int]) -> list[range]:
@@ -84,9 +136,13 @@ def plan_requests(addresses: Iterable[int]) -> list[range]:
     return requests
 
 
-async def read_points(
-    read_registers: RegisterReader, points: Mapping[str, Point]
-) -> dict[str, Decimal | None]:
+def decode_points(points: Mapping[str, Point], words: Mapping[int, int]) -> Snapshot:
+    values = {name: point.decode_value(words) for name, point in points.items()}
+    moduli = {name: modulus for name, point in points.items() if (modulus := point.compute_modulus(words))}
+    return Snapshot(values, {}, moduli)
+
+
+async def read_points(read_registers: RegisterReader, points: Mapping[str, Point]) -> Snapshot:
     """Read the scale factors before and after the values. A value whose factor has changed is None."""
 
     async def read_words(table: RegisterTable, addresses: Iterable[int]) -> dict[int, int]:
@@ -96,6 +152,7 @@ async def read_points(
         return words
 
     values: dict[str, Decimal | None] = dict.fromkeys(points)
+    moduli: dict[str, Decimal] = {}
     for table in dict.fromkeys(point.table for point in points.values()):
         selected = {name: point for name, point in points.items() if point.table == table}
         factor_addresses = [
@@ -108,8 +165,15 @@ async def read_points(
             table, (address for point in selected.values() for address in point.addresses)
         )
         words |= await read_words(table, factor_addresses)
-        for name, point in selected.items():
-            address = point.scale_factor_address
-            if address is None or earlier_factors[address] == words[address]:
-                values[name] = point.decode_value(words)
-    return values
+        changed_addresses = {address for address, word in earlier_factors.items() if word != words[address]}
+        decoded = decode_points(
+            {
+                name: item
+                for name, item in selected.items()
+                if item.scale_factor_address not in changed_addresses
+            },
+            words,
+        )
+        values |= decoded.values
+        moduli |= decoded.moduli
+    return Snapshot(values, {}, moduli)

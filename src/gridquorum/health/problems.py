@@ -30,14 +30,17 @@ class ProblemCode(StrEnum):
     # Of a service that polls equipment.
     DEVICE_UNREACHABLE = "device_unreachable"
     DEVICE_DATA = "device_data"
+    DEVICE_NOT_FOLLOWING = "device_not_following"
     # Of an agent with [ocpp].
     CHARGER_UNREACHABLE = "charger_unreachable"
     CHARGER_UNCONTROLLED = "charger_uncontrolled"
     # Of one site.
+    SITE_LIMIT_MISSED = "site_limit_missed"
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
     SITE_HELD = "site_held"
     ENTRY_REJECTED = "entry_rejected"
+    ENTRY_QUEUE_FULL = "entry_queue_full"
     SITE_LEFT = "site_left"
     SCHEDULE_MISSED = "schedule_missed"
     OPTIMIZER_STALLED = "optimizer_stalled"
@@ -124,7 +127,17 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.DEVICE_DATA: (
         "a device answers without usable values",
-        "compare the config with the device's manual, and check it with `gridquorum meter probe meter.toml`",
+        "compare the config with the device's manual, and check it with `gridquorum meter probe meter.toml` "
+        "or `gridquorum site probe site.toml`",
+    ),
+    ProblemCode.DEVICE_NOT_FOLLOWING: (
+        "a device does not follow its set-points",
+        "check that it is in remote mode and has no fault, and the signs and scales of its registers. "
+        "One that is out of service is tried again after an hour, or a minute after the agent's restart",
+    ),
+    ProblemCode.SITE_LIMIT_MISSED: (
+        "the district cannot correct deviations, and the devices cannot keep this site's row or limit",
+        "change its load by hand if a limit is at risk, and resolve the district's problem",
     ),
     ProblemCode.CHARGER_UNREACHABLE: (
         "a charger is not connected",
@@ -151,6 +164,11 @@ _DESCRIPTIONS: Final = {
         "the ledger has rejected an entry of this site",
         "check that the device file's limits and the key are those of the site's card, "
         "and that only one agent runs",
+    ),
+    ProblemCode.ENTRY_QUEUE_FULL: (
+        "too many of this site's entries await receipts, so only its latest tariff, fallback and solve "
+        "request are kept, and sent once there is room",
+        "restore the link to the validators, or resolve the halt",
     ),
     ProblemCode.SITE_LEFT: (
         "this site has left the district, so its devices get local set-points",

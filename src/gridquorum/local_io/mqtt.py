@@ -54,6 +54,10 @@ class MqttInput(NamedTuple):
     accepts_duplicate: Callable[[bytes], bool] = lambda _: False
 
 
+class AbsoluteTopic(str):
+    """The name of an output that is published outside the session's prefix."""
+
+
 class _Event(Enum):
     NEW_SESSION = auto()
     RESUMED_SESSION = auto()
@@ -133,9 +137,10 @@ class MqttSession:
             await asyncio.to_thread(client.loop_stop)
 
     def list_problems(self) -> list[Problem]:
-        if (
-            error := self._error or min((self._outbox.errors | self._refusals).values(), default=None)
-        ) is None:
+        """Of several outputs with an error, name the first in their order."""
+        errors = self._outbox.errors | self._refusals
+        topics = [*map(self._get_output_topic, self._outputs), *errors] if errors else []
+        if (error := self._error or next((errors[item] for item in topics if item in errors), None)) is None:
             return []
         return [Problem(ProblemCode.NO_BROKER, f"MQTT broker {self._config.host}: {error}")]
 
@@ -307,7 +312,7 @@ class MqttSession:
         self._outbox.add_publication(Publication(self._get_output_topic(name), value, is_retained))
 
     def _get_output_topic(self, name: str) -> str:
-        return f"{self._config.topic_prefix}/out/{name}"
+        return str(name) if isinstance(name, AbsoluteTopic) else f"{self._config.topic_prefix}/out/{name}"
 
 
 async def _get_error(result: Awaitable[None] | str | None) -> str | None:

@@ -16,6 +16,9 @@ PUBLISH_OVERHEAD_BYTES: Final = 5 + 2 + 2 + 1
 # Times stay whole, and a message keeps its first words.
 MIN_TEXT_LENGTH: Final = 32
 NULL_PAYLOAD: Final = b"null"
+# As values. An empty payload removes a topic's retained message.
+NULL: Final = msgspec.Raw(NULL_PAYLOAD)
+DELETED: Final = msgspec.Raw(b"")
 # A broker with a limit that it does not announce closes the connection. This many connections in a row
 # must end on a large packet before the size is halved, since a link can also fail during one.
 MIN_LOST_PACKET_COUNT: Final = 2
@@ -98,7 +101,7 @@ class MqttOutbox:
             key = next(iter(self._queued))
             topic, _, is_retained = publication = self._queued.pop(key)
             max_packet_bytes = min(self._limits.packet_bytes, self._inferred_packet_bytes)
-            if payload := self._encode_payload(publication, max_packet_bytes):
+            if (payload := self._encode_payload(publication, max_packet_bytes)) is not None:
                 packet_bytes = PUBLISH_OVERHEAD_BYTES + len(topic.encode()) + len(payload)
                 identifier = self._send(topic, payload, is_retained)
                 self._in_flight[identifier] = _SentPublication(key, publication, packet_bytes)
@@ -108,7 +111,7 @@ class MqttOutbox:
         max_bytes = packet_bytes - PUBLISH_OVERHEAD_BYTES - len(topic.encode())
         self.warnings.pop(topic, None)
         self.errors.pop(topic, None)
-        if len(payload := msgspec.json.encode(value)) <= max_bytes:
+        if len(payload := msgspec.json.encode(value)) <= max(max_bytes, 0):
             return payload
         kind = "inferred" if packet_bytes == self._inferred_packet_bytes else "maximum"
         limit_text = f"its {kind} packet size of {packet_bytes:,} bytes"

@@ -32,7 +32,7 @@ from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.meter.config import MeterConfig
-from gridquorum.meter.polling import MAX_REGISTER_WH, SampleAssembler, check_devices
+from gridquorum.meter.polling import MAX_REGISTER_WH, SampleAssembler, check_devices, load_pins
 from gridquorum.meter.sample_gate import SampleGate, SampleHandler
 from gridquorum.meter.service import MeterService, MeterStatus
 from gridquorum.network import Clock
@@ -92,8 +92,12 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             tasks = [monitor.run(), gate.run(), _submit_readings(service, monitor)]
             tasks += [serve_status(directory, get_status), _log_problems(problem_sources)]
             if devices:
-                assembler = SampleAssembler(devices, card, clock, gate.add_sample_or_warn)
-                poller = Poller(drivers, assembler.add_snapshot)
+                assembler = SampleAssembler(
+                    devices, card, clock, gate.add_sample_or_warn, service.get_last_signed()
+                )
+                poller = Poller(
+                    drivers, load_pins(chain_base_path, devices).guard_handler(assembler.add_snapshot)
+                )
                 problem_sources.append(poller.list_problems)
                 tasks.append(poller.run())
             if config.mqtt:

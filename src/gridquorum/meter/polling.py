@@ -1,10 +1,16 @@
 """Turns the snapshots of a meter's devices, one for each market, into samples of its four registers."""
 
+import itertools
 from collections.abc import Mapping
+from decimal import Decimal
+from pathlib import Path
 from typing import Final
 
-from gridquorum.equipment.config import DeviceConfig, ModbusConfig
+from gridquorum.equipment.config import DeviceConfig, ModbusConfig, SunSpecConfig
 from gridquorum.equipment.driver import DeviceError, Snapshot
+from gridquorum.equipment.identity_pins import IdentityPins
+from gridquorum.meter.counters import CounterTracker
+from gridquorum.meter.offsets import LastSample
 from gridquorum.meter.sample_gate import SampleHandler
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
@@ -34,7 +40,15 @@ def check_devices(source: str, configs: Mapping[str, DeviceConfig], card: MeterC
                 )
 
 
-def extract_registers_wh(snapshot: Snapshot) -> list[int]:
+def load_pins(
+    chain_base_path: Path, configs: Mapping[str, DeviceConfig], is_read_only: bool = False
+) -> IdentityPins:
+    return IdentityPins(
+        chain_base_path.with_name(f"{chain_base_path.name}.serial-numbers"), configs, is_read_only
+    )
+
+
+def extract_registers_wh(snapshot: Snapshot) -> list[Decimal]:
     registers_wh = []
     for name in POINT_NAMES:
         value_wh = snapshot.values[name]
@@ -42,7 +56,7 @@ def extract_registers_wh(snapshot: Snapshot) -> list[int]:
             raise DeviceError(f"`{name}` is not available")
         if not 0 <= value_wh <= MAX_REGISTER_WH:
             raise DeviceError(f"`{name}` is {value_wh:.6g}, outside 0 to 2^53")
-        registers_wh.append(round(value_wh))
+        registers_wh.append(value_wh)
     return registers_wh
 
 
@@ -50,8 +64,26 @@ class SampleAssembler:
     """Each snapshot of the first device makes a sample, if the other's latest values are not stale."""
 
     def __init__(
-        self, configs: Mapping[str, DeviceConfig], card: MeterCard, clock: Clock, add_sample: SampleHandler
+        self,
+        configs: Mapping[str, DeviceConfig],
+        card: MeterCard,
+        clock: Clock,
+        add_sample: SampleHandler,
+        last_signed: LastSample | None = None,
     ) -> None:
+        self._counters: dict[tuple[str, str], CounterTracker] = {}
+        for index, (market, name) in enumerate(itertools.product(MARKETS, POINT_NAMES)):
+            reference = last_signed and (
+                clock.get_monotonic_ms() - (clock.get_time_ms() - last_signed[0]),
+                last_signed[1][index],
+            )
+            self._counters[market, name] = CounterTracker(
+                card.rating_w[index // 2],
+                card.resolutions_wh[index],
+                card.max_sample_ages_ms[index],
+                isinstance(configs.get(market), SunSpecConfig),
+                reference,
+            )
         self._clock, self._add_sample = clock, add_sample
         self._first_market = next(iter(configs))
         # By market: the registers, and the monotonic time until which they may be signed.
@@ -67,8 +99,13 @@ class SampleAssembler:
                 )
 
     def add_snapshot(self, market: str, snapshot: Snapshot) -> None:
-        now_ms = self._clock.get_monotonic_ms()
-        self._latest[market] = extract_registers_wh(snapshot), now_ms + self._max_ages_ms[market]
+        now_ms, registers_wh = self._clock.get_monotonic_ms(), []
+        for name, raw_wh in zip(POINT_NAMES, extract_registers_wh(snapshot), strict=True):
+            value_wh = self._counters[market, name].convert_value(now_ms, raw_wh, snapshot.moduli.get(name))
+            if value_wh is None:
+                raise DeviceError(f"`{name}` is not available")
+            registers_wh.append(value_wh)
+        self._latest[market] = registers_wh, now_ms + self._max_ages_ms[market]
         if market == self._first_market and all(now_ms <= end_ms for _, end_ms in self._latest.values()):
             self._add_sample(
                 None, [value_wh for values_wh, _ in self._latest.values() for value_wh in values_wh]

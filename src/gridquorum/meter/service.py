@@ -20,7 +20,7 @@ from gridquorum.local_io.proof_store import ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.card_check import CardCheck
 from gridquorum.meter.clock_history import ClockHistory
-from gridquorum.meter.offsets import OffsetTracker
+from gridquorum.meter.offsets import LastSample, OffsetTracker
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
@@ -125,6 +125,9 @@ class MeterService:
         self._client = Client(verifier, key)
         with closing(self._client):
             await self._queue.submit_forever(self._client)
+
+    def get_last_signed(self) -> LastSample | None:
+        return self._chain.get_last_sample()
 
     def get_status(self) -> MeterStatus:
         return MeterStatus(

@@ -26,7 +26,7 @@ from functools import partial
 from typing import Final
 
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRequest, VerifiedRow, Verifier
-from gridquorum.health.problems import Problem
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Fallback, SolveRequest
@@ -78,6 +78,7 @@ class SiteAgent:
         self._pending_request: VerifiedRequest | None = None
         self._logged_target = (0, 0)
         self._latest_entries: dict[type, Entry] = {}
+        self._waiting_entries: dict[type, Entry] = {}
         self._rejections = Rejections()
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
@@ -88,11 +89,17 @@ class SiteAgent:
         return self.client.row is not None and self.client.row.row is not self.core.row
 
     def list_problems(self) -> list[Problem]:
-        return self._rejections.list_problems(self.client.row)
+        problems = self._rejections.list_problems(self.client.row)
+        return (
+            [*problems, Problem.from_code(ProblemCode.ENTRY_QUEUE_FULL)]
+            if self._waiting_entries
+            else problems
+        )
 
     def poll(self) -> None:
         """Call after each input to the controller, and about once a second."""
         self.core.advance_time()
+        self._submit_waiting_entries()
         header, is_connected = self.client.header, self.client.links.relay is not None
         # A row that is about to be adopted may show that the site needs no solve.
         is_ready = is_connected and self.client.row is self._handled_row
@@ -122,11 +129,19 @@ class SiteAgent:
         self.client.submit_bid(entry)
 
     def submit_entry(self, entry: Entry) -> None:
-        self._latest_entries[type(entry.payload)] = entry
-        try:
-            self.client.submit(entry).add_done_callback(partial(self.handle_result, entry))
-        except QueueFullError as error:
-            _logger.warning("site %d dropped a %s: %s", self.core.site, type(entry.payload).__name__, error)
+        """While the client's queue is full, the latest entry of each type waits for room."""
+        kind = type(entry.payload)
+        self._latest_entries[kind] = entry
+        self._waiting_entries.pop(kind, None)
+        self._waiting_entries[kind] = entry
+        self._submit_waiting_entries()
+
+    def _submit_waiting_entries(self) -> None:
+        """Their order is that of their sequence numbers."""
+        with contextlib.suppress(QueueFullError):
+            for kind, entry in list(self._waiting_entries.items()):
+                self.client.submit(entry).add_done_callback(partial(self.handle_result, entry))
+                del self._waiting_entries[kind]
 
     def _handle_change(self) -> None:
         if self._may_have_signed and (header := self.client.header) is not None:

@@ -1,4 +1,4 @@
-"""Decides each device's set-points: an override, else a hard limit, else the schedule, else local control.
+"""Decides each device's set-points: an override, else a hard limit, else an adjustment, else the plan.
 
 It has no clock, socket or file. A real site stores its record after each change.
 """
@@ -12,9 +12,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
-from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.encoding import hash_record
-from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
@@ -229,6 +227,7 @@ class Controller:
                 return
         if self._measurements.apply_measurement(location, index, record, measurement, time_ms):
             self._rewound_states.pop(index, None)
+        record.is_outage_detected &= measurement.in_service is None
         if not self.has_schedule:
             has_begun = time_ms - self.interval * INTERVAL_MS > MAX_REPLANNING_DELAY_MS
             self.planner.discard_plan(self.interval + has_begun)
@@ -249,11 +248,39 @@ class Controller:
             _logger.info("%s is set to %s until %s", override.device, override.controls_kw, override.until)
         self.on_change()
 
+    def set_detected_outage(self, name: str, is_out: bool, time_ms: int) -> None:
+        """Begin or end an outage that the agent itself has found."""
+        index, record = self.find_device("the agent", name)
+        self._measurements.set_service(index, record, not is_out, None, time_ms, time_ms)
+        record.is_outage_detected = is_out
+        if not self.has_schedule:
+            self.planner.discard_plan(self.interval + 1)
+        self.on_change()
+
+    def get_adjustment(self, name: str, time_ms: int) -> TimedControls | None:
+        adjustment = self.record.devices[name].adjustment
+        return adjustment if adjustment and time_ms < adjustment.expiry_ms else None
+
+    def set_adjustment(self, name: str, adjustment: TimedControls | None, time_ms: int) -> None:
+        """None returns the device to its plan, which its state may then no longer fit."""
+        index, record = self.find_device("the site's limit", name)
+        self._exceptions.record_exceptions(index, self.interval, time_ms)
+        if (adjustment is None) != (self.get_adjustment(name, time_ms) is None):
+            _logger.info(
+                "%s %s",
+                name,
+                "leaves its plan to keep the site's limit" if adjustment else "follows its plan",
+            )
+        record.adjustment = adjustment
+        self.record.needs_solve |= adjustment is None
+        self.on_change()
+
+    def project_present_state(self, index: int, time_ms: int) -> State:
+        return self._exceptions.project_state(index, self.interval, time_ms)
+
     def find_device(self, source: str, name: str) -> tuple[int, DeviceRecord]:
         names = list(self.record.devices)
-        if name not in names:
-            hint = suggest_name(name, names) or f"; the devices are {', '.join(names) or 'none'}"
-            raise InputError(f"{source}: unknown device {name[:64]!r}{hint}")
+        device_inputs.check_device_name(source, name, names)
         return names.index(name), self.record.devices[name]
 
     def compute_set_points(self, time_ms: int) -> SetPoints:
@@ -274,7 +301,9 @@ class Controller:
     def get_next_change_ms(self, time_ms: int) -> int:
         """Return when the current set-points expire."""
         controls = (
-            item for record in self.record.devices.values() for item in (record.override, record.protection)
+            item
+            for record in self.record.devices.values()
+            for item in (record.override, record.protection, record.adjustment)
         )
         expiries_ms = [item.expiry_ms for item in controls if item is not None and item.expiry_ms > time_ms]
         return min([(self.interval + 1) * INTERVAL_MS, *expiries_ms, *self.fleets.list_changes_ms(time_ms)])
@@ -486,6 +515,8 @@ def _set_definition(record: DeviceRecord, device: Device, interval: int) -> None
             record.sessions = None  # The edit is later than the report.
     if record.override is not None:
         record.override = device_inputs.limit_override(device, record.override)
+    if old != device:
+        record.adjustment = None
     if isinstance(device, ThermalZone) and record.definition != device and record.protection is not None:
         power_kw = device_inputs.compute_protection_kw(device, require_state(record.state), is_active=True)
         protection, record.protection = record.protection, None

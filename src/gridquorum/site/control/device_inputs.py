@@ -7,6 +7,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.config.times import convert_to_ms
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control.messages import Measurement, Override
@@ -42,17 +43,27 @@ HYSTERESIS_K: Final = 0.25
 # A zone stays this near to its last measurement or its model, but a sensor that resets reports 85 or 0.
 SPIKE_K: Final = 20.0
 
-_STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw", "is_on")
+_STATE_KEYS: Final = ("temperature_c", "stored_kwh", "soc_percent", "delivered_kwh", "peak_kw", "is_on")
 
 
-def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
-    """Return the measured state, or None if there is none."""
+def check_device_name(source: str, name: str, names: Sequence[str]) -> None:
+    if name not in names:
+        hint = suggest_name(name, names) or f"; the devices are {', '.join(names) or 'none'}"
+        raise InputError(f"{source}: unknown device {name[:64]!r}{hint}")
+
+
+def check_time(location: str, measurement: Measurement, time_ms: int) -> None:
     age_ms = time_ms - convert_to_ms(measurement.time)
     if not -MAX_MEASUREMENT_LEAD_MS <= age_ms <= MAX_MEASUREMENT_AGE_MS:
         raise InputError(
             f"{location}: `time` is {abs(age_ms) / 60_000:,.0f} minutes {'old' if age_ms > 0 else 'ahead'}; "
             "check the sender's clock and offset"
         )
+
+
+def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
+    """Return the measured state, or None if there is none."""
+    check_time(location, measurement, time_ms)
     ranges = {}
     if isinstance(device, ThermalZone):
         ranges["temperature_c"] = (MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
@@ -61,6 +72,7 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
             MIN_CHARGE_PER_CAPACITY * device.capacity_kwh,
             MAX_CHARGE_PER_CAPACITY * device.capacity_kwh,
         )
+        ranges["soc_percent"] = (100 * MIN_CHARGE_PER_CAPACITY, 100 * MAX_CHARGE_PER_CAPACITY)
     elif isinstance(device, EvCharger):
         ranges["delivered_kwh"] = (0.0, math.inf)
     elif isinstance(device, Grid) and device.peak_charge_per_kw:
@@ -78,7 +90,10 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         lowest, highest = ranges[key]
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
-        state = min(max(value, 0.0), device.capacity_kwh) if isinstance(device, Storage) else float(value)
+        state = float(value)
+        if isinstance(device, Storage):
+            stored_kwh = value * device.capacity_kwh / 100 if key == "soc_percent" else value
+            state = min(max(stored_kwh, 0.0), device.capacity_kwh)
     for key in ("vehicles", "trips"):
         if getattr(measurement, key) is not None:
             if not isinstance(device, EvFleet):
@@ -87,7 +102,9 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
     if isinstance(device, EvFleet) and measurement.in_service is None:
         raise InputError(f"{location}: expected `vehicles`, `trips` or `in_service`")
     if state is None and measurement.in_service is None and measurement.sessions is None:
-        raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
+        raise InputError(
+            f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `power_kw`, `sessions` or `in_service`"
+        )
     return state
 
 

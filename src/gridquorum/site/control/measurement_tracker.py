@@ -91,11 +91,11 @@ class MeasurementTracker:
                 index, *self._exceptions.advance_measurement(index, state, min(measured_ms, time_ms))
             )
         if is_in_service is not None:
-            return_time, record.measured_ms = measurement.expected_return, measured_ms
+            return_time = measurement.expected_return
             if return_time is not None and return_time <= measurement.time:
                 return_time = None  # The device is overdue, so its return is unknown.
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
-            self._set_service(index, record, is_in_service, return_interval, time_ms)
+            self.set_service(index, record, is_in_service, return_interval, measured_ms, time_ms)
         return state is not None or sessions is not None
 
     def _record_running(
@@ -116,14 +116,20 @@ class MeasurementTracker:
         self.planner.timelines[index].record_state(self.interval, state, fraction)
         self.record.needs_solve = True
 
-    def _set_service(
-        self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None, time_ms: int
+    def set_service(
+        self,
+        index: int,
+        record: DeviceRecord,
+        is_in_service: bool,
+        return_interval: int | None,
+        measured_ms: int,
+        time_ms: int,
     ) -> None:
-        return_ms = record.measured_ms
+        return_ms = record.measured_ms = measured_ms
         if return_interval is not None and return_interval <= self.interval:
             if not is_in_service:
                 # The outage has ended before its report, and the states must still show it.
-                self._set_service(index, record, False, None, time_ms)
+                self.set_service(index, record, False, None, measured_ms, time_ms)
                 return_ms = return_interval * INTERVAL_MS
             is_in_service, return_interval = True, None
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):

@@ -37,6 +37,9 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time: Timestamp
     temperature_c: Number | None = None
     stored_kwh: Number | None = None
+    soc_percent: Number | None = None
+    # In the direction of its set-point: a plant's output, a load's draw, or a store's charging.
+    power_kw: Number | None = None
     delivered_kwh: NonNegative | None = None
     peak_kw: PowerKw | None = None
     # Whether a switchable unit or a batch is running.
@@ -52,6 +55,14 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.expected_return and self.in_service is not False:
             raise ValueError("`expected_return` needs `in_service` = false")
+        if self.soc_percent is not None and self.stored_kwh is not None:
+            raise ValueError("send either `soc_percent` or `stored_kwh`")
+
+    @property
+    def has_only_power(self) -> bool:
+        return self.power_kw is not None and self == Measurement(
+            self.device, self.time, power_kw=self.power_kw
+        )
 
 
 class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -70,6 +81,7 @@ class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Source(StrEnum):
     SCHEDULE = "schedule"
     LOCAL = "local"
+    SITE_LIMIT = "site_limit"
     HARD_LIMIT = "hard_limit"
     OVERRIDE = "override"
 
@@ -100,3 +112,5 @@ class SetPoints(msgspec.Struct, frozen=True):
     schedule: list[NetPower]
     # By fleet: the present power in kW of each charger that has a vehicle.
     chargers: dict[str, dict[str, float]] = {}
+    # By device: its first set-point as one number.
+    present_kw: dict[str, float] = {}

@@ -110,6 +110,10 @@ class DeviceRecord(msgspec.Struct):
     missed: list[IssuedControls] = []
     # What a charger's latest session had received at its latest measurement, change or window's end.
     session_kwh: float = 0.0
+    # Set while the device leaves its plan to keep the site's limit.
+    adjustment: TimedControls | None = None
+    # Whether the agent, and not a report, has taken the device out of service. Only then may it end that.
+    is_outage_detected: bool = False
 
     def sum_issued_kwh(self, start_ms: int) -> float:
         """Return the energy of the first control's set-points since `start_ms`."""
@@ -281,7 +285,12 @@ class SiteRecord(msgspec.Struct):
             if (old := checkpoint.devices.get(name)) is None or old.type_name != current.type_name:
                 continue
             if old.report_times_ms == current.report_times_ms:
-                self.devices[name] = replace(old, override=current.override, definition=current.definition)
+                self.devices[name] = replace(
+                    old,
+                    override=current.override,
+                    adjustment=current.adjustment,
+                    definition=current.definition,
+                )
             else:
                 current.planned_kw = old.planned_kw
 

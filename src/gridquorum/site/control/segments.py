@@ -1,4 +1,4 @@
-"""Applies a device's override and hard limit to its plan, and projects its state along the result.
+"""Applies a device's override, hard limit and adjustment to its plan, and projects its state along them.
 
 A timeline projects only the plan, since bids reflect no override.
 """
@@ -34,9 +34,9 @@ class Segment(NamedTuple):
 
 
 def has_exceptions(record: DeviceRecord, first_interval: int) -> bool:
-    """Whether an override or a hard limit applies at any time from `first_interval` on."""
-    is_overridden = record.override is not None and record.override.expiry_ms > first_interval * INTERVAL_MS
-    return is_overridden or record.protection is not None
+    """Whether an override, an adjustment or a hard limit applies at any time from `first_interval` on."""
+    expiries_ms = [item.expiry_ms for item in (record.override, record.adjustment) if item is not None]
+    return max(expiries_ms, default=0) > first_interval * INTERVAL_MS or record.protection is not None
 
 
 def project_segments(
@@ -44,11 +44,12 @@ def project_segments(
 ) -> Iterator[Segment]:
     """Begin at the state that `timeline` has for the first interval. `time_ms` is the present."""
     model, override, protection = timeline.model, record.override, record.protection
+    adjustment = record.adjustment
     elapsed_fraction = timeline.get_elapsed_fraction(intervals.start)
     state = timeline.project_within(forecast, intervals.start, elapsed_fraction)
     # After a step of the clock, a recorded time can be later than the present.
     start_ms = min(round((intervals.start + elapsed_fraction) * INTERVAL_MS), time_ms)
-    exceptions = [item for item in (override, protection) if item is not None]
+    exceptions = [item for item in (override, protection, adjustment) if item is not None]
     boundaries_ms = {ms for item in exceptions for ms in (min(item.start_ms, time_ms), item.expiry_ms)}
     output_kw: float | None = None
     for interval in intervals:
@@ -67,6 +68,15 @@ def project_segments(
                 controls_kw = model.limit_to_capacity(forecast, interval, controls_kw)
             elif protection and is_in_service and min(protection.start_ms, time_ms) <= start_ms:
                 source, controls_kw = Source.HARD_LIMIT, list(protection.controls_kw.values())
+            elif (
+                adjustment
+                and is_in_service
+                and min(adjustment.start_ms, time_ms) <= start_ms < adjustment.expiry_ms
+            ):
+                source, limited_end_ms = Source.SITE_LIMIT, end_ms
+                controls_kw = model.limit_to_capacity(
+                    forecast, interval, list(adjustment.controls_kw.values())
+                )
             elif state is None or not is_in_service:
                 controls_kw = timeline.get_controls(forecast, interval)
             else:
@@ -75,7 +85,7 @@ def project_segments(
             if state is not None and (source is not Source.OVERRIDE or isinstance(model.device, Storage)):
                 fraction = (limited_end_ms - start_ms) / INTERVAL_MS
                 controls_kw = model.limit_controls(forecast, interval, state, controls_kw, fraction)
-            if source is Source.OVERRIDE and isinstance(model, GeneratorModel):
+            if source in (Source.OVERRIDE, Source.SITE_LIMIT) and isinstance(model, GeneratorModel):
                 output_kw = controls_kw[0]
             elif output_kw is not None:
                 controls_kw = model.limit_controls(forecast, interval, output_kw, controls_kw, 1.0)

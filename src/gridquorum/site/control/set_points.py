@@ -10,6 +10,7 @@ from gridquorum.config.times import format_time
 from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control.messages import NetPower, SetPoints, Source, TimedSetPoint
+from gridquorum.site.control.present_power import compute_present_kw
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
 from gridquorum.site.planner import SitePlanner
@@ -39,7 +40,7 @@ def list_set_points(
         for interval, item, start, end in zip(intervals, commitments, starts, ends, strict=False)
         if item is not None
     ]
-    devices = {}
+    devices, present_kw = {}, {}
     for (name, record), timeline, controls_kw in zip(
         site_record.devices.items(),
         planner.timelines,
@@ -55,8 +56,16 @@ def list_set_points(
         if has_exceptions(record, intervals.start):
             segments = project_segments(record, timeline, planner.forecast, intervals, time_ms)
             planned = list(_split_set_points(planned, segments, intervals.start, time_ms))
-        devices[name] = planned
-    return SetPoints(planner.specification.id, devices, schedule)
+        devices[name], is_in_service = planned, not timeline.is_out_of_service(intervals.start)
+        present_kw[name] = compute_present_kw(
+            planner.specification,
+            timeline.model.device,
+            planner.forecast,
+            intervals.start,
+            planned[0],
+            is_in_service,
+        )
+    return SetPoints(planner.specification.id, devices, schedule, present_kw=present_kw)
 
 
 def describe_shedding(site_record: SiteRecord, planner: SitePlanner, interval: int) -> list[str]:

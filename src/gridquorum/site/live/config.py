@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Final
 from zoneinfo import ZoneInfo
 
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.chargers.config import OcppConfig
@@ -16,7 +17,8 @@ from gridquorum.config.key_files import KeyRole, check_private_file
 from gridquorum.config.roster_file import read_roster_file
 from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
-from gridquorum.local_io.config import HttpConfig, MqttConfig, Table
+from gridquorum.equipment.config import DeviceConfig, EquipmentConfig, Seconds
+from gridquorum.local_io.config import HttpConfig, MqttConfig, Table, TopicPrefix
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.errors import InputError
@@ -33,13 +35,25 @@ from gridquorum.site.inputs.device_file import (
     read_device_file,
 )
 from gridquorum.site.inputs.input_checks import list_column_names
-from gridquorum.site.specification import ConnectionLimits, SiteSpecification
+from gridquorum.site.specification import MAX_POWER_KW, ConnectionLimits, PowerKw, SiteSpecification
 
 _logger: Final = logging.getLogger(__name__)
 
 
 class FilesConfig(Table, frozen=True, kw_only=True):
     directory: PathText
+
+
+class SiteMqttConfig(MqttConfig, frozen=True, kw_only=True):
+    # Home Assistant's discovery prefix, which is "homeassistant" unless it was changed there.
+    discovery_prefix: TopicPrefix | None = None
+
+
+class FallbackLimit(Table, frozen=True, kw_only=True):
+    """On the site's electricity, while no schedule applies."""
+
+    max_draw_kw: PowerKw = MAX_POWER_KW
+    max_supply_kw: PowerKw = MAX_POWER_KW
 
 
 class LimitMismatchError(InputError):
@@ -59,8 +73,14 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     forecast: ForecastSettings = ForecastSettings()
     files: FilesConfig | None = None
     http: HttpConfig | None = None
-    mqtt: MqttConfig | None = None
     ocpp: OcppConfig | None = None
+    mqtt: SiteMqttConfig | None = None
+    # By the name of a device in the device file.
+    equipment: dict[str, EquipmentConfig] = field(default_factory=dict)
+    local_meter: DeviceConfig | None = None
+    fallback_limit: FallbackLimit | None = None
+    # The time that the devices and the local meter need to show a new set-point.
+    settling_time_s: Seconds = 5.0
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,11 @@
-"""Turns a site's bills and its `history` inputs into measurements of its load columns."""
+"""Turns a site's bills, devices' powers and `history` inputs into measurements of its load columns."""
 
 import re
 from typing import Final
 
 import numpy as np
 
+from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import (
@@ -15,7 +16,8 @@ from gridquorum.protocol.units import (
     MARKET_COUNT,
     Int64Array,
 )
-from gridquorum.site.control.messages import SetPoints, Source
+from gridquorum.site.control.device_inputs import check_device_name, check_time
+from gridquorum.site.control.messages import Measurement, SetPoints, Source
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.load_attribution import Expectation, ExpectationLog, attribute_load
 from gridquorum.site.forecasting.load_model import HISTORY_DAY_COUNT
@@ -25,6 +27,7 @@ from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, 
 from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
 from gridquorum.site.inputs.profiles import Profiles, RowMap
 from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.live.device_powers import DevicePowers
 from gridquorum.site.live.forecasts import ForecastStore, write_input_file
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import CurtailableLoad, FixedLoad
@@ -42,6 +45,9 @@ class LoadMeasurements:
         columns = {} if is_grid_connection(setup.specification) else forecasts.load_columns
         self._metered_columns = {name: column for name, column in columns.items() if column.is_metered}
         self._devices = dict(zip(setup.device_names, setup.specification.devices, strict=True))
+        self._powers = DevicePowers(setup.specification, self._devices, forecasts.load_columns)
+        # The latest interval whose powers have been used.
+        self._measured_interval = 0
 
     def needs_bill(self) -> bool:
         """Whether a load has neither a forecast nor a measurement."""
@@ -72,6 +78,31 @@ class LoadMeasurements:
         )
         self._log.record_change(time_ms, expectation)
 
+    def check_power(self, source: str, measurement: Measurement, time_ms: int) -> None:
+        if measurement.power_kw is not None:
+            check_device_name(source, measurement.device, list(self._devices))
+            location = f"{source}, device {measurement.device!r}"
+            check_time(location, measurement, time_ms)
+            self._powers.check_power(location, measurement.device, measurement.power_kw)
+
+    def record_power(
+        self, measurement: Measurement, time_ms: int, planner: SitePlanner | None, set_points: SetPoints
+    ) -> None:
+        if measurement.power_kw is not None:
+            measured_ms = min(convert_to_ms(measurement.time), time_ms)
+            self._powers.add_power(measurement.device, measurement.power_kw, measured_ms, planner, set_points)
+
+    def measure_powers(self, interval: int) -> Forecast | None:
+        """Return, once, the columns that the loads' own powers show for `interval`, which has just ended.
+
+        A column without any forecast takes the latest power, so that the site need not wait for a plan.
+        """
+        values = self._powers.get_latest_values(self._forecasts.missing_names)
+        if interval != self._measured_interval:
+            self._measured_interval = interval
+            values |= self._powers.compute_values(interval)
+        return self._create_measurements(interval, values)
+
     def measure_bill(self, bill: Bill) -> Forecast | None:
         if bill.is_estimated or not self._metered_columns:
             return None
@@ -81,9 +112,13 @@ class LoadMeasurements:
                 return None
             # The site has had no set-points, so its whole draw is the best first guess. A supply is no load.
             expectation, metered_kw = self._create_expectation(bill.interval), metered_kw.clip(0)
-        values = attribute_load(self._metered_columns, expectation, metered_kw)
-        columns = {name: np.array([value]) for name, value in values.items()}
-        return Forecast(bill.interval, columns, self._setup.timezone) if columns else None
+        columns, known_kw = dict(self._metered_columns), self._powers.sum_deviations_kw(bill.interval)
+        for name, value in self._powers.compute_values(bill.interval).items():
+            if (column := columns.pop(name, None)) is not None:
+                known_kw[column.market] += column.scale_kw * value
+        return self._create_measurements(
+            bill.interval, attribute_load(columns, expectation, metered_kw - known_kw)
+        )
 
     def read_history(self, source: str, data: bytes, interval: int) -> Forecast:
         """Return the loads before `interval` that a profile file has. Its gaps are NaN."""
@@ -147,6 +182,10 @@ class LoadMeasurements:
         checker = SiteChecker(path, profiles, Forecast(first_interval, known, self._setup.timezone))
         checker.check_devices(site, list_column_names([site]) - known.keys())
         return Forecast(first_interval, columns, self._setup.timezone)
+
+    def _create_measurements(self, interval: int, values: dict[str, float]) -> Forecast | None:
+        columns = {name: np.array([value]) for name, value in values.items()}
+        return Forecast(interval, columns, self._setup.timezone) if columns else None
 
     def _create_expectation(self, interval: int) -> Expectation:
         forecast = self._forecasts.forecast

@@ -9,9 +9,11 @@ from gridquorum.local_io.config import MqttConfig
 from gridquorum.local_io.delivery_log import DeliveryLog
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
+from gridquorum.local_io.mqtt_outbox import NULL
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.control.messages import Override
 from gridquorum.site.control.records import TimedControls
+from gridquorum.site.live.home_assistant import create_discovery_messages
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.site import LiveSite
 
@@ -77,4 +79,9 @@ class MqttGateway:
         outputs: dict[str, object] = {f"set-points/{name}": [] for name in self._site.removed_device_names}
         outputs |= {f"set-points/{name}": item for name, item in set_points.devices.items()}
         outputs |= {f"chargers/{name}": item for name, item in set_points.chargers.items()}
+        outputs |= {f"present-kw/{name}": NULL for name in self._site.removed_device_names}
+        outputs |= {f"present-kw/{name}": power_kw for name, power_kw in set_points.present_kw.items()}
+        setup = self._site.setup
+        if (config := setup.config.mqtt) and (prefix := config.discovery_prefix):
+            outputs |= create_discovery_messages(setup, config, prefix, self._site.removed_device_names)
         return outputs | {"schedule": set_points.schedule, "status": self._site.get_status()}

@@ -21,6 +21,8 @@ from gridquorum.protocol.errors import BlocksDiscardedError, InputError
 from gridquorum.site.agent_store import FileSolveStore
 from gridquorum.site.control.records import SiteRecord, read_site_record, write_site_record
 from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.live.equipment.drivers import SiteEquipment
+from gridquorum.site.live.equipment.gateway import EquipmentGateway
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
@@ -29,6 +31,7 @@ from gridquorum.site.live.site import LiveSite
 
 
 def initialize_site(setup: SiteSetup) -> None:
+    SiteEquipment.from_setup(setup).create_drivers()  # Checks their tables.
     directory = setup.state_directory
     create_directory(directory, 0o700)
     sync_directory(directory.parent)
@@ -77,6 +80,7 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
 async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     config = site.setup.config
     files = config.files and FileGateway(site, site.setup.resolve_path(config.files.directory))
+    equipment = EquipmentGateway(site, monitor)
     mqtt = config.mqtt and MqttGateway(site, config.mqtt)
     ocpp = config.ocpp and OcppGateway(site, config.ocpp, monitor)
     tasks = [
@@ -85,6 +89,7 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
         site.keep_time(),
         site.submit_readings(),
         site.read_ledger(),
+        equipment.run(),
         site.deviations.run(monitor.verifier, monitor),
     ]
     if files:

@@ -142,6 +142,18 @@ class LiveSite:
             self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time())
             self._save_change()
 
+    def get_controller(self) -> Controller | None:
+        """Return it at the present time; None before the first forecast."""
+        self._advance_time()
+        return self._controller
+
+    def is_outage_detected(self, device_name: str) -> bool:
+        device = self._record.devices.get(device_name)
+        return device is not None and device.is_outage_detected
+
+    def list_district_problems(self) -> list[Problem]:
+        return self._monitor.list_problems() if self._monitor else []
+
     def subscribe(self) -> asyncio.Event:
         """Return an event that is set now, and whenever the set-points or the status change."""
         self._listeners.append(event := asyncio.Event())
@@ -169,6 +181,20 @@ class LiveSite:
         self._input_errors.pop(kind, None)
         self._input_errors.pop(MISNAMED_FILE_KEY, None)
         self._advance_time()
+
+    def apply_measurement(self, source: str, measurement: Measurement) -> None:
+        """A power alone changes no plan, so it is not saved, and can precede the first forecast."""
+        time_ms = self._advance_time()
+        self._loads.check_power(source, measurement, time_ms)
+        if not measurement.has_only_power:
+            self._require_controller(source).apply_measurement(source, measurement, time_ms)
+        if measurement.power_kw is not None:
+            self._loads.record_power(
+                measurement,
+                time_ms,
+                self._controller.planner if self._controller else None,
+                self.saved_set_points,
+            )
 
     def record_bill(self, bill: Bill) -> None:
         if measurements := self._loads.measure_bill(bill):
@@ -212,9 +238,7 @@ class LiveSite:
                 *self.deviations.warnings,
                 *(item for source in self.warning_sources for item in source()),
             ],
-            problems=format_problems(
-                [*(self._monitor.list_problems() if self._monitor else ()), *self._list_problems()]
-            ),
+            problems=format_problems([*self.list_district_problems(), *self._list_problems()]),
         )
 
     async def keep_time(self) -> None:
@@ -223,7 +247,7 @@ class LiveSite:
             if self._optimizer_process is not None:
                 self._optimizer_process.check_running()
             time_ms = self._advance_time()
-            self._update_predictions(time_ms)
+            self._update_predictions(time_ms, self._loads.measure_powers(time_ms // INTERVAL_MS - 1))
             problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:
                 if status.is_connected != (self._status is not None and self._status.is_connected):
@@ -305,15 +329,20 @@ class LiveSite:
         elif kind is InputKind.HISTORY:
             measurements = self._loads.read_history(source, data, time_ms // INTERVAL_MS)
             self._update_predictions(time_ms, measurements, is_material=True)
-        elif self._controller is None:
-            raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
         elif kind is InputKind.STATE:
             measurement = decode_message(source, data, Measurement)
             if measurement.vehicles is not None and measurement.device == self.ocpp_fleet_name:
                 raise InputError(f"{source}: [ocpp] reports this fleet's `vehicles`; send `trips` instead")
-            self._controller.apply_measurement(source, measurement, time_ms)
+            self.apply_measurement(source, measurement)
         else:
-            self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
+            self._require_controller(source).apply_override(
+                source, decode_message(source, data, Override), time_ms
+            )
+
+    def _require_controller(self, source: str) -> Controller:
+        if self._controller is None:
+            raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
+        return self._controller
 
     def _update_predictions(
         self, time_ms: int, measurements: Forecast | None = None, is_material: bool = False

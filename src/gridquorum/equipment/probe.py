@@ -1,13 +1,12 @@
-"""Reads each of a meter's devices once, for commissioning."""
+"""Reads each of a config's devices once, for commissioning."""
 
 from collections.abc import Iterator, Mapping
 from contextlib import closing
 from typing import NamedTuple
 
 from gridquorum.equipment.driver import DeviceError, Driver, Snapshot
-from gridquorum.equipment.poller import describe_error
+from gridquorum.equipment.poller import SnapshotHandler, describe_error
 from gridquorum.health.problems import Problem
-from gridquorum.meter.polling import extract_registers_wh
 
 
 class ProbeResult(NamedTuple):
@@ -28,14 +27,15 @@ class ProbeResult(NamedTuple):
             yield f"  {self.problem.code}: {self.problem.message}"
 
 
-async def probe_devices(drivers: Mapping[str, Driver]) -> list[ProbeResult]:
+async def probe_devices(drivers: Mapping[str, Driver], check_snapshot: SnapshotHandler) -> list[ProbeResult]:
+    """It writes nothing."""
     results = []
     for name, driver in drivers.items():
         snapshot, problem = None, None
         with closing(driver):
             try:
                 snapshot = await driver.read_snapshot()
-                extract_registers_wh(snapshot)
+                check_snapshot(name, snapshot)
             except DeviceError as error:
                 problem = describe_error(name, driver, error)
         results.append(ProbeResult(name, driver.description, snapshot, problem))

@@ -1,0 +1,64 @@
+"""Makes one energy register of a device continuous across its overflows and its false zeros."""
+
+import math
+from decimal import Decimal
+from typing import Final
+
+from gridquorum.protocol.registers import (
+    MAX_GLITCH_MS,
+    NARROW_REGISTER_MODULUS,
+    ROUNDING_ALLOWANCE_WH,
+    compute_step_wh,
+    is_within_rating,
+)
+
+# A fall below this share of a counter's range is passed on as it is, and not taken for almost a whole turn.
+MAX_FALL_FRACTION: Final = Decimal("0.001")
+
+
+class CounterTracker:
+    """The count of overflows follows from the latest plausible value, so the signed chain is its state."""
+
+    def __init__(
+        self,
+        rating_w: int,
+        resolution_wh: int,
+        max_age_ms: int,
+        is_zero_a_code: bool,
+        last_signed: tuple[float, int] | None = None,
+    ) -> None:
+        """`last_signed` is the monotonic time and the value of the register's latest reading."""
+        self._rating_w, self._resolution_wh, self._max_age_ms = rating_w, resolution_wh, max_age_ms
+        self._is_zero_a_code, self._reference = is_zero_a_code, last_signed
+        # Since when every value has been one to which the reference cannot have advanced.
+        self._implausible_ms: float | None = None
+
+    def convert_value(self, time_ms: float, value_wh: Decimal, modulus_wh: Decimal | None) -> int | None:
+        """Return the value to sign, or None for a 0 that may mean "not available".
+
+        The device's counter overflows at `modulus_wh`, if that is known.
+        """
+        if self._reference is not None:
+            reference_ms, reference_wh = self._reference
+            continued_wh, max_fall_wh = value_wh, Decimal(0)
+            # The ledger itself follows an overflow at a multiple of 2^32 Wh.
+            if modulus_wh and modulus_wh % NARROW_REGISTER_MODULUS:
+                max_fall_wh = MAX_FALL_FRACTION * modulus_wh
+                continued_wh += modulus_wh * max(
+                    math.ceil((reference_wh - max_fall_wh - value_wh) / modulus_wh), 0
+                )
+            span_ms = round(max(time_ms - reference_ms, 0)) + self._max_age_ms
+            step_wh = compute_step_wh(reference_wh, round(continued_wh), self._rating_w, span_ms)
+            is_possible = is_within_rating(
+                step_wh - self._resolution_wh - ROUNDING_ALLOWANCE_WH, self._rating_w, span_ms
+            )
+            is_code = self._is_zero_a_code and value_wh == 0 and reference_wh != 0
+            if is_possible and step_wh >= -max_fall_wh and not is_code:
+                value_wh = continued_wh
+            else:
+                self._implausible_ms = time_ms if self._implausible_ms is None else self._implausible_ms
+                # A value that lasts longer is that of a reset or another meter, whose count starts anew.
+                if time_ms - self._implausible_ms <= MAX_GLITCH_MS:
+                    return None if is_code else round(value_wh)
+        self._reference, self._implausible_ms = (time_ms, round(value_wh)), None
+        return round(value_wh)

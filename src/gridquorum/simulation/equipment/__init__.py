@@ -1,0 +1,1 @@
+"""Simulated Modbus devices at the addresses in the configs of real agents and meter services."""

@@ -1,0 +1,33 @@
+"""The site's draw, from a meter whose power may have either sign."""
+
+from decimal import Decimal
+from typing import Final
+
+from gridquorum.equipment.driver import DeviceError, Snapshot
+
+MAX_VOTE_COUNT: Final = 16
+
+
+class LocalMeter:
+    """Manufacturers disagree on the sign, and the wrong one would drive the site away from its limit.
+
+    Each change of the energy registers votes for the sign that agrees with it.
+    """
+
+    def __init__(self, is_sign_known: bool) -> None:
+        """Unless `is_sign_known`, it has no power before the first vote."""
+        self._vote_sum = MAX_VOTE_COUNT * is_sign_known
+        self._net_wh: Decimal | None = None
+        self.draw_kw: float | None = None
+
+    def add_snapshot(self, snapshot: Snapshot) -> None:
+        if (power_w := snapshot.values.get("power_w")) is None:
+            raise DeviceError("`power_w` is not available")
+        drawn_wh, supplied_wh = snapshot.values.get("drawn_wh"), snapshot.values.get("supplied_wh")
+        if drawn_wh is not None and supplied_wh is not None:
+            previous_wh, self._net_wh = self._net_wh, drawn_wh - supplied_wh
+            if previous_wh is not None and (agreement := (self._net_wh - previous_wh) * power_w):
+                vote_sum = self._vote_sum + (1 if agreement > 0 else -1)
+                self._vote_sum = min(max(vote_sum, -MAX_VOTE_COUNT), MAX_VOTE_COUNT)
+        sign = 1 if self._vote_sum > 0 else -1
+        self.draw_kw = sign * float(power_w) / 1000 if self._vote_sum else None
