@@ -23,6 +23,7 @@ from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.trial.founding import found_trial, load_trial
 from gridquorum.simulation.trial.parties import prepare_site
+from gridquorum.simulation.trial.timing import SolveTiming, _time_step
 from gridquorum.site.control.records import read_site_record
 from gridquorum.site.inputs.profile_units import CONVERSIONS
 from gridquorum.site.live.config import load_site_setup
@@ -217,3 +218,14 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
     [day] = json.loads(run_command(*arguments, 2, "--json"))
     assert 0 < day["cost"] < day["standalone_cost"]
     assert "pass its file as --tariff" in run_command(*arguments, "spot", exit_code=2)
+
+
+@pytest.mark.parametrize(
+    ("starts_s", "expected_solve"), [((2,), 0), ((2, 40), 0), ((2, 5), 1), ((-1, 40), 1)]
+)
+def test_step_ends_with_an_early_correction_that_needs_no_other(starts_s, expected_solve):
+    solves = [
+        SolveTiming(solve, "correction", 1000 * start_s, 2, 0, 9, 0.2)
+        for solve, start_s in enumerate(starts_s)
+    ]
+    assert _time_step(0, 250, solves, {0: -1000, 1: 0}).solve == expected_solve

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.encoding import encode_vector32, encode_vector64
@@ -58,6 +59,21 @@ def compare(*devices, electricity=0.2, heat=0.0, tariff=TARIFF, **columns):
 def test_site_alone_trades_at_the_tariff_and_plans_for_it(devices, expected_per_hour):
     costs = compare(*devices, heat=0.1)
     assert (costs.cost / 24, costs.standalone_cost / 24) == pytest.approx(expected_per_hour, abs=0.01)
+
+
+def test_site_with_its_own_tariff_pays_that_and_the_congestion_price():
+    planner = create_planner(LOAD, spec.Generator("electricity", 40, 0.35))
+    planner.specification = replace(planner.specification, tariff=TARIFF)
+    row_w = answer_prices(planner.create_problem(START_INTERVAL), 0.1).power_w
+    prices = encode_vector64(create_vector(round(0.1 * PRICE_SCALE), 0))
+    states = planner.project_states(START_INTERVAL)
+    day = DayPlan(START_INTERVAL, encode_vector32(row_w), prices, START_INTERVAL, states, [0, 0])
+    costs = compare_costs(
+        create_genesis([1] * 4).parameters, planner.specification, planner.forecast, TARIFF, day
+    )
+    assert (costs.cost / 24, costs.standalone_cost / 24) == pytest.approx(
+        (60 * 0.4 + 40 * 0.35, 30), abs=0.01
+    )
 
 
 def test_battery_alone_raises_the_peak_that_a_congested_price_prevents():

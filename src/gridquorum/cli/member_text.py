@@ -155,7 +155,9 @@ def _describe_bounds(bounds: tuple[Bounds | None, Bounds | None], absent_text: s
 def describe_members(members: Members) -> list[str]:
     lines = [f"{index:4d} {describe_card(card)}" for index, card in enumerate(members.validators)]
     for site, card in enumerate(members.sites):
-        lines.append(f"{site:4d} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}")
+        lines.append(f"{site:4d} {describe_card(card)}")
+        if not card.is_shared_limit:
+            lines[-1] += f", bidding key {format_fingerprint(card.bidding_key)}"
         if (final_interval := members.final_intervals.get(site)) is not None:
             lines[-1] += f"; has left, final bill for {format_time(final_interval * INTERVAL_MS)}"
     for index, feeder in enumerate(members.feeders):

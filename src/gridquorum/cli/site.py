@@ -88,8 +88,11 @@ def run_status(config_path: ConfigPath, wait_s: WaitOption = 0, is_json: JsonOpt
 def run_savings(
     config_path: ConfigPath,
     import_price: Annotated[
-        str, typer.Option(help="Per kWh from the utility: a number, or a column of --tariff.")
-    ],
+        str | None,
+        typer.Option(
+            help="Per kWh from the utility: a number, or a column of --tariff. Not behind a shared limit."
+        ),
+    ] = None,
     export_price: Annotated[str, typer.Option(help="Per kWh to the utility, likewise.")] = "0",
     tariff_path: Annotated[Path | None, typer.Option("--tariff", help="A CSV file like a forecast.")] = None,
     day_count: Annotated[int, typer.Option("--days", min=1, help="How many of the latest days.")] = 30,
@@ -104,9 +107,11 @@ def run_savings(
     from gridquorum.site.live.savings_log import list_savings
     from gridquorum.site.specification import Tariff
 
-    tariff = Tariff(
-        _parse_price("--import-price", import_price), _parse_price("--export-price", export_price)
-    )
+    tariff = None
+    if import_price is not None:
+        tariff = Tariff(
+            _parse_price("--import-price", import_price), _parse_price("--export-price", export_price)
+        )
     days = list_savings(load_site_setup(config_path, may_await_increase=True), tariff, tariff_path, day_count)
     if is_json:
         typer.echo(msgspec.json.encode(days))

@@ -137,9 +137,8 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
             expected_micros = lines.compute_own_lines(
                 district, summary, position, bill, bill.metered_wh, bill.is_blackout
             )
-            expected_micros.update(
-                {(lines.TRADE, item): position.traded_micros[site, item] for item in lines.MARKETS}
-            )
+            traded_micros = position.traded_micros[site] * (not district.is_shared_limit(site))
+            expected_micros.update({(lines.TRADE, item): traded_micros[item] for item in lines.MARKETS})
             lines.check_lines(bill, expected_micros, verdict)
             lines.check_kinds(bill, lines.PROVISIONAL_KEYS, verdict)
 
@@ -155,6 +154,8 @@ def has_blackout(document, energies_wh):
 def _is_energy_valid(district, meters, previous, document, site, verdict):
     """A provisional bill uses the readings so far of its own interval and the two beside it."""
     card, bill, interval = district.sites[site], document.bills[site], document.interval
+    if district.is_shared_limit(site):
+        return sum(item.metered_wh[0] for item in document.bills) == bill.metered_wh[1] == 0
     if not meters.is_regular(card.meter_key, document.height):
         return True
     readings = meters[card.meter_key].select(

@@ -135,9 +135,11 @@ def _check_threat(district, ledger, solve, signed, verdict):
         if other.number < solve.number
     )
     for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
-        mean_w, card = signed.project_mean_w(key, solve), district.meter_cards[key]
-        registers = slice(2 * market, 2 * market + 2)
-        if has_relief and (max(card.resolutions_wh[registers]) > 1 or any(card.ages_ms[registers])):
+        mean_w, registers = signed.project_mean_w(key, solve), slice(2 * market, 2 * market + 2)
+        cards = (district.meter_cards[item] for item in signed.list_member_keys(key) or [key])
+        if has_relief and any(
+            max(card.resolutions_wh[registers]) > 1 or any(card.ages_ms[registers]) for card in cards
+        ):
             return
         if mean_w is None or not -max_supply_w <= mean_w[market] <= max_draw_w:
             return
@@ -155,9 +157,13 @@ def _check_relief(district, ledger, solve, signed, timeline, verdict):
         other.is_correction and other.failure_interval == solve.first_interval
         for other in ledger.solves.values()
     )
+    # A correction may buy the excess instead.
+    priced_keys = [
+        site.meter_key for index, site in enumerate(district.sites) if signed.get_excess_price(index, solve)
+    ]
     for key, market, (max_draw_w, max_supply_w) in _list_limits(district, solve, signed):
         means_w = signed.project_mean_w(key, solve), measure_mean_w(signed, key, solve.first_interval)
-        if any(mean_w is None for mean_w in means_w):
+        if any(mean_w is None for mean_w in means_w) or key in priced_keys:
             continue
         old_w, new_w = (
             max(mean_w[market] - max_draw_w, -mean_w[market] - max_supply_w) for mean_w in means_w
@@ -175,6 +181,9 @@ def _check_relief(district, ledger, solve, signed, timeline, verdict):
 
 def measure_mean_w(signed, key, interval):
     """Return a meter's mean by market, or None without a reading at each end of `interval`."""
+    if member_keys := signed.list_member_keys(key):
+        means_w = [measure_mean_w(signed, item, interval) for item in member_keys]
+        return None if any(item is None for item in means_w) else -sum(means_w) * [1, 0]
     energy_wh = signed.meters[key].measure_interval_wh(interval)
     return None if energy_wh is None else 4 * energy_wh
 

@@ -42,6 +42,8 @@ class Day(
         return f"the day from interval {self.intervals.start}"
 
     def get_metered_wh(self, site, index):
+        if not self.bills[site].energies:  # That of a shared limit.
+            return [-sum(bill.energies[0].metered_wh[index] for bill in self.bills[:site]), 0]
         return [energy.metered_wh[index] for energy in self.bills[site].energies]
 
 
@@ -174,7 +176,7 @@ def _check_blackouts(day, verdict):
     indexes = {item - day.intervals.start for bill in day.bills for item in bill.blackout_intervals}
     for index in indexes - {0, len(day.intervals) - 1}:
         if index not in range(len(day.documents)) or not any(
-            has_blackout(day.documents[item], [bill.energies[0].metered_wh[item] for bill in day.bills])
+            has_blackout(day.documents[item], [day.get_metered_wh(bill.site, item)[0] for bill in day.bills])
             for item in range(index - 1, index + 2)
         ):
             verdict.fail("billed", f"{day.name} has a blackout at index {index} that the meters do not show")

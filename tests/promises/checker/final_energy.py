@@ -16,7 +16,7 @@ def check_final_energy(district, meters, documents, days, has_false_meter, verdi
     documents_by_interval = {document.interval: document for document in documents}
     for site, card in enumerate(district.sites):
         billed_wh, previous = np.zeros(2, np.int64), None
-        for day in days:
+        for day in () if district.is_shared_limit(site) else days:
             bill, readings = day.bills[site], meters[card.meter_key].select(day.cutoff_height)
             is_repaired = any(REPAIRED in energy.qualities for energy in bill.energies)
             if (has_false_meter and is_repaired) or not meters.is_regular(card.meter_key, day.cutoff_height):

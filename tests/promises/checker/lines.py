@@ -9,6 +9,7 @@ from tests.promises.checker.wire import QWH_PER_KWH
 TRADE, DEVIATION, DEVIATION_ADDER, CORRECTION, FEEDER_LOSS, BALANCING, HELD = range(7)
 RESTITUTION, PENALTY, RENT, DEFAULT, FAILED_SOLVE, MISSED_ROW, FEEDER_SHORTFALL = range(8, 15)
 SILENT_PREMIUM, WITHDRAWN_SUPPLY, PEAK_CHARGE, ADJUSTMENT, UTILITY_INVOICE, DENIAL = range(15, 21)
+OVERRUN, UNMETERED = range(21, 23)
 MARKETS = (0, 1)
 # Each is a kind and a market. No campaign records an adjustment or a utility's invoice.
 OWN_KEYS = {(kind, market) for kind in (DEVIATION, DEVIATION_ADDER, MISSED_ROW, DENIAL) for market in MARKETS}
@@ -19,7 +20,7 @@ FINAL_KEYS = (
     PROVISIONAL_KEYS
     | {(kind, market) for kind in (CORRECTION, FEEDER_LOSS) for market in MARKETS}
     | {(kind, None) for kind in (FEEDER_LOSS, RENT, BALANCING, FEEDER_SHORTFALL, PEAK_CHARGE, RESTITUTION)}
-    | {(RENT, 0), (FEEDER_SHORTFALL, 0)}
+    | {(RENT, 0), (FEEDER_SHORTFALL, 0), (OVERRUN, 0), (UNMETERED, 0)}
 )
 
 
@@ -65,13 +66,17 @@ def compute_own_lines(district, summary, position, bill, metered_wh, is_blackout
     """Return by item of OWN_KEYS the amount for `metered_wh` in the interval of the provisional `bill`."""
     site, prices, row_w = bill.site, get_prices(summary, bill), np.array(bill.scheduled_w)
     is_bound, power_w = has_row(district, summary, site), 4 * np.array(metered_wh)
-    deviation_qwh = power_w - row_w
+    # A shared limit has no account, and its price bounds the fee.
+    deviation_qwh = (power_w - row_w) * (not district.is_shared_limit(site))
+    adders = np.full(2, district.deviation_adder_micros_per_kwh)
+    if district.shared_limit:
+        adders[0] = min(adders[0], abs(prices[0]))
     # Power beyond a cut row, in the row's direction, costs no fee.
     is_free = is_blackout | (position.is_cut[site] & (np.sign(deviation_qwh) * row_w >= 0))
     missed_qwh = (-deviation_qwh).clip(row_w.clip(max=0), row_w.clip(0))
     products = {
         DEVIATION: deviation_qwh * prices,
-        DEVIATION_ADDER: abs(deviation_qwh) * ~is_free * district.deviation_adder_micros_per_kwh * is_bound,
+        DEVIATION_ADDER: abs(deviation_qwh) * ~is_free * adders * is_bound,
         MISSED_ROW: (missed_qwh * compute_premiums(district, summary, bill) * is_bound).clip(0),
         DENIAL: 0 * prices,
     }

@@ -47,6 +47,9 @@ def compute_offered_range_w(district, ledger, signed, solve, site):
     )
     range_w = np.array([lowest_w - district.tolerance_w, highest_w + district.tolerance_w])
     range_w = range_w.clip(-limits_w[0], limits_w[1])
+    if excess_price := signed.get_excess_price(site, solve):
+        range_w[0] = np.where(prices + errors > import_prices + excess_price, lower_w[0], range_w[0])
+        range_w[1] = np.where(prices - errors < export_prices - excess_price, upper_w[0], range_w[1])
     range_w[:, 1:] *= not solve.is_amendment
     return range_w
 

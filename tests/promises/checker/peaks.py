@@ -11,7 +11,7 @@ def check_peak_charges(district, signed, positions, days, has_false_meter, verdi
         peaks_w, expected_micros, paid_micros, unpaid_micros = {}, 0, 0, 0
         for day in days:
             for index, document in enumerate(day.documents if card.is_grid_connection else ()):
-                import_w = -4 * day.bills[site].energies[0].metered_wh[index]
+                import_w = -4 * day.get_metered_wh(site, index)[0]
                 rent_micros, charge = compute_grid_rent(
                     signed, positions[document.interval], document, site, -import_w
                 )

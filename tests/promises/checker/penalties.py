@@ -62,7 +62,10 @@ def check_feeder_shortfalls(district, ledger, days, verdict):
     corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
     for day in days:
         has_relief = not corrected_intervals.isdisjoint(day.intervals)
-        has_relief &= not sum(get_amount(bill, FEEDER_SHORTFALL, 0) for bill in day.bills)
+        # A shared limit's part goes to the pools.
+        has_relief &= bool(district.shared_limit) or not sum(
+            get_amount(bill, FEEDER_SHORTFALL, 0) for bill in day.bills
+        )
         for bill, site in zip(day.bills, district.sites, strict=True):
             deficit_micros, relief_micros = (get_amount(bill, FEEDER_SHORTFALL, item) for item in (None, 0))
             if deficit_micros < 0 or (deficit_micros and site.feeder not in limited_feeders):

@@ -11,7 +11,9 @@ from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 def check_shares(district, days, verdict):
     remainder_micros = 0
     for day in days:
-        weights_wh = np.array([[energy.weight_wh for energy in bill.energies] for bill in day.bills])
+        weights_wh = np.array(
+            [[energy.weight_wh for energy in bill.energies] or [0, 0] for bill in day.bills]
+        )
         if {day.rent_pool.total_weight_wh, day.balancing_pool.total_weight_wh} != {weights_wh.sum()}:
             verdict.fail("billed", f"the pools of {day.name} have another total weight than its bills")
         # The balancing account keeps only what the rounding of the shares leaves.
@@ -69,7 +71,9 @@ def check_rents(district, signed, positions, days, verdict):
                 tolerance_micros + error_micros,
             )
         for bill in day.bills:
-            lines.check_lines(bill, {(lines.RENT, 0): grid_micros[bill.site]}, verdict)
+            paid_micros = grid_micros[bill.site] * (not district.is_shared_limit(bill.site))
+            lines.check_lines(bill, {(lines.RENT, 0): paid_micros}, verdict)
+            pool_micros += lines.sum_lines(bill, lines.OVERRUN, lines.UNMETERED)
         if abs(day.rent_pool.amount_micros + pool_micros) > tolerance_micros:
             text = f"{day.name} returns a rent of {-day.rent_pool.amount_micros}"
             verdict.fail("billed", f"{text}, expected {pool_micros:.0f}")

@@ -24,7 +24,9 @@ def check_solves(district, history, ledger, timeline, verdict):
         end_ms = timeline.first_seen_ms.get(solve.last_height, timeline.end_ms)
         faults = timeline.list_faults(start_ms, (start_ms + end_ms) / 2)
         if solve.is_published:
-            for site in set(range(len(district.sites))) - timeline.find_excused_sites(ledger, solve):
+            for site in set(
+                range(len(district.sites) - bool(district.shared_limit))
+            ) - timeline.find_excused_sites(ledger, solve):
                 times_ms = (row.time_ms for row in rows_by_site[site] if row.height >= solve.last_height)
                 end_ms = max(end_ms, next(times_ms, timeline.end_ms))
         healthy_ms = timeline.get_healthy_since_ms(start_ms, end_ms)

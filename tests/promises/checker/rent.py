@@ -50,17 +50,22 @@ def _compute_traded_rent(signed, trades, document, site):
         if applicable:
             terms = applicable[-1]
             # The old position counts within its own limits.
-            rent_micros -= _compute_rent(terms[:2] + (old_terms or terms)[2:], trade.prices[0], old_w)
+            rent_micros -= _compute_rent(
+                terms[:2] + (old_terms or terms)[2:-1] + terms[-1:], trade.prices[0], old_w
+            )
             rent_micros, old_terms = rent_micros + _compute_rent(terms, trade.prices[0], new_w), terms
         old_w = new_w
     return rent_micros, old_terms
 
 
 def _compute_rent(terms, price, power_w):
-    import_price, export_price, max_import_w, max_export_w, _, own_supply_w, own_draw_w = terms
+    import_price, export_price, max_import_w, max_export_w, _, own_supply_w, own_draw_w, excess_price = terms
     if power_w < 0:
         tariff_price, margin, energy_qwh = import_price, price - import_price, min(-power_w, max_import_w)
     else:
         tariff_price, margin, energy_qwh = export_price, export_price - price, min(power_w, max_export_w)
+    excess_qwh, excess_margin = int(abs(power_w) - energy_qwh) * (excess_price > 0), margin - excess_price
+    excess_qwh *= 64 * excess_margin > abs(tariff_price) + excess_price
     energy_qwh = max(energy_qwh - (own_supply_w if power_w < 0 else own_draw_w), 0)
-    return int(energy_qwh) * margin // QWH_PER_KWH if 64 * margin > abs(tariff_price) else 0
+    energy_qwh *= 64 * margin > abs(tariff_price)
+    return int(energy_qwh) * margin // QWH_PER_KWH + excess_qwh * excess_margin // QWH_PER_KWH

@@ -53,6 +53,9 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
         fallback_cuts_w = compute_fallback_cuts_w(district, signed, solve, rows, previous_rows)
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
+            if district.is_shared_limit(row.site):
+                # Its round is the last that its offer has answered.
+                row = row._replace(round=0)
             previous_row = previous_rows and previous_rows[row.site]
             caps_w = []
             if row.site in lying_sites and not row.round:

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.msgpack import decode
+from msgspec.msgpack import decode, encode
 
 from tests.promises.checker import wire
 from tests.promises.checker.readings import Meters, compute_net_wh, compute_steps_wh
@@ -19,6 +19,13 @@ class PeakCharge(NamedTuple):
     masked_base_w: int
 
 
+def _encode_limit_tariff(limit):
+    """A shared limit is an offer at a price of 0, which nobody signs."""
+    limits = np.repeat(np.array([limit.max_import_w, limit.max_export_w], "<i4"), wire.HORIZON).tobytes()
+    terms = bytes(len(limits)), limits, None, None, None, True, None, False, [], None
+    return encode([wire.TARIFF_TAG, limit.site, 0, 0, *terms, limit.excess_price_micros_per_kwh])
+
+
 class SignedEntries:
     """The entries that the ledger accepted, by tag and site. A signature is checked when it is relied on."""
 
@@ -30,6 +37,8 @@ class SignedEntries:
         # By solve: the sites with a relaxed bid.
         self.relaxed_sites = {}
         self.meters, self.first_ruling_height = Meters(district, ledger), math.inf
+        if limit := district.shared_limit:
+            self._declarations[wire.TARIFF_TAG, limit.site] = [(0, bytes(96) + _encode_limit_tariff(limit))]
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
@@ -98,15 +107,30 @@ class SignedEntries:
         """Whether the prices of the site's tariff only bound its marginal cost, as with several grids."""
         return any(self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)[11:13])
 
+    def get_excess_price(self, site, solve):
+        tariff = self._find_declaration(wire.TARIFF_TAG, site, solve.terms_height)
+        return sum(tariff[14:15]) if tariff else 0
+
+    def list_member_keys(self, key):
+        """Return the meters whose negative sum is the flow of a shared limit's `key`, or else None."""
+        sites = self._district.sites
+        return (
+            None if key in self.meters else [site.meter_key for site in sites if not site.is_grid_connection]
+        )
+
     def list_import_prices(self, interval, max_height):
-        """Return the interval's import price in each tariff up to `max_height`."""
+        """Return the interval's import price in each tariff up to `max_height`, and that of an excess."""
         tariffs = (
             decode(entry[96:])
             for (tag, _), declarations in self._declarations.items()
             for height, entry in declarations
             if tag == wire.TARIFF_TAG and height <= max_height
         )
-        return [int(wire.decode_vector(item[4])[0, (interval - item[3]) % wire.HORIZON]) for item in tariffs]
+        return [
+            int(wire.decode_vector(item[4])[0, (interval - item[3]) % wire.HORIZON]) + surcharge
+            for item in tariffs
+            for surcharge in (0, *item[14:15])
+        ]
 
     def compute_held_w(self, row, previous_row, height):
         """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""
@@ -123,7 +147,8 @@ class SignedEntries:
     def list_grid_terms(self, site, interval, max_height):
         """Return each tariff's height, its first solve, and the interval's terms.
 
-        Those are the prices, the limits, the peak charge, and the supply and draw of its other devices.
+        Those are the prices, the limits, the peak charge, the supply and draw of its other devices,
+        and the excess price.
         """
         tariffs = []
         for height, entry in self._declarations.get((wire.TARIFF_TAG, site), []):
@@ -135,11 +160,16 @@ class SignedEntries:
                     rate, bases_w, months, masked_base_w = tariff[8]
                     charge = PeakCharge(rate, bases_w[column], months[interval >= months[1]], masked_base_w)
                 own_w = wire.decode_vector(tariff[10])[:, column].tolist() if any(tariff[10:11]) else [0, 0]
-                tariffs.append((height, tariff[7], [*rows[:, column].tolist(), charge, *own_w]))
+                tariffs.append(
+                    (height, tariff[7], [*rows[:, column].tolist(), charge, *own_w, sum(tariff[14:15])])
+                )
         return tariffs
 
     def project_mean_w(self, key, solve, interval=None):
         """Return the mean of `interval`, or else the solve's first, at a meter's latest power; or None."""
+        if member_keys := self.list_member_keys(key):
+            means_w = [self.project_mean_w(item, solve, interval) for item in member_keys]
+            return None if any(item is None for item in means_w) else -sum(means_w) * [1, 0]
         start_ms = (interval or solve.first_interval) * wire.INTERVAL_MS
         readings = self.meters[key].select(solve.terms_height)
         if len(readings) < 2 or (first := readings.find_reading(start_ms)) is None:
@@ -152,8 +182,9 @@ class SignedEntries:
 
     def _find_declaration(self, tag, site, max_height):
         for height, entry in reversed(self._declarations.get((tag, site), [])):
-            if height <= max_height and self._district.is_entry_signed_by(
-                entry, self._district.sites[site].key
+            if height <= max_height and (
+                self._district.is_shared_limit(site)
+                or self._district.is_entry_signed_by(entry, self._district.sites[site].key)
             ):
                 return decode(entry[96:])
         return None

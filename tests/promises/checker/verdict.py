@@ -21,6 +21,7 @@ from tests.promises.checker import (
     reads,
     relaxations,
     schedules,
+    shared_limits,
     tampering,
     wire,
 )
@@ -121,6 +122,7 @@ def check_accounts(district, ledger, signed, documents, days, timeline, verdict)
     final_energy.check_final_energy(district, meters, documents, days, has_false_meter, verdict)
     pools.check_shares(district, days, verdict)
     pools.check_rents(district, signed, positions, days, verdict)
+    shared_limits.check_shared_limit(district, days, verdict)
     pools.check_feeder_gaps(district, meters, unruled_days, verdict)
     peaks.check_peak_charges(district, signed, positions, days, has_false_meter, verdict)
     penalties.check_feeder_shortfalls(district, ledger, days, verdict)

@@ -30,6 +30,7 @@ ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
 Row = namedtuple("Row", "site first_interval round power_w is_cut rest", defaults=(None, None))
 # The ratings are by market, and the others by register.
 MeterCard = namedtuple("MeterCard", "ratings_w resolutions_wh ages_ms")
+SharedLimit = namedtuple("SharedLimit", "site max_import_w max_export_w excess_price_micros_per_kwh")
 Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator feeder case", defaults=(None, 0))
 
@@ -192,6 +193,11 @@ class District:
         self.scarcity_cap_micros_per_kwh = self.price_cap_micros_per_kwh * scarcity_cap_ppm // 1_000_000
         self.peak_micros_per_kw = named.get("billing.peak_charge_micros_per_kw", 0)
         self.final_run_delay_day_count = named.get("billing.final_run_delay_day_count", 7)
+        self.shared_limit = None
+        values = [named.get(f"shared_limit.{name}", 0) for name in SharedLimit._fields[1:]]
+        if any(values):
+            self.shared_limit = SharedLimit(len(self.sites) - 1, *values)
+            del self.meter_cards[self.sites[-1].meter_key]
         # By feeder and market: the draw and the supply limit.
         self.feeder_limits_w = {
             (feeder, market): named[key]
@@ -201,6 +207,9 @@ class District:
         }
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
+
+    def is_shared_limit(self, site):
+        return self.shared_limit is not None and site == self.shared_limit.site
 
     def list_feeder_sites(self, feeder):
         return [index for index, site in enumerate(self.sites) if site.feeder == feeder]

@@ -187,6 +187,8 @@ class Screen:
         """Without a tariff, the connection's limit stands in."""
         if site >= len(published.schedule.rows):
             return 0
+        if site == self._members.shared_limit_site:
+            return self._members.rewind(published.height).parameters.shared_limit.max_import_w
         limit_w, tariff = self._members.sites[site].bounds[ELECTRICITY].max_supply_w, published.tariff
         return (
             min(limit_w, get_terms(tariff, interval).max_import_w)

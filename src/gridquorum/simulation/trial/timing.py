@@ -4,12 +4,14 @@ import contextlib
 import datetime
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from gridquorum.config.times import convert_to_ms
+from gridquorum.market.balancing.corrections import READING_TIMEOUT_MS
 from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.event_schedule import EventSchedule
@@ -115,9 +117,12 @@ def _list_steps(scenario: Scenario, end_ms: int) -> Iterator[tuple[int, float]]:
 def _time_step(
     time_ms: int, delta_kw: float, solves: list[SolveTiming], target_times_ms: dict[int, int]
 ) -> StepTiming:
-    for solve in solves:
+    """An earlier solve may know only a part of the step, unless it is a correction that needs no other."""
+    for solve, following in zip_longest(solves, solves[1:]):
+        is_last = following is None or following.start_ms > solve.start_ms + READING_TIMEOUT_MS
+        delay_ms = 0 if solve.trigger == "correction" and is_last else POWER_SPAN_MS
         target_time_ms = max(solve.start_ms, target_times_ms[solve.solve])
-        if target_time_ms > time_ms + POWER_SPAN_MS and solve.duration_seconds is not None:
+        if target_time_ms > time_ms + delay_ms and solve.duration_seconds is not None:
             duration_s = round((solve.start_ms - time_ms) / 1000 + solve.duration_seconds, 3)
             return StepTiming(time_ms, delta_kw, solve.solve, duration_s)
     return StepTiming(time_ms, delta_kw, None, None)

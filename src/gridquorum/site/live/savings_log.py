@@ -82,9 +82,9 @@ def _write_day(path: Path, data: bytes, old_paths: list[Path]) -> None:
 
 
 def list_savings(
-    setup: SiteSetup, tariff: Tariff, tariff_path: Path | None, day_count: int
+    setup: SiteSetup, tariff: Tariff | None, tariff_path: Path | None, day_count: int
 ) -> list[DaySavings]:
-    """The names in `tariff` are columns of the file at `tariff_path`."""
+    """The names in `tariff` are columns of the file at `tariff_path`. It is None if the site has its own."""
     if setup.config.optimizer or is_grid_connection(setup.specification):
         cause = (
             "only its own optimizer knows its costs"
@@ -92,22 +92,29 @@ def list_savings(
             else "it is the grid connection"
         )
         raise InputError(f"{setup.config_path}: the site's costs cannot be compared, since {cause}")
+    if tariff is None and setup.specification.tariff is None:
+        raise InputError("pass the utility's price as --import-price")
+    if tariff is not None and setup.specification.tariff is not None:
+        raise InputError("omit --import-price, since the site's own `tariff` applies")
     paths = _drop_overlapping_days(_list_paths(setup))[-day_count:]
     if not (days := [read_versioned_file(path, _KIND).decode_content(_StoredDay) for path in paths]):
         raise InputError(
             f"{setup.state_directory}: the agent has had no schedule yet; run `gridquorum site run`"
         )
     intervals = range(days[0].plan.first_interval, days[-1].plan.first_interval + HORIZON)
-    prices = _read_tariff(setup, tariff, tariff_path, intervals)
+    prices = tariff and _read_tariff(setup, tariff, tariff_path, intervals)
     savings, record = [], read_site_record(setup.state_directory)
     for day in days:
         first_interval = day.plan.first_interval
         columns = {name: np.array(values) for name, values in day.columns.items()}
-        for name, series in zip(_TARIFF_COLUMNS, (tariff.import_price, tariff.export_price), strict=True):
-            columns[name] = prices.get_series(series, first_interval, HORIZON)
+        if tariff and prices:
+            for name, series in zip(_TARIFF_COLUMNS, (tariff.import_price, tariff.export_price), strict=True):
+                columns[name] = prices.get_series(series, first_interval, HORIZON)
         forecast = Forecast(first_interval, columns, setup.timezone)
         parameters = record.compute_parameters(setup.genesis, first_interval * INTERVAL_MS)
-        costs = compare_costs(parameters, day.site, forecast, Tariff(*_TARIFF_COLUMNS), day.plan)
+        costs = compare_costs(
+            parameters, day.site, forecast, day.site.tariff or Tariff(*_TARIFF_COLUMNS), day.plan
+        )
         savings.append(
             DaySavings(
                 format_offset_time(first_interval * INTERVAL_MS, setup.timezone),
