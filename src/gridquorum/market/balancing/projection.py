@@ -3,7 +3,6 @@
 An interval's energy in quarter Wh is also its mean power in W.
 """
 
-import math
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -81,40 +80,30 @@ def project_limit_meters(inputs: BalancingInput, time_ms: int) -> LimitMeters:
         is_unaware = change.find_unaware_spans(last) & is_known
         is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
         flows_w = flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
-    if topology.shared_limit_site is not None:
-        key, is_known[GRID_LIMIT] = (GRID_LIMIT, ELECTRICITY), True
-        flows_w[key], errors_w[key], upper_errors_w[key], energy_errors_w[key] = _project_shared_flow(
-            inputs, time_ms
-        )
-        unchanged_w[key] = flows_w[key]
     # Once a real excess has been proved, the registers' energy is the best estimate of what remains.
     errors_w -= (energy_errors_w - MIN_TOLERANCE_W).clip(0) * is_relieved
+    if topology.shared_limit_site is not None:
+        key, is_known[GRID_LIMIT] = (GRID_LIMIT, ELECTRICITY), True
+        flows_w[key], errors_w[key], upper_errors_w[key] = _project_shared_flow(inputs, time_ms)
+        unchanged_w[key] = flows_w[key]
     return LimitMeters(unchanged_w, flows_w, errors_w, upper_errors_w, energy_errors_w, is_known, is_mixed)
 
 
-def _project_shared_flow(
-    inputs: BalancingInput, time_ms: int
-) -> tuple[Int64Array, Int64Array, Int64Array, int]:
-    """Return the flow and the three errors of `LimitMeters` for a shared limit, from the members' meters.
+def _project_shared_flow(inputs: BalancingInput, time_ms: int) -> tuple[Int64Array, Int64Array, Int64Array]:
+    """Return by direction a shared limit's flow, and how far the true one may be below and above that.
 
-    A row stands in for a meter that is silent or flagged.
+    A row stands in for whatever its site's meter does not prove, and for a silent or flagged meter.
+    If each meter's full error counted, those of many quiet sites would hide one site's step.
     """
     interval = time_ms // INTERVAL_MS
-    deviations_w, _, _ = project_site_deviations(inputs, time_ms)
-    site_w = inputs.positions[interval].power_w + deviations_w
     sites, gaps_w, powers = _bound_site_powers(inputs, interval, is_fine_counted=True)
-    is_read = ~_find_unread_sites(inputs, time_ms)[sites]
+    rows_w = split_directions(inputs.positions[interval].power_w[sites, ELECTRICITY].astype(np.int64))
+    deviations_w = split_directions(project_site_deviations(inputs, time_ms)[0][sites, ELECTRICITY])
     rest_ms = ((interval + 1) * INTERVAL_MS - inputs.metering.reported_until_ms[sites]).clip(0, INTERVAL_MS)
-    energy_error_w = _combine_errors(powers.energy_errors_qwh[is_read, ELECTRICITY])
-    gaps_w = (gaps_w[sites, ELECTRICITY] * rest_ms[:, None] // INTERVAL_MS)[is_read]
-    upper_errors_w = np.array([_combine_errors(item) for item in gaps_w.T], np.int64) + energy_error_w
-    flows_w = split_directions(site_w[sites, ELECTRICITY].sum(0))
-    return flows_w, upper_errors_w[::-1], upper_errors_w, energy_error_w
-
-
-def _combine_errors(errors_w: Int64Array) -> int:
-    """The meters err independently. The sum of their bounds would hide a large step among many of them."""
-    return math.isqrt(sum(error_w * error_w for error_w in errors_w.tolist()))
+    upper_errors_w = gaps_w[sites, ELECTRICITY] * rest_ms[:, None] // INTERVAL_MS
+    upper_errors_w += powers.energy_errors_qwh[:, [ELECTRICITY]]
+    errors_w = deviations_w.clip(0, upper_errors_w[:, ::-1])
+    return (rows_w + deviations_w).sum(0), errors_w.sum(0), upper_errors_w.sum(0)
 
 
 def project_site_errors(inputs: BalancingInput, time_ms: int) -> Int64Array:
