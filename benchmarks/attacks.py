@@ -115,7 +115,7 @@ def find_accomplice(scenario, attackers):
 
 def describe_run(mode, group):
     attackers, solves = set(district.attackers), district.solves
-    feeders = {district.state.roster.topology.site_feeders[site] for site in attackers}
+    feeders = {district.state.roster.topology.get_meter_feeder(site) for site in attackers}
     caught = [
         (minute, flag)
         for minute, flag in district.timed_flags

@@ -141,7 +141,7 @@ class TimedDistrict:
             power_w[: topology.site_count] = position.power_w
             np.add.at(
                 power_w,
-                topology.site_count + topology.meter_feeders[1 : topology.site_count],
+                topology.site_count + topology.tree.site_nodes[1:, 0] - 1,
                 position.power_w[1:],
             )
             self.registers_wh += np.stack((power_w, -power_w), -1).reshape(-1, 4).clip(0) // 60

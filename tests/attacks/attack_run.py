@@ -118,7 +118,9 @@ class ObservedDistrict(InProcessDistrict):
 
     def _rule_on_cases(self, is_check_meter_false):
         """The rulings carry no penalty, so the money shows what the automatic rules achieve."""
-        feeders = self.state.roster.topology.site_feeders
+        feeders = list(
+            map(self.state.roster.topology.get_meter_feeder, range(len(self.district.genesis.sites)))
+        )
         for flag in list_flags(self.state.credit.cases):
             culprits = [
                 site for site in self.attackers if site == flag.site or flag.feeder in (None, feeders[site])

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from gridquorum.market.exchange.congestion import find_congestion
+from gridquorum.market.topology.feeder_tree import get_node
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.generator import generate_scenario
@@ -51,7 +52,7 @@ def test_schedules_keep_a_binding_limit_at_the_optimal_cost(fault):
 
 def test_congested_feeder_pays_more_and_an_impossible_limit_is_named():
     driver = Driver(*load_district("30:summer:22"))
-    sites = driver.state.roster.topology.feeder_sites[1]
+    sites = driver.state.roster.topology.tree.list_attached_sites(get_node(1), ELECTRICITY)
     assert driver.run_step("c").is_published
     assert driver.state.schedule.plan.premiums == ()
     limit_w = 0.9 * np.abs(driver.state.schedule.plan.power_w[sites, ELECTRICITY].sum(0)).max()
@@ -67,9 +68,10 @@ def test_congested_feeder_pays_more_and_an_impossible_limit_is_named():
 
     driver = Driver(*load_district("160:summer:22"))
     # A feeder without a generator cannot serve its loads through 1 kW.
+    tree = driver.state.roster.topology.tree
     types_by_feeder = [
         {device.type_name for site in sites for device in driver.scenario.sites[site].devices}
-        for sites in driver.state.roster.topology.feeder_sites
+        for sites in (tree.list_attached_sites(node, ELECTRICITY) for node in tree.levels[0])
     ]
     feeder = next(index for index, types in enumerate(types_by_feeder) if "generator" not in types)
     driver.limit_feeder(feeder, 1)

@@ -5,7 +5,8 @@ import random
 import numpy as np
 import pytest
 
-from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT, FeederTree, get_feeder, get_node
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_feeder, get_node
+from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT
 
 SITE_COUNT = 30
@@ -17,11 +18,11 @@ class RandomTree:
 
     def __init__(self, seed):
         generator, self.numbers = random.Random(seed), np.random.default_rng(seed)
-        feeders = list(range(generator.randint(MAX_DEPTH, 20)))
+        feeders = list(range(generator.randint(MAX_FEEDER_DEPTH, 20)))
         generator.shuffle(feeders)
-        self.parents = dict(zip(feeders[:MAX_DEPTH], [None, *feeders], strict=False))
-        for feeder in feeders[MAX_DEPTH:]:
-            candidates = [item for item in self.parents if len(self.walk_up(item)) <= MAX_DEPTH]
+        self.parents = dict(zip(feeders[:MAX_FEEDER_DEPTH], [None, *feeders], strict=False))
+        for feeder in feeders[MAX_FEEDER_DEPTH:]:
+            candidates = [item for item in self.parents if len(self.walk_up(item)) <= MAX_FEEDER_DEPTH]
             self.parents[feeder] = generator.choice([None, *candidates])
         self.site_feeders = [generator.choices([None, *feeders], k=MARKET_COUNT) for _ in range(SITE_COUNT)]
         self.tree = FeederTree([self.parents[feeder] for feeder in sorted(feeders)], self.site_feeders)
@@ -42,7 +43,7 @@ def case(request):
 
 
 def test_paths_lead_to_the_root(case):
-    assert len(case.tree.levels) == MAX_DEPTH
+    assert len(case.tree.levels) == MAX_FEEDER_DEPTH
     for feeder in (None, *case.parents):
         node = get_node(feeder)
         assert get_feeder(node) == feeder
@@ -100,13 +101,6 @@ def test_node_is_in_the_zone_of_its_nearest_listed_feeder(case):
         assert zones[get_node(feeder)] == next(iter(listed), 0)
 
 
-def test_only_one_level_with_the_same_feeders_in_both_markets_is_flattened():
-    assert FeederTree([None, None], [(1, 1), (None, None)]).flatten().tolist() == [1, -1]
-    for tree in (FeederTree([None, 0], [(1, 1)]), FeederTree([None, None], [(0, 1)])):
-        with pytest.raises(ValueError, match="supports neither"):
-            tree.flatten()
-
-
 def test_district_without_feeders_is_one_node():
     tree = FeederTree([], [(None, None)] * 2)
     assert tree.sum_subtrees(np.array([[1, 20], [3, 40]])).tolist() == [[4, 60]]
@@ -115,7 +109,7 @@ def test_district_without_feeders_is_one_node():
 
 
 @pytest.mark.parametrize(
-    ("parents", "feeder"), [([0], 0), ([None, 2, 1], 1), ([None, *range(MAX_DEPTH)], MAX_DEPTH)]
+    ("parents", "feeder"), [([0], 0), ([None, 2, 1], 1), ([None, *range(MAX_FEEDER_DEPTH)], MAX_FEEDER_DEPTH)]
 )
 def test_cycle_or_excess_depth_is_refused(parents, feeder):
     with pytest.raises(ValueError, match=f"parents of feeder {feeder} "):

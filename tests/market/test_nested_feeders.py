@@ -60,8 +60,3 @@ def test_site_trades_at_the_prices_of_its_path_in_each_market(topology):
     assert (position.spread_prices(topology.tree)[0] == prices_micros_per_kwh).all()
     assert (position.traded_micros == POWER_W * prices_micros_per_kwh // 4000).all()
     assert sum(item.rent_micros for item in position.feeders.values()) == position.traded_micros.sum()
-
-
-def test_rule_for_one_level_refuses_the_tree(topology):
-    with pytest.raises(ValueError, match="supports neither"):
-        _ = topology.meter_feeders

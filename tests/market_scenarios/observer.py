@@ -10,6 +10,7 @@ from gridquorum.protocol.bills import MICROS_PER_CURRENCY, Bill, BillsSummary
 from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64
 from gridquorum.protocol.final_bills import FinalBill, FinalDay
 from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind, Reason, ScheduleRow, ScheduleSummary, SolveEnd
 from gridquorum.protocol.units import (
     ELECTRICITY,
@@ -176,7 +177,9 @@ class Observer:
             decode_vector64(summary.prices) / PRICE_SCALE,
             {
                 self.genesis.feeders[feeder].feeder: decode_vector64(prices) / PRICE_SCALE
-                for feeder, prices in summary.compute_feeder_prices().items()
+                for feeder, prices in summary.compute_feeder_prices(
+                    Members(self.genesis).feeder_parents
+                ).items()
             },
             shift_w / 1000,
             {site_id: row_w / 1000 for site_id, row_w in power_w.items()},

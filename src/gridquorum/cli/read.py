@@ -114,7 +114,9 @@ def _create_table(
     schedule = Schedule(result.value, ()) if subject == "prices" else result.value
     summary = schedule.summary
     if feeder_name is not None:
-        prices = summary.compute_feeder_prices().get(find_feeder(members, feeder_name), summary.prices)
+        prices = summary.compute_feeder_prices(members.feeder_parents).get(
+            find_feeder(members, feeder_name), summary.prices
+        )
         schedule = schedule._replace(summary=replace(summary, prices=prices))
     first_interval = summary.first_interval
     starts = [format_offset_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]

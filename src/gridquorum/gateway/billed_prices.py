@@ -1,5 +1,6 @@
 """A schedule's prices as the bills use them."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -20,19 +21,27 @@ class ZonePrices(NamedTuple):
 
 
 def compute_zone_prices(
-    loaded: LoadedSchedule, feeder: int | None, parameters: BillingParameters
+    loaded: LoadedSchedule, path: Sequence[int], parameters: BillingParameters
 ) -> ZonePrices:
-    """Return the prices on `feeder`, or the district's for None."""
-    summary = loaded.summary
-    district_shadow = convert_prices(decode_vector64(summary.prices))
-    premiums = next((decode_vector64(item) for index, item in summary.premiums if index == feeder), 0)
-    shadow = convert_prices(decode_vector64(summary.prices) + premiums)
+    """Return the prices below `path`, which is a feeder with its ancestors, or empty for the district."""
+    premiums = dict(loaded.summary.premiums)
+    prices = decode_vector64(loaded.summary.prices)
+    billed = _apply_caps(loaded, None, shadow := convert_prices(prices), parameters)
+    for feeder in filter(premiums.__contains__, reversed(path)):
+        prices = prices + decode_vector64(premiums[feeder])
+        parent_shadow, shadow = shadow, convert_prices(prices)
+        billed = np.where(shadow == parent_shadow, billed, _apply_caps(loaded, feeder, shadow, parameters))
+    return ZonePrices(billed, shadow)
+
+
+def _apply_caps(
+    loaded: LoadedSchedule, feeder: int | None, shadow: Int64Array, parameters: BillingParameters
+) -> Int64Array:
     if loaded.capped_prices is None:
         # The next block fixes the caps, none of which exceeds this one.
-        cap = parameters.price_cap_micros_per_kwh
-        return ZonePrices(shadow.clip(-cap, cap), shadow)
-    by_zone = {feeder: shadow.copy(), None: district_shadow.copy()}
+        return shadow.clip(-parameters.price_cap_micros_per_kwh, parameters.price_cap_micros_per_kwh)
+    billed = shadow.copy()
     for item in loaded.capped_prices:
-        if item.feeder in by_zone:
-            by_zone[item.feeder].flat[list_indexes(item.cells)] = item.price_micros_per_kwh
-    return ZonePrices(np.where(shadow == district_shadow, by_zone[None], by_zone[feeder]), shadow)
+        if item.feeder == feeder:
+            billed.flat[list_indexes(item.cells)] = item.price_micros_per_kwh
+    return billed

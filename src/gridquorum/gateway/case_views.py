@@ -78,7 +78,7 @@ def _list_service_owners(members: Members, raised: RaisedFlag) -> list[str]:
         return []
     if site is None:
         return ["feeder"]
-    return [] if members.sites[site].feeder is None else ["site", "feeder"]
+    return [] if members.sites[site].feeders[0] is None else ["site", "feeder"]
 
 
 def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:

@@ -14,7 +14,7 @@ COMMON_FIELDS: Final = {
     "is_cut": "Whether the row draws or supplies all that the meter's history allows.",
     "is_certified": "Whether the bids prove the plan's accuracy; false if provisional, null before 0.4.0.",
     "prices_per_kwh": "The district's shadow prices for 96 intervals from `start`, before any cap.",
-    "feeder_prices_per_kwh": "The shadow prices of each congested feeder, by its name.",
+    "feeder_prices_per_kwh": "The shadow prices of each feeder that is congested or below one, by its name.",
     "price_per_kwh": "The price that bills use, which is the shadow price within its cap.",
     "shadow_price_per_kwh": "The price before any cap.",
     "shift_kw": "The demand response: the shift of the balance target. A negative one cuts the draw.",
@@ -189,6 +189,7 @@ FIELDS_BY_MODEL: Final = {
     "SiteInterval": {
         "bill": "Null until the interval is settled.",
         "district_price_per_kwh": "It differs from `price_per_kwh` while the site's feeder is congested.",
+        "congested_feeders": "Those whose limits set its price, from its own upwards; null once billed.",
     },
     "SiteBill": {
         "billed_height": "The block that holds the bill, or that has made its day final.",

@@ -83,7 +83,7 @@ class DistrictAnswer(Answer):
 class PricesAnswer(Answer):
     """The uncapped prices of the schedule in force, for 96 intervals of 15 minutes from `start`.
 
-    A congested feeder has its own, which `feeder_prices_per_kwh` has by the feeder's name.
+    A congested feeder and those below it have their own, which `feeder_prices_per_kwh` has by name.
     """
 
     solve: int
@@ -377,6 +377,7 @@ class SiteInterval(Struct):
     price_per_kwh: ByMarket[float]
     shadow_price_per_kwh: ByMarket[float]
     district_price_per_kwh: ByMarket[float]
+    congested_feeders: ByMarket[list[str]] | None = None
 
 
 class SiteAnswer(Answer):

@@ -17,7 +17,7 @@ from gridquorum.gateway.views import (
     group_by_market,
 )
 from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.encoding import decode_power_vector
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
@@ -27,7 +27,7 @@ from gridquorum.protocol.units import MARKETS, QWH_PER_KWH
 
 def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
     unit = members.genesis.parameters.account_unit
-    feeder = members.get_site_feeders(members.sites[site])[0]
+    paths = list(map(members.list_feeder_path, members.get_site_feeders(members.sites[site])))
     # Documents from before the site joined have no leaf for it.
     billed = [
         _select_bill(BilledInterval(item.height, item.summary, item.bill), documents, members)
@@ -35,7 +35,7 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         if item.bill
     ]
     intervals = [_describe_billed_interval(*item, unit) for item in billed] + [
-        _describe_planned_interval(interval, loaded, loaded.row, feeder, members)
+        _describe_planned_interval(interval, loaded, loaded.row, paths, members)
         for interval, loaded in sorted(documents.planned.items())
         if loaded.row
     ]
@@ -77,16 +77,38 @@ def _describe_final_bill(final: BilledDay, unit: AccountUnit) -> models.FinalBil
 
 
 def _describe_planned_interval(
-    interval: int, loaded: LoadedSchedule, row: ScheduleRow, feeder: int | None, members: Members
+    interval: int, loaded: LoadedSchedule, row: ScheduleRow, paths: list[list[int]], members: Members
 ) -> models.SiteInterval:
     column = interval - row.first_interval
     power_kw = (decode_power_vector(row.power_w)[:, column] / 1000).tolist()
-    own, district = (compute_zone_prices(loaded, zone, members.parameters.billing) for zone in (feeder, None))
-    prices = (
-        _convert_rates(item[:, column].tolist(), members.genesis.parameters.account_unit)
-        for item in (own.billed, own.shadow, district.billed)
+    district = compute_zone_prices(loaded, (), members.parameters.billing)
+    own = [
+        compute_zone_prices(loaded, path, members.parameters.billing) if path else district for path in paths
+    ]
+    billed, shadow, common = (
+        _convert_rates(
+            [item.item(market, column) for market, item in enumerate(items)],
+            members.genesis.parameters.account_unit,
+        )
+        for items in (
+            [item.billed for item in own],
+            [item.shadow for item in own],
+            [district.billed] * len(own),
+        )
     )
-    return models.SiteInterval(convert_interval(interval), group_by_market(power_kw), None, None, *prices)
+    premiums = dict(loaded.summary.premiums)
+    congested_feeders = group_by_market(
+        [
+            members.feeders[feeder].feeder
+            for feeder in path
+            if feeder in premiums and decode_vector64(premiums[feeder])[market, column]
+        ]
+        for market, path in enumerate(paths)
+    )
+    start = convert_interval(interval)
+    return models.SiteInterval(
+        start, group_by_market(power_kw), None, None, billed, shadow, common, congested_feeders
+    )
 
 
 def _describe_billed_interval(

@@ -34,9 +34,7 @@ def describe_prices(height: int, summary: ScheduleSummary, members: Members) -> 
     unit = members.genesis.parameters.account_unit
     feeder_prices = {
         members.feeders[feeder].feeder: convert_prices(prices, unit)
-        for feeder, prices in summary.compute_feeder_prices().items()
-        # The summary is ahead while the roster with a new feeder is being read.
-        if feeder < len(members.feeders)
+        for feeder, prices in summary.compute_feeder_prices(members.feeder_parents).items()
     }
     return models.PricesAnswer(
         height,
@@ -79,7 +77,7 @@ def describe_plan(documents: Documents, members: Members) -> models.PlanAnswer:
         vectors = (
             decode_vector64(loaded.totals.draw_w),
             decode_power_vector(plan.shift_w),
-            *compute_zone_prices(loaded, None, members.parameters.billing),
+            *compute_zone_prices(loaded, (), members.parameters.billing),
         )
         planned = group_by_market(
             models.Totals(

@@ -1,6 +1,8 @@
 """The public result of a block, and the documents that it commits to."""
 
+from collections.abc import Sequence
 from enum import IntEnum
+from functools import reduce
 from operator import attrgetter
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
@@ -391,7 +393,7 @@ class ScheduleSummary(Record, frozen=True):
     shift_w: PowerVector
     # Totals of the rows, so that a reader need not fetch them; None in a schedule of release 0.1.0.
     totals: ScheduleTotals | None = None
-    # Each congested feeder, with what its prices add to `prices`.
+    # Each congested feeder, with what its prices add to its parent's, or to `prices`.
     premiums: tuple[tuple[Index, Vector64], ...] = ()
     margins: tuple[Margin, ...] = ()
     # If set, the solve planned only this interval. The other values repeat the schedule before this one.
@@ -403,9 +405,17 @@ class ScheduleSummary(Record, frozen=True):
     # The district's prices with fractional on/off decisions, which cap `prices`. None without such decisions.
     relaxed_prices: Vector64 | None = None
 
-    def compute_feeder_prices(self) -> dict[int, Vector64]:
-        """Return the prices of each congested feeder."""
-        return {feeder: _add_vectors(self.prices, premiums) for feeder, premiums in self.premiums}
+    def compute_feeder_prices(self, parents: Sequence[int | None]) -> dict[int, Vector64]:
+        """Return the prices of each feeder that is congested, or below one. `parents` is by feeder."""
+        premiums = dict(self.premiums)
+
+        def list_premiums(feeder: int | None) -> list[bytes]:
+            if feeder is None:
+                return []
+            return list_premiums(parents[feeder]) + ([premiums[feeder]] if feeder in premiums else [])
+
+        paths = enumerate(map(list_premiums, range(len(parents))))
+        return {feeder: reduce(_add_vectors, path, self.prices) for feeder, path in paths if path}
 
 
 class RestPower(Record, frozen=True):

@@ -1,6 +1,7 @@
 """Rebuilds a site's positions from its rows, with the market's own trading rules."""
 
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 
 import numpy as np
 from msgspec import structs
@@ -12,6 +13,7 @@ from gridquorum.market.settlement.late_corrections import cancel_late_trade, rec
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
 from gridquorum.market.settlement.uncertified_trades import mark_trades, revert_trades
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import BillsSummary
 from gridquorum.protocol.changes import ParameterChange
@@ -22,13 +24,16 @@ from gridquorum.protocol.outcome import RestPower, ScheduleReference, ScheduleRo
 from gridquorum.protocol.stored_parameters import replace_parameters, store_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
+# From the highest down to the site's own, and then by market: the feeders that carry its flow. None pads.
+Levels = list[tuple[int | None, ...]]
+
 
 def iterate_positions(
     members: Members, site: int, trades: Sequence[Trade], intervals: Sequence[BilledInterval]
 ) -> Iterator[Position]:
     """Yield one for each of the consecutive `intervals`. It is right if `trades` has all that cover it."""
-    feeder, isolated = Topology(members, quorum=1).site_feeders[site], _isolate_site(members, site)
-    final_caps = {item.bill.interval: _list_caps(item.summary, feeder) for item in intervals}
+    levels, isolated = _list_levels(members, site), _isolate_site(members, site)
+    final_caps = {item.bill.interval: _list_caps(item.summary, levels) for item in intervals}
     fixed_caps: dict[int, Int64Array] = {}
     positions: dict[int, Position] = {}
     trades = list(reversed(trades))
@@ -36,7 +41,7 @@ def iterate_positions(
         # A correction begins one interval before the plans that it follows.
         while trades and trades[-1].summary.first_interval <= bill.interval + (trades[-1].height < height):
             trade = trades.pop()
-            caps = _fix_caps(fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
+            caps = _fix_caps(levels, fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
             positions = _replay_trade(isolated, positions, trade, caps)
             if not members.has_leaf(site, trade.height):
                 positions = {key: structs.replace(item, row_count=0) for key, item in positions.items()}
@@ -87,10 +92,22 @@ def _replay_trade(
     return positions
 
 
-def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:
-    """Return the district's caps and the feeder's."""
+def _list_levels(members: Members, site: int) -> Levels:
+    paths = map(members.list_feeder_path, members.get_site_feeders(members.sites[site]))
+    levels: Levels = list(zip_longest(*paths))
+    return levels[::-1] or [(None,) * MARKET_COUNT]
+
+
+def _list_caps(summary: BillsSummary, levels: Levels) -> list[tuple[int, ...]]:
+    """Return the district's caps, and then those of each level."""
     by_feeder: dict[int | None, tuple[int, ...]] = dict(summary.feeder_caps_micros_per_kwh)
-    return [summary.price_caps_micros_per_kwh or ZERO_PAIR, by_feeder.get(feeder, ZERO_PAIR)]
+    return [
+        summary.price_caps_micros_per_kwh or ZERO_PAIR,
+        *(
+            tuple(by_feeder.get(feeder, ZERO_PAIR)[market] for market, feeder in enumerate(level))
+            for level in levels
+        ),
+    ]
 
 
 def _find_scarcity_cap(members: Members, height: int) -> int:
@@ -103,6 +120,7 @@ def _find_scarcity_cap(members: Members, height: int) -> int:
 
 
 def _fix_caps(
+    levels: Levels,
     fixed_caps: dict[int, Int64Array],
     final_caps: dict[int, list[tuple[int, ...]]],
     trade: Trade,
@@ -112,12 +130,16 @@ def _fix_caps(
 
     A bill's cap applies only from the first trade whose price was scarce.
     """
-    caps, summary = np.zeros((2, MARKET_COUNT, HORIZON), np.int64), trade.summary
-    prices = convert_prices(
-        np.stack([decode_vector64(item) for item in (summary.prices, trade.row.add_premiums(summary.prices))])
-    )
+    summary = trade.summary
+    prices, premiums = np.stack([decode_vector64(summary.prices)] * (1 + len(levels))), dict(summary.premiums)
+    for level, feeders in enumerate(levels[:-1], 1):
+        for market, feeder in enumerate(feeders):
+            if feeder in premiums:
+                prices[level:, market] += decode_vector64(premiums[feeder])[market]
+    prices[-1] = decode_vector64(trade.row.add_premiums(summary.prices))
+    prices, caps = convert_prices(prices), np.zeros_like(prices)
     is_scarce = np.abs(prices) > scarcity_cap
-    is_scarce[1] &= np.abs(prices[1]) > np.abs(prices[0])
+    is_scarce[1:] &= np.abs(prices[1:]) > np.abs(prices[:-1])
     for column, interval in enumerate(range(summary.first_interval, summary.first_interval + HORIZON)):
         if (
             interval in final_caps
@@ -126,7 +148,7 @@ def _fix_caps(
         ):
             new_caps = np.array(final_caps[interval], np.int64) * is_scarce[..., column]
             caps[..., column] = fixed_caps[interval] = np.maximum(fixed_caps.get(interval, 0), new_caps)
-    return compute_price_limits(prices, caps)[1:]
+    return compute_price_limits(FeederTree([None, *range(len(levels) - 1)], ()), prices, caps)[-1:]
 
 
 def _create_plan(trade: Trade) -> Plan:

@@ -31,7 +31,8 @@ function createPriceFigure(market, plan, site, view) {
   const [price, shadowPrice] = ["price_per_kwh", "shadow_price_per_kwh"].map(
     (name) => own?.[name][market] ?? totals[name],
   );
-  const causes = explainPrice(price, shadowPrice, own?.district_price_per_kwh[market] ?? price);
+  const districtPrice = own?.district_price_per_kwh[market] ?? price;
+  const causes = explainPrice(price, shadowPrice, districtPrice, own?.congested_feeders?.[market]);
   const note = [formatInterval(interval.start), ...causes].join(". ");
   return createFigure(market, title, { value: formatPrice(price, view.currency), note });
 }

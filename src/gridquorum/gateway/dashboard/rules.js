@@ -32,7 +32,7 @@ export const RULES = {
   feeder_gap: {
     name: "Unexplained energy on a feeder",
     describe: (numbers) =>
-      `${describeGap(numbers, "the feeder's check meter", "its sites' meters")} No site is named yet.`,
+      `${describeGap(numbers, "the feeder's check meter", "the meters behind it")} No site is named yet.`,
   },
   district_gap: {
     name: "Unexplained energy in the district",

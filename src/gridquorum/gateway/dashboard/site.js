@@ -23,9 +23,15 @@ export function listSiteMarkets({ intervals }) {
 }
 
 // Returns why a price is not the district's shadow price, and what a negative one means.
-export const explainPrice = (price, shadowPrice, districtPrice) =>
+const describeFullFeeders = (names) =>
+  names?.length
+    ? `${names.length > 1 ? "Feeders" : "Feeder"} ${names.join(" and ")} ${names.length > 1 ? "are" : "is"} full`
+    : "Your feeder is full";
+
+export const explainPrice = (price, shadowPrice, districtPrice, fullFeeders) =>
   [
-    price !== districtPrice && `Your feeder is full; the district's price is ${formatPriceNumber(districtPrice)}`,
+    price !== districtPrice &&
+      `${describeFullFeeders(fullFeeders)}; the district's price is ${formatPriceNumber(districtPrice)}`,
     price !== shadowPrice && `Capped from ${formatPriceNumber(shadowPrice)}`,
     isShownNegative(price) && NEGATIVE_PRICE,
   ].filter(Boolean);
@@ -80,7 +86,7 @@ export function renderSite(site, schedule, view) {
     ]),
     createUpcomingTable(site, schedule, markets, view),
     markets.some((market) => hasFeederPrice(listUpcomingIntervals(site.intervals, view), market)) &&
-      createNote("While your feeder is full, you pay its own price instead of the district's."),
+      createNote("While your feeder, or one above it, is full, you pay its price instead of the district's."),
     listUpcomingIntervals(site.intervals, view)
       .slice(0, UPCOMING_INTERVAL_COUNT)
       .some((item) => markets.some((market) => isShownNegative(item.price_per_kwh[market]))) &&

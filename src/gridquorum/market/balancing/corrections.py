@@ -49,6 +49,7 @@ from gridquorum.market.credit.ranges import BidRanges, add_margin, clip_to_range
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.topology import limit_flows
 from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Trigger
@@ -270,7 +271,7 @@ def plan_correction(
     if topology.grid_sites:
         # The rows clear a solve's slack too, which beside a limit of 0 would otherwise be an export.
         is_reversed = task.is_threatened & (margins_w > limits_w)
-        reversed_w = ((margins_w + slack_w) * is_reversed)[1:, ELECTRICITY].sum(0)
+        reversed_w = _sum_feeder_flows(topology.tree, ((margins_w + slack_w) * is_reversed)[:, ELECTRICITY])
         shifted_w[ELECTRICITY] = grid_margins_w[ELECTRICITY].clip(max=reversed_w).clip(shifted_w[ELECTRICITY])
     # A schedule cannot state a shift beyond MAX_POWER_W.
     shift_w = (returned_w - shifted_w @ DIRECTION_SIGNS + position.shift_w).clip(-MAX_POWER_W, MAX_POWER_W)
@@ -288,6 +289,15 @@ def plan_correction(
         )
     margins = margins.remove_later_limits() if task.is_single_interval else margins
     return correction, margins, shift_w
+
+
+def _sum_feeder_flows(tree: FeederTree, flows_w: Int64Array) -> Int64Array:
+    """Return the sum over the feeders of `flows_w`, which is by node. A feeder's includes its children's."""
+    flows_w = flows_w.copy()
+    flows_w[GRID_LIMIT] = 0
+    for parent, nodes in reversed(tree.families):
+        flows_w[parent] = np.maximum(flows_w[parent], flows_w[nodes].sum(0))
+    return np.asarray(flows_w[GRID_LIMIT])
 
 
 def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:

@@ -101,6 +101,10 @@ class Plan(Record, frozen=True):
     # None in a district without switchable devices.
     relaxation: Relaxation | None = None
 
+    @property
+    def congested_feeders(self) -> list[int]:
+        return [feeder for feeder, _ in self.premiums]
+
     def list_traded_intervals(self, binding_interval: int) -> range:
         first, count = (
             (self.first_interval, HORIZON) if self.amended_interval is None else (self.amended_interval, 1)

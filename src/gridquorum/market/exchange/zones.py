@@ -16,7 +16,7 @@ from gridquorum.kernels import kernel
 from gridquorum.market.core.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
 from gridquorum.market.core.schedule import Premiums
 from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
-from gridquorum.market.topology.feeder_tree import FeederTree, get_feeder, get_node
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -56,9 +56,7 @@ class Zones(Struct, frozen=True):
         slack_w[:, np.array([False, *(item in full_feeders for item in feeders)])] //= SLACK_REDUCTION_DIVISOR
         slack_w = np.maximum(slack_w, MIN_TOLERANCE_W * (bounds_w != 0))
         slack_w = np.minimum(slack_w, np.abs(bounds_w))
-        node_zones = tree.find_zones(feeders)
-        parents = node_zones[tree.parents[list(map(get_node, feeders))]].tolist()
-        zones = FeederTree(list(map(get_feeder, parents)), ()), node_zones[tree.site_nodes]
+        zones = tree.select(feeders), tree.find_zones(feeders)[tree.site_nodes]
         lower_w, upper_w = bounds_w[0] + slack_w[0], bounds_w[1] - slack_w[1]
         return cls(feeders, *zones, lower_w, upper_w, *slack_w.clip(MIN_TOLERANCE_W))
 

@@ -60,6 +60,13 @@ class MeterNetwork(Record, frozen=True, dict=True):
         return nodes
 
     @cached_property
+    def has_losses(self) -> Mask:
+        """By meter and market. A site's losses count once, in the balance of its own feeder."""
+        return np.asarray(
+            (self.downstream_nodes > ROOT) & (np.arange(self.meter_count) < self.site_count)[:, None]
+        )
+
+    @cached_property
     def upstream_nodes(self) -> Int64Array:
         """By meter and market: the node in whose balance it is upstream, or NO_INDEX."""
         nodes = np.full((self.meter_count, MARKET_COUNT), NO_INDEX)
@@ -86,8 +93,7 @@ class MeterNetwork(Record, frozen=True, dict=True):
         """By meter and market: the most that its sites can supply, and draw, in one interval."""
         sites_wh = self.connections_w // QWH_PER_WH
         feeders_wh = self.tree.sum_subtrees(sites_wh)[1:]
-        loss_ppm = self.parameters.feeder_loss_ppm * len(self.tree.levels)
-        return np.vstack((sites_wh, feeders_wh + feeders_wh * loss_ppm // PPM))
+        return np.vstack((sites_wh, feeders_wh + feeders_wh * self.parameters.feeder_loss_ppm // PPM))
 
     def sum_children(self, values: Int64Array) -> Int64Array:
         """Return by node the sum over its child feeders. `values` ends with the node and the market."""

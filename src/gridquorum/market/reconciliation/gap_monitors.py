@@ -5,7 +5,7 @@ levels are tested from the deepest upwards, since a feeder's gap may be its chec
 opposite sign in the balance above.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
@@ -107,11 +107,9 @@ def check_interval(
     doubts_wh += 0 if observation.doubts_wh is None else observation.doubts_wh
     tested: list[tuple[LevelMonitor, Balances, Result]] = []
     for depth, level in reversed(list(enumerate(levels))):
-        state = _align_monitor(
-            old.levels[depth] if depth < len(old.levels) else None, level, network.node_count
-        )
+        state = _align_monitor(old.levels[: depth + 1], depth, level, network.node_count)
         balances, sample = _create_sample(network, level, observation)
-        monitor = _prepare_monitor(state.monitor, level, balances, old.feeder_loss_ppm, observation)
+        monitor = _prepare_monitor(network, state.monitor, level, balances, old.feeder_loss_ppm, observation)
         monitor, result = gaps.check_balances(monitor, balances, sample, observation.parameters, doubts_wh)
         if observation.doubts_wh is None:
             state, result = _postpone_alarms(state, monitor, result)
@@ -153,7 +151,7 @@ def _create_sample(network: MeterNetwork, level: Level, observation: Observation
         observation.parameters,
     )
     signs = level.signs * (energy.quality != Quality.ABSENT)
-    losses_ppm = parameters.feeder_loss_ppm * ((signs < 0) & (level.nodes != ROOT)[:, None])
+    losses_ppm = parameters.feeder_loss_ppm * ((signs < 0) & network.has_losses[level.meters])
     rounding_wh = observation.rounding_wh[level.meters]
     # No reading offsets a removed meter's last rounding error.
     slack_wh = energy.slack_wh + rounding_wh * (energy.is_lost | energy.is_last)
@@ -175,7 +173,12 @@ def _create_sample(network: MeterNetwork, level: Level, observation: Observation
 
 
 def _prepare_monitor(
-    monitor: Monitor, level: Level, balances: Balances, old_loss_ppm: int, observation: Observation
+    network: MeterNetwork,
+    monitor: Monitor,
+    level: Level,
+    balances: Balances,
+    old_loss_ppm: int,
+    observation: Observation,
 ) -> Monitor:
     """Account for readings beside a boundary, a new loss, rulings and serviced meters."""
     parameters, energy = observation.parameters, observation.energy
@@ -185,7 +188,7 @@ def _prepare_monitor(
     ]
     monitor = replace(monitor, open_slack_wh=monitor.open_slack_wh * ~is_renewed)
     if change_ppm := parameters.feeder_loss_ppm - old_loss_ppm:
-        has_losses = (balances.signs < 0) & (level.nodes != ROOT)[:, None]
+        has_losses = (balances.signs < 0) & network.has_losses[level.meters]
         change_wh = balances.sum_meters(monitor.baseline_wh[gaps.GROSS] * has_losses) * change_ppm // PPM
         monitor = replace(monitor, baseline_residual_wh=monitor.baseline_residual_wh - change_wh)
     for node in observation.ruled_nodes:
@@ -212,30 +215,47 @@ def _postpone_alarms(old: LevelMonitor, monitor: Monitor, result: Result) -> tup
     return state, result._replace(score=result.score * (has_alarm & ~is_postponed).any(0))
 
 
-def _align_monitor(old: LevelMonitor | None, level: Level, node_count: int) -> LevelMonitor:
-    """Return `old` with a row for each of today's terms and nodes."""
+def _align_monitor(
+    old_levels: Sequence[LevelMonitor], depth: int, level: Level, node_count: int
+) -> LevelMonitor:
+    """Return the monitor of `depth`, with a row for each of today's terms and nodes.
+
+    An inserted feeder moves its descendants' balances down a level, and replaces terms of its parent's.
+    """
+    old = old_levels[depth] if depth < len(old_levels) else None
     if old and np.array_equal(old.keys, level.keys) and len(old.monitor.is_ruled) == node_count:
         return old
     shape, counts = (len(level.keys), node_count), np.zeros((2, node_count, MARKET_COUNT), np.int64)
     new = LevelMonitor(level.keys, gaps.create_monitor(*shape), suspects.create_evidence(*shape), counts)
-    if old is None:
-        return new
-    _, terms, old_terms = np.intersect1d(level.keys, old.keys, True, True)
-    nodes = np.arange(min(node_count, len(old.monitor.is_ruled)))
+    # The same depth goes first, since it has idle rows of all nodes.
+    for source in reversed(old_levels):
+        _, terms, old_terms = np.intersect1d(level.keys, source.keys, True, True)
+        nodes = (
+            np.arange(min(node_count, len(source.monitor.is_ruled)))
+            if source is old
+            else np.unique(level.nodes[terms])
+        )
+        monitor = _copy_rows(new.monitor, source.monitor, terms, old_terms, nodes)
+        evidence = _copy_rows(new.evidence, source.evidence, terms, old_terms, nodes)
+        counts[:, nodes] = source.postponement_counts[:, nodes]
+        # A baseline with a term that has left the balance no longer describes it.
+        removed_keys = np.delete(source.keys, old_terms)
+        for node in np.intersect1d(removed_keys & (1 << _NODE_BITS) - 1, nodes).tolist():
+            monitor = gaps.reset_balance(monitor, node)
+        new = replace(new, monitor=monitor, evidence=evidence)
+    return new
 
-    def copy_rows(target: RecordT, source: RecordT) -> RecordT:
-        values = {}
-        for field in fields(target):
-            is_by_term = BY_METER_AND_MARKET in field.type.__metadata__
-            rows, old_rows = (terms, old_terms) if is_by_term else (nodes, nodes)
-            values[field.name] = getattr(target, field.name).copy()
-            values[field.name][..., rows, :] = getattr(source, field.name)[..., old_rows, :]
-        return replace(target, **values)
 
-    counts[:, nodes] = old.postponement_counts[:, nodes]
-    return replace(
-        new, monitor=copy_rows(new.monitor, old.monitor), evidence=copy_rows(new.evidence, old.evidence)
-    )
+def _copy_rows(
+    target: RecordT, source: RecordT, terms: Int64Array, old_terms: Int64Array, nodes: Int64Array
+) -> RecordT:
+    values = {}
+    for field in fields(target):
+        is_by_term = BY_METER_AND_MARKET in field.type.__metadata__
+        rows, old_rows = (terms, old_terms) if is_by_term else (nodes, nodes)
+        values[field.name] = getattr(target, field.name).copy()
+        values[field.name][..., rows, :] = getattr(source, field.name)[..., old_rows, :]
+    return replace(target, **values)
 
 
 def _list_findings(

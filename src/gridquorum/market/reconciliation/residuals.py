@@ -15,7 +15,6 @@ from gridquorum.market.metering.network import MeterNetwork, add_by_node, spread
 from gridquorum.market.metering.series import Series, SeriesChunk, gather_series
 from gridquorum.market.metering.validation import MAX_GLITCH_INTERVAL_COUNT
 from gridquorum.market.reconciliation.gaps import LOSS_UNCERTAINTY_PPM
-from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.parameters import MeteringParameters
@@ -113,7 +112,7 @@ def add_downstream_meters(
         add_by_node(totals, nodes, values.astype(np.int64, copy=False))
         return totals
 
-    losses_wh = series.gross_wh * losses_ppm // PPM * (nodes != ROOT)[..., None]
+    losses_wh = series.gross_wh * losses_ppm // PPM * network.has_losses[meters, :, None]
     slack_wh = series.slack_wh * series.is_unmeasured
     return DownstreamSums(
         add_values(sums.net_wh, series.net_wh + losses_wh),

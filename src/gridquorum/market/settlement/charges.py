@@ -18,9 +18,8 @@ from gridquorum.market.settlement.amounts import compute_values, scale_amounts, 
 from gridquorum.market.settlement.deviations import Terms, compute_deviation_costs, create_terms
 from gridquorum.market.settlement.interval_terms import (
     IntervalTerms,
-    find_site_zones,
+    compute_feeder_rents,
     get_last_prices,
-    sum_zones,
 )
 from gridquorum.market.settlement.overruns import (
     charge_overruns,
@@ -33,7 +32,7 @@ from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.market.settlement.uncertified_trades import charge_denials
 from gridquorum.market.settlement.unused_relief import charge_unused_relief
-from gridquorum.market.topology.feeder_tree import ROOT
+from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.final_bills import Overrun
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
@@ -161,9 +160,9 @@ def value_gaps(
     """The energies are by meter and market. A balance has its own node's price."""
     prices, parameters = get_last_prices(terms.position, network.tree), terms.plan.parameters
     gaps_w, throughput_wh = QWH_PER_WH * sum_residuals(network, net_wh), np.zeros_like(prices)
-    add_by_node(throughput_wh, network.downstream_nodes, gross_wh)
+    add_by_node(throughput_wh, network.downstream_nodes, gross_wh * network.has_losses)
     premiums = compute_premiums(prices, terms.reference_prices, parameters.deviation_adder_micros_per_kwh)
-    throughput_wh[ROOT] = premiums[ROOT] = 0
+    premiums[ROOT] = 0
     return GapValues(
         compute_values(gaps_w, prices),
         compute_values(QWH_PER_WH * (throughput_wh * parameters.feeder_loss_ppm // PPM), prices),
@@ -190,23 +189,35 @@ def _settle_feeder_rents(
     metered_w: Int64Array,
     missed_micros: Int64Array,
 ) -> IntervalCharges:
-    """Return the shortfalls, and the sum of the positive rents: what sites pay beyond the district's prices.
+    """Return the shortfalls, and the sum of the positive rents: what each feeder adds to its parent's prices.
 
     A rent is negative if a feeder's sites sell back, or leave unused, more than they paid for, as when its
     limit falls. Those whose positions gained by the price then cover it, so other feeders do not.
+    The deepest feeders go first, and no premium or gain covers two shortfalls.
     """
-    position, zones = terms.position, find_site_zones(terms.position, network.tree)
-    premiums = site_terms.prices - np.array(position.prices_micros_per_kwh)
-    rents_micros = sum_zones(compute_values(metered_w - site_terms.row_w, premiums), zones, position)
+    position, tree = terms.position, network.tree
+    deviation_rents_micros = compute_feeder_rents(position, tree, metered_w - site_terms.row_w)
+    rents_micros = {
+        get_node(feeder): trades.rent_micros + rent_micros
+        for (feeder, trades), rent_micros in zip(
+            position.feeders.items(), deviation_rents_micros, strict=True
+        )
+    }
     gains_micros = read_rows(terms.gains_micros, np.arange(network.site_count)) - missed_micros
-    covered_micros = sum_zones(missed_micros, zones, position)
-    charges_micros, total_micros, surplus_micros = np.zeros(network.site_count, np.int64), 0, 0
-    for index, trades in enumerate(position.feeders.values()):
-        rent_micros = trades.rent_micros + rents_micros[index]
-        total_micros += max(rent_micros, 0)
-        surplus_micros += rent_micros
-        if (shortfall_micros := -rent_micros - covered_micros[index]) > 0:
-            bases_micros = (gains_micros * (zones == 1 + index)).sum(1).clip(0)
+    covers_micros, charges_micros = (
+        tree.sum_subtrees(missed_micros).sum(1),
+        np.zeros(network.site_count, np.int64),
+    )
+    deficit_nodes = (node for node, rent_micros in rents_micros.items() if rent_micros < 0)
+    for node in sorted(deficit_nodes, key=lambda node: -len(tree.get_ancestors(node))):
+        covered_micros = min(-rents_micros[node], max(int(covers_micros[node]), 0))
+        covers_micros[tree.get_ancestors(node)] -= covered_micros
+        if shortfall_micros := -rents_micros[node] - covered_micros:
+            bases_micros = ((gains_micros * tree.find_subtree_sites(node)).sum(1) - charges_micros).clip(0)
             charges_micros += scale_amounts(bases_micros, shortfall_micros, sum_amounts(bases_micros))
+    total_micros, surplus_micros = (
+        sum(max(item, 0) for item in rents_micros.values()),
+        sum(rents_micros.values()),
+    )
     shortfalls = Posting(LineKind.FEEDER_SHORTFALL, None, charges_micros)
     return IntervalCharges([shortfalls], total_micros, surplus_micros + sum_amounts(charges_micros))

@@ -21,7 +21,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree, get_node
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import ELECTRICITY, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, Int64Array
 
 _LAST_PRICES: Final = 0
 
@@ -178,10 +178,18 @@ def find_site_zones(position: Position, tree: FeederTree) -> Int64Array:
     return np.asarray(tree.find_zones(list(position.feeders))[tree.site_nodes])
 
 
-def sum_zones(values: Int64Array, site_zones: Int64Array, position: Position) -> list[int]:
-    """Return for each item of `position.feeders` the sum of `values`, which is like `site_zones`."""
-    sums: list[int] = sum_rows(values.ravel(), site_zones.ravel(), 1 + len(position.feeders))[1:].tolist()
-    return sums
+def compute_feeder_rents(position: Position, tree: FeederTree, power_w: Int64Array) -> list[int]:
+    """Return for each item of `position.feeders` what `power_w`, by site, pays beyond its parent's prices."""
+    zone_tree, zones = tree.select(list(position.feeders)), find_site_zones(position, tree)
+    prices = np.array(
+        [position.prices_micros_per_kwh, *(item.prices_micros_per_kwh for item in position.feeders.values())]
+    )
+    premiums, rents_micros = prices - prices[zone_tree.parents], np.zeros(len(prices), np.int64)
+    for _ in zone_tree.levels:
+        values_micros = compute_values(power_w, premiums[zones, range(MARKET_COUNT)])
+        rents_micros += sum_rows(values_micros.ravel(), zones.ravel(), len(prices))
+        zones = zone_tree.parents[zones]
+    return list(map(int, rents_micros[1:]))
 
 
 def get_last_prices(position: Position, tree: FeederTree) -> Int64Array:

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import pack_array, unpack_array
 from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.interval_terms import find_site_zones, get_last_prices, sum_zones
+from gridquorum.market.settlement.interval_terms import compute_feeder_rents, get_last_prices
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.rent import trade_rent
-from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
@@ -36,8 +36,7 @@ def cancel_late_trade(tree: FeederTree, position: Position) -> Position:
         return position
     change_w = unpack_array(position.packed_late_w, MARKET_COUNT)
     power_w, node_prices = position.power_w + change_w, get_last_prices(position, tree)
-    prices, zones = tree.spread_to_sites(node_prices), find_site_zones(position, tree)
-    rents_micros = sum_zones(compute_values(change_w, prices - node_prices[ROOT]), zones, position)
+    prices, rents_micros = tree.spread_to_sites(node_prices), compute_feeder_rents(position, tree, change_w)
     price = position.prices_micros_per_kwh[ELECTRICITY]
     flows_w = np.stack((position.power_w[:, ELECTRICITY], power_w[:, ELECTRICITY]), 1)
     return replace(

@@ -34,7 +34,8 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
     blocks_micros = np.zeros(network.site_count, np.int64)
 
     def block_gap(sites: list[int], node: int, unmatched_sites: Sequence[int] = ()) -> None:
-        amounts_micros = gaps_micros[node] - old.inherited_gaps_micros[sites, int(node == ROOT)]
+        cells = sites, int(node == ROOT)
+        amounts_micros = gaps_micros[node] - old.inherited_gaps_micros[cells] * (nodes[cells] == node)
         # Most suspects whose readings do not match the gap are honest, so their collateral counts towards it.
         amounts_micros -= old.required_micros[sites] * np.isin(sites, unmatched_sites)
         blocks_micros[sites] = np.maximum(blocks_micros[sites], amounts_micros)
@@ -62,7 +63,9 @@ def find_released_sites(topology: Topology, days: OpenDays, cases: Cases, cleari
     if not has_left.any():
         return has_left
     ruled_nodes = (node for terms in days.terms.values() for node in terms.plan.ruled_nodes)
-    nodes = [*list_gap_nodes(cases), *ruled_nodes]
-    is_involved = np.asarray(np.isin(topology.tree.site_nodes, nodes).any(1))
+    tree = topology.tree
+    has_gap = np.isin(np.arange(tree.node_count), [*list_gap_nodes(cases), *ruled_nodes])
+    has_gap = tree.inherit_values(has_gap, ~has_gap & (tree.parents != ROOT))
+    is_involved = np.asarray(has_gap[tree.site_nodes].any(1))
     is_involved[[flag.site for flag in list_flags(cases) if flag.site is not None]] = True
     return np.asarray(has_left & (~is_involved | (clearing.required_micros == 0)))

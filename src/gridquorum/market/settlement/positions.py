@@ -43,7 +43,7 @@ class FeederTrades(Record, frozen=True):
     shadow_prices: tuple[int, ...]
     lowest_prices: tuple[int, ...]
     highest_prices: tuple[int, ...]
-    # What its sites' trades have paid beyond the district's prices.
+    # What the trades of its subtree's sites have paid beyond its parent's prices.
     rent_micros: int
     price_caps: tuple[int, ...]
 
@@ -138,6 +138,11 @@ class Position(Record, frozen=True):
         )
         return table.transpose(1, 0, 2).take(tree.find_zones(list(self.feeders)), 1)
 
+    def get_inherited_prices(self, tree: FeederTree, feeder: int) -> "Position | FeederTrades":
+        """Return those of the nearest ancestor that has its own, or else the district's."""
+        nodes = tree.get_ancestors(get_node(feeder))[:-1]
+        return next((self.feeders[node - 1] for node in nodes if node - 1 in self.feeders), self)
+
     def spread_prices(self, tree: FeederTree) -> Int64Array:
         """Like `get_node_prices`, but by site."""
         return np.stack([tree.spread_to_sites(prices) for prices in self.get_node_prices(tree)])
@@ -167,7 +172,7 @@ def compute_shadow_prices(tree: FeederTree, plan: Plan) -> Int64Array:
 def compute_billed_prices(tree: FeederTree, plan: Plan, caps: Int64Array) -> Int64Array:
     """Like `compute_shadow_prices`. `caps` has the same shape, and 0 for none."""
     shadow_prices = compute_shadow_prices(tree, plan)
-    limits = compute_price_limits(shadow_prices, caps)
+    limits = compute_price_limits(tree.select(plan.congested_feeders), shadow_prices, caps)
     return shadow_prices.clip(-limits, limits)
 
 
@@ -186,7 +191,7 @@ def stack_caps(positions: Mapping[int, Position], plan: Plan) -> Int64Array:
 
 def find_price_zones(tree: FeederTree, plan: Plan) -> Int64Array:
     """Return each node's index into the result of `compute_billed_prices`."""
-    return tree.find_zones([feeder for feeder, _ in plan.premiums])
+    return tree.find_zones(plan.congested_feeders)
 
 
 def trade_plan(
@@ -203,7 +208,7 @@ def trade_plan(
     draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
     grid_w = plan.power_w[topology.grid_sites, ELECTRICITY].sum(0, np.int64).tolist()
     columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
-    traded = dict(positions)
+    traded, zone_tree = dict(positions), tree.select(plan.congested_feeders)
     for column in range(max(first_open_interval - plan.first_interval, 0), HORIZON):
         interval, power_w = plan.first_interval + column, columns_w[column]
         zone_prices, shift_w = billed_prices[..., column], tuple(plan.shift_w[:, column].tolist())
@@ -224,10 +229,11 @@ def trade_plan(
         change_w, feeders = power_w - old_w, {}
         site_prices = tree.spread_to_sites(zone_prices[zones]) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:
-            flows_w = sum_rows(tree.sum_attached(change_w), zones, len(zone_prices))
-            feeders = _trade_feeders(
-                old, plan, flows_w, zone_prices, shadow_prices[..., column], caps[..., column]
+            flows_w = zone_tree.accumulate_subtrees(
+                sum_rows(tree.sum_attached(change_w), zones, len(zone_prices))
             )
+            by_zone = flows_w, zone_prices, shadow_prices[..., column], caps[..., column]
+            feeders = _trade_feeders(tree, zones, old, plan, *by_zone)
         traded[interval] = Position(
             pack_array(power_w),
             pack_array(old.traded_micros + compute_values(change_w, site_prices)),
@@ -295,6 +301,8 @@ def _revise_rent(tariff: Tariff, terms: GridTerms, position: Position) -> Positi
 
 
 def _trade_feeders(
+    tree: FeederTree,
+    node_zones: Int64Array,
     old: Position,
     plan: Plan,
     change_w: Int64Array,
@@ -303,22 +311,27 @@ def _trade_feeders(
     caps: Int64Array,
 ) -> dict[int, FeederTrades]:
     """The arrays are by price zone and market. `change_w` is the change in each feeder's flow."""
-    rents_micros = compute_values(change_w, billed_prices - billed_prices[0]).sum(1).tolist()
+    parents = node_zones[tree.parents[[ROOT, *map(get_node, plan.congested_feeders)]]]
+    rents_micros = compute_values(change_w, billed_prices - billed_prices[parents]).sum(1).tolist()
     billed, shadow, zone_caps = (
         list(map(tuple, item.tolist())) for item in (billed_prices, shadow_prices, caps)
     )
-    zones = {feeder: zone for zone, (feeder, _) in enumerate(plan.premiums, 1) if shadow[zone] != shadow[0]}
+    congested = {
+        feeder
+        for zone, feeder in enumerate(plan.congested_feeders, 1)
+        if shadow[zone] != shadow[parents[zone]]
+    }
     feeders = {}
-    for feeder in sorted(zones.keys() | old.feeders.keys()):
-        zone, earlier = zones.get(feeder, 0), old.feeders.get(feeder)
-        extremes = earlier or old
+    for feeder in sorted(congested | old.feeders.keys()):
+        zone, earlier = node_zones.item(get_node(feeder)), old.feeders.get(feeder)
+        extremes = earlier or old.get_inherited_prices(tree, feeder)
         feeders[feeder] = FeederTrades(
             billed[zone],
             shadow[zone],
             tuple(map(min, extremes.lowest_prices, billed[zone])) if old.row_count else billed[zone],
             tuple(map(max, extremes.highest_prices, billed[zone])) if old.row_count else billed[zone],
-            rents_micros[zone] + (earlier.rent_micros if earlier else 0),
-            earlier.price_caps if earlier and not zone else zone_caps[zone],
+            rents_micros[zone] * (feeder in congested) + (earlier.rent_micros if earlier else 0),
+            earlier.price_caps if earlier and feeder not in congested else zone_caps[zone],
         )
     return feeders
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR
+from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters
@@ -46,6 +47,7 @@ def get_scarcity_cap(parameters: BillingParameters) -> int:
 def choose_caps(
     parameters: BillingParameters,
     history: PriceHistory,
+    tree: FeederTree,
     feeders: Sequence[int],
     first_interval: int,
     fixed_caps: Int64Array,
@@ -64,7 +66,7 @@ def choose_caps(
         fixed_caps.copy(),
         dict(history.feeder_scarce_intervals),
     )
-    magnitudes[1:] *= magnitudes[1:] > magnitudes[0]
+    magnitudes[1:] *= magnitudes[1:] > magnitudes[tree.select(feeders).parents[1:]]
     fix_caps = partial(_fix_caps, parameters, first_interval, import_prices)
     scarce_intervals = fix_caps(history.scarce_intervals, caps[0], magnitudes[0])
     for zone in np.flatnonzero((magnitudes[1:] > get_scarcity_cap(parameters)).any((1, 2))).tolist():
@@ -73,15 +75,15 @@ def choose_caps(
     return replace(history, scarce_intervals=scarce_intervals, feeder_scarce_intervals=by_feeder), caps
 
 
-def compute_price_limits(shadow_prices: Int64Array, caps: Int64Array) -> Int64Array:
-    """Return the largest magnitudes of the billed prices. The arrays are like those of `choose_caps`.
+def compute_price_limits(zone_tree: FeederTree, shadow_prices: Int64Array, caps: Int64Array) -> Int64Array:
+    """Return the largest magnitudes of the billed prices. The arrays are by node of `zone_tree`.
 
-    A feeder's cap applies only to what its price has beyond the district's.
+    A feeder's cap applies only to what its price has beyond its parent's.
     """
     magnitudes, limits = np.abs(shadow_prices), np.where(caps > 0, caps, MAX_PRICE_MICROS_PER_KWH)
-    limits[1:] = np.maximum(
-        limits[1:] * (magnitudes[1:] > magnitudes[0]), np.minimum(limits[0], magnitudes[0])
-    )
+    for parent, zones in zone_tree.families:
+        own_limits = limits[zones] * (magnitudes[zones] > magnitudes[parent])
+        limits[zones] = np.maximum(own_limits, np.minimum(limits[parent], magnitudes[parent]))
     return limits
 
 

@@ -124,7 +124,8 @@ def book_plan(
     price_history, caps = choose_caps(
         topology.members.parameters.billing,
         release_caps(settlement.price_history, settlement.positions, old_positions),
-        [feeder for feeder, _ in plan.premiums],
+        topology.tree,
+        plan.congested_feeders,
         plan.first_interval,
         stack_caps(old_positions, plan),
         compute_shadow_prices(topology.tree, plan) * is_traded,

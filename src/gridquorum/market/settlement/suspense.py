@@ -20,10 +20,11 @@ from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import split_amount, sum_amounts
 from gridquorum.market.settlement.charges import GapValues
 from gridquorum.market.settlement.interval_terms import GapRuling
-from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -82,10 +83,13 @@ def settle_gaps(
     if is_in_doubt.any():
         paths, weights_wh = (
             _list_paths(network),
-            np.zeros((network.site_count, MARKET_COUNT, 1 + MAX_DEPTH), np.int64),
+            np.zeros((network.site_count, MARKET_COUNT, 1 + MAX_FEEDER_DEPTH), np.int64),
         )
         if old.weights_wh is not None:
-            weights_wh[: len(old.weights_wh)] = old.weights_wh
+            # A feeder that was inserted since has moved its ancestors along the paths.
+            is_old = paths[: len(old.weights_wh)] < len(old.balances_micros)
+            old_indexes = (is_old.cumsum(2) - 1).clip(0)
+            weights_wh[: len(is_old)] = np.take_along_axis(old.weights_wh, old_indexes, 2) * is_old
         weights_wh += (gross_wh * network.is_member[:, None])[..., None]
         weights_wh *= is_in_doubt[paths] & (paths >= 0)
         for ruling in rulings:
@@ -111,7 +115,7 @@ def _offset_balances(
 def _list_paths(network: MeterNetwork) -> Int64Array:
     """Return by site and market the nodes from its own to ROOT, followed by -1."""
     nodes = [network.site_nodes]
-    for _ in range(MAX_DEPTH):
+    for _ in range(MAX_FEEDER_DEPTH):
         nodes.append(np.where(nodes[-1] > ROOT, network.parents[nodes[-1]], -1))
     return np.stack(nodes, 2)
 

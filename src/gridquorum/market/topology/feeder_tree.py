@@ -15,7 +15,6 @@ from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 ROOT: Final = 0
-MAX_DEPTH: Final = MAX_FEEDER_DEPTH
 
 ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
 
@@ -116,6 +115,11 @@ class FeederTree:
         zones[list(map(get_node, feeders))] = range(1, 1 + len(feeders))
         return self.inherit_values(zones, zones == 0)
 
+    def select(self, feeders: Sequence[int]) -> "FeederTree":
+        """Return the tree of `feeders` alone, without sites. Its nodes are the results of `find_zones`."""
+        parents = self.find_zones(feeders)[self.parents[list(map(get_node, feeders))]]
+        return FeederTree(list(map(get_feeder, parents.tolist())), ())
+
     def get_node_prices(self, prices: Int64Array, premiums: Iterable[tuple[int, Int64Array]]) -> Int64Array:
         """Return by node the district's `prices`, which begin with the market, plus its path's premiums."""
         increments = np.zeros((self.node_count, *prices.shape), np.int64)
@@ -133,20 +137,16 @@ class FeederTree:
         """Like `get_node_prices`, but by site."""
         return self.spread_to_sites(self.get_node_prices(prices, premiums))
 
-    def flatten(self) -> Int64Array:
-        """Return each site's feeder, or -1, for the rules that know only one level, in both markets."""
-        if len(self.levels) > 1 or (self.site_nodes != self.site_nodes[:, :1]).any():
-            raise ValueError("this rule supports neither nested feeders nor a feeder for each market")
-        return self.site_nodes[:, 0] - 1
-
 
 def _list_levels(parents: Int64Array) -> list[Int64Array]:
     levels, is_reached = [], np.arange(len(parents)) == ROOT
-    for _ in range(MAX_DEPTH):
+    for _ in range(MAX_FEEDER_DEPTH):
         if len(nodes := np.flatnonzero(is_reached[parents] & ~is_reached)):
             levels.append(nodes)
             is_reached[nodes] = True
     if not is_reached.all():
         feeder = get_feeder(int(is_reached.argmin()))
-        raise ValueError(f"the parents of feeder {feeder} form a cycle, or exceed MAX_DEPTH = {MAX_DEPTH}")
+        raise ValueError(
+            f"the parents of feeder {feeder} form a cycle, or exceed MAX_FEEDER_DEPTH = {MAX_FEEDER_DEPTH}"
+        )
     return levels

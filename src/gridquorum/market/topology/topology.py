@@ -1,7 +1,6 @@
 """Indexes into the members for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
 
 from collections.abc import Sequence
-from functools import cached_property
 
 import numpy as np
 
@@ -9,7 +8,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree, get_feeder
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MeteringParameters
-from gridquorum.protocol.units import ELECTRICITY, Int64Array
+from gridquorum.protocol.units import ELECTRICITY
 
 
 def compute_deposit_micros(limits_w: Sequence[int], parameters: MeteringParameters) -> int:
@@ -45,23 +44,6 @@ class Topology:
         ]
         self.validator_owner_keys = tuple(card.owner_key for card in members.validators)
         self.quorum = quorum
-
-    @cached_property
-    def meter_feeders(self) -> Int64Array:
-        """By meter; -1 for a site without a feeder. Like the next two, it exists only for a flat `tree`."""
-        return np.concatenate((self.tree.flatten(), np.arange(self.tree.feeder_count)))
-
-    @cached_property
-    def site_feeders(self) -> tuple[int | None, ...]:
-        return tuple(None if feeder < 0 else feeder for feeder in self.tree.flatten().tolist())
-
-    @cached_property
-    def feeder_sites(self) -> tuple[list[int], ...]:
-        sites: tuple[list[int], ...] = tuple([] for _ in range(self.tree.feeder_count))
-        for site, feeder in enumerate(self.site_feeders):
-            if feeder is not None:
-                sites[feeder].append(site)
-        return sites
 
     def get_meter_site(self, meter: int) -> int | None:
         return meter if meter < self.site_count else None

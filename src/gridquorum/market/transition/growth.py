@@ -9,7 +9,6 @@ from gridquorum.market.settlement.clearing import post_opening_collateral
 from gridquorum.market.state import State
 from gridquorum.market.transition.installations import install_meter
 from gridquorum.protocol.changes import GridReplacement, MeteredJoin, SiteJoin
-from gridquorum.protocol.registers import Registers
 
 
 def add_site(state: State, change: SiteJoin | GridReplacement, height: int) -> State:
@@ -17,7 +16,9 @@ def add_site(state: State, change: SiteJoin | GridReplacement, height: int) -> S
     site, card = state.roster.topology.site_count - 1, change.card
     start_ms = state.roster.members.metering_starts_ms[site]
     opening_wh = change.opening_registers_wh if isinstance(change, MeteredJoin) else None
-    state = _insert_meter(add_rows(state, Axis.SITE, site), site, start_ms, height, opening_wh)
+    state = add_rows(state, Axis.SITE, site)
+    metering = insert_meter(state.roster.topology, state.metering, site, start_ms, height, opening_wh)
+    state = install_meter(replace(state, metering=metering), site, start_ms, opening_wh)
     state = state.replace_clearing(
         post_opening_collateral(state.roster.topology, state.settlement.clearing, site)
     )
@@ -27,13 +28,11 @@ def add_site(state: State, change: SiteJoin | GridReplacement, height: int) -> S
 
 def add_feeder(state: State, metering_start_ms: int, height: int) -> State:
     """`state.roster` has the feeder already."""
-    return _insert_meter(
-        add_rows(state, Axis.FEEDER), len(state.metering.meters), metering_start_ms, height, None
+    index, topology, state = len(state.metering.meters), state.roster.topology, add_rows(state, Axis.FEEDER)
+    metering = insert_meter(topology, state.metering, index, metering_start_ms, height, None)
+    # The open days' final runs will put it between its children and its parent. As a meter without readings,
+    # it passes their energy on.
+    has_children = topology.tree.list_children(topology.tree.node_count - 1)
+    return install_meter(
+        replace(state, metering=metering), index, 0 if has_children else metering_start_ms, None
     )
-
-
-def _insert_meter(
-    state: State, index: int, start_ms: int, height: int, opening_wh: Registers | None
-) -> State:
-    metering = insert_meter(state.roster.topology, state.metering, index, start_ms, height, opening_wh)
-    return install_meter(replace(state, metering=metering), index, start_ms, opening_wh)

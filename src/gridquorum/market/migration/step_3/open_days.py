@@ -19,9 +19,10 @@ from gridquorum.market.settlement.open_days import OpenDays, add_readings, creat
 from gridquorum.market.settlement.pools import merge_postings
 from gridquorum.market.settlement.prices import PriceHistory, get_usual_prices
 from gridquorum.market.settlement.suspense import SuspenseAccounts
-from gridquorum.market.topology.feeder_tree import MAX_DEPTH, ROOT, get_node
+from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.feeder_parents import MAX_FEEDER_DEPTH
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.registers import REGISTER_COUNT
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
@@ -120,7 +121,7 @@ def _migrate_suspense(topology: Topology, funds: layout_3.Funds) -> SuspenseAcco
     balances_micros = np.zeros((topology.tree.node_count, MARKET_COUNT), np.int64)
     balances_micros[:, ELECTRICITY] = funds.district_gap_micros, *funds.unexplained_micros
     has_feeder = topology.tree.site_nodes[:, ELECTRICITY] != ROOT
-    weights_wh = np.zeros((topology.site_count, MARKET_COUNT, 1 + MAX_DEPTH), np.int64)
+    weights_wh = np.zeros((topology.site_count, MARKET_COUNT, 1 + MAX_FEEDER_DEPTH), np.int64)
     weights_wh[:, ELECTRICITY, 0] = np.where(has_feeder, funds.feeder_weights_qwh, funds.district_weights_qwh)
     weights_wh[:, ELECTRICITY, 1] = funds.district_weights_qwh * has_feeder
     return SuspenseAccounts(balances_micros, weights_wh // QWH_PER_WH if weights_wh.any() else None)
