@@ -145,7 +145,11 @@ def build_central(scenario, inputs, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0
     for feeder, limits_kw in get_feeder_limits(scenario, inputs.first_interval).items():
         for market, flow_kw in enumerate(list_feeder_flows(scenario, inputs, models, feeder)):
             supply_kw, draw_kw = inputs.subtract_margins(feeder, market, limits_kw[:, market] * [[-1], [1]])
-            program.require_between(flow_kw, -supply_kw, draw_kw)
+            # Rows with UNLIMITED_KW can make the solver diverge.
+            lower_kw, upper_kw = (
+                item if abs(item).min() < UNLIMITED_KW / 2 else None for item in (-supply_kw, draw_kw)
+            )
+            program.require_between(flow_kw, lower_kw, upper_kw)
     balance_rows = []
     for excess_kw, prices in zip(excesses_kw, imbalance_prices, strict=True):
         imbalance = program.add_variables(INTERVAL_COUNT, -imbalance_kw, imbalance_kw)

@@ -57,7 +57,7 @@ def measure_schedule(driver):
     scenario, plan = driver.scenario, driver.state.schedule.plan
     inputs, prices = _describe_inputs(driver), _get_prices(driver)
     is_at_max_price = np.abs(plan.prices) == driver.genesis.parameters.infeasible_price
-    signs, premiums = np.sign(plan.prices) * is_at_max_price, _get_premiums(driver)
+    signs, premiums = np.sign(plan.prices) * is_at_max_price, get_premiums(driver)
     shortage_kw = signs * (plan.power_w.sum(0) / 1000 - inputs.target_kw)
     inputs.target_kw = inputs.target_kw + signs * shortage_kw.clip(0, scenario.balance_tolerance_kw)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
@@ -102,7 +102,7 @@ def measure_rows(driver):
 
 
 def _fit_sites(driver, inputs):
-    scenario, prices, premiums = driver.scenario, _get_prices(driver), _get_premiums(driver)
+    scenario, prices, premiums = driver.scenario, _get_prices(driver), get_premiums(driver)
     return {
         site.id: fit_site(
             site, scenario.forecast, inputs, row_w / 1000, prices + _sum_premiums(scenario, site, premiums)
@@ -147,7 +147,7 @@ def _get_prices(driver):
     return driver.state.schedule.plan.prices * driver.genesis.parameters.account_unit.value / PRICE_SCALE
 
 
-def _get_premiums(driver):
+def get_premiums(driver):
     scale = driver.genesis.parameters.account_unit.value / PRICE_SCALE
     premiums = driver.state.schedule.plan.premiums
     return {driver.genesis.feeders[feeder].feeder: premium * scale for feeder, premium in premiums}

@@ -32,7 +32,7 @@ from tests.oracle.comparison import (
 )
 from tests.oracle.driver import FAULTS, KINDS, STOPPING_FAULTS
 from tests.oracle.mixed_integer import Limits
-from tests.oracle.nested_feeders import count_binding_levels
+from tests.oracle.nested_feeders import count_binding_levels, measure_slack_cost
 from tests.oracle.plant_differential import list_missed_targets, print_plant_summary, run_plant_district
 from tests.oracle.plant_districts import FAMILIES, Variant
 from tests.oracle.program import InfeasibleError
@@ -63,6 +63,8 @@ class Verdict(NamedTuple):
     fault: str = "none"
     # The most limits that bind on one path at once.
     binding_level_count: int = 0
+    # With --nested: the part of a cost gap beyond MAX_COST_GAP that the feeders' slack explains.
+    slack_cost: float = 0.0
 
     def list_violations(self):
         checks = {
@@ -72,7 +74,7 @@ class Verdict(NamedTuple):
         }
         if self.is_certified or self.fault == "none":
             checks |= {
-                "cost gap": abs(self.cost_gap) > MAX_COST_GAP,
+                "cost gap": abs(self.cost_gap) - self.slack_cost > MAX_COST_GAP,
                 "lost opportunity": self.lost_opportunity > MAX_LOST_OPPORTUNITY,
                 "price error": self.price_error > MAX_PRICE_ERROR,
                 "price that a stalled site has set": self.stall_error > MAX_PRICE_ERROR,
@@ -113,6 +115,8 @@ def run_district(
         verdicts.append(Verdict(*terms, *judgement, fault="slow" if round_ms and fault == "none" else fault))
         if result.is_published:
             verdicts[-1] = verdicts[-1]._replace(binding_level_count=count_binding_levels(driver))
+        if is_nested and verdicts[-1].cost_gap > MAX_COST_GAP:
+            verdicts[-1] = verdicts[-1]._replace(slack_cost=measure_slack_cost(driver))
         if violations := verdicts[-1].list_violations():
             print(f"{', '.join(violations)}: {verdicts[-1]}", flush=True)
     logging.disable(logging.NOTSET)
@@ -140,6 +144,8 @@ def print_summary(verdicts):
     print(f"certified: {sum(verdict.is_certified for verdict in published)} of {len(published)} published")
     if any(level_counts := [verdict.binding_level_count for verdict in published]):
         print(f"published with limits that bind on 0, 1, ... levels at once: {np.bincount(level_counts)}")
+    if gaps := [verdict.cost_gap - verdict.slack_cost for verdict in published if verdict.slack_cost]:
+        print(f"{len(gaps)} cost gaps exceed {MAX_COST_GAP:.1%}; less the slack, at most {max(gaps):.3%}")
     violations = [name for verdict in verdicts for name in verdict.list_violations()]
     print(f"violations: { ({name: violations.count(name) for name in sorted(set(violations))} or 'none') }")
 

@@ -4,8 +4,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
-from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, solve_central, sum_flows
-from tests.oracle.model import INTERVAL_COUNT, PlanInputs
+from tests.oracle.central import (
+    MIN_LIMIT_KW,
+    SOLVER_TOLERANCE,
+    build_district,
+    get_feeder_limits,
+    list_feeder_flows,
+    solve_central,
+    sum_flows,
+)
+from tests.oracle.comparison import get_premiums
+from tests.oracle.model import DT, INTERVAL_COUNT, PlanInputs
 from tests.oracle.program import InfeasibleError
 
 LEVEL_COUNT = 4
@@ -13,6 +22,7 @@ HEAT_FEEDER_PROBABILITY = 0.3
 LIMIT_PROBABILITY = 0.8
 # A lower peak is not worth a limit.
 MIN_RELIEF_KW = 5.0
+SLACK_FRACTION = 0.0005
 SIGNS = (1, -1)
 
 
@@ -77,6 +87,23 @@ def _limit_feeders(random, scenario, inputs):
         return replace(feeder, electricity=electricity, heat=heat)
 
     return replace(scenario, feeders=tuple(map(limit_feeder, scenario.feeders)))
+
+
+def measure_slack_cost(driver):
+    """Return what the schedule pays for aiming below its limits, relative to the optimum as the cost gap is.
+
+    docs/feeders.md states that slack, which the optimum does not keep.
+    """
+    cost, limits_kw = 0.0, get_feeder_limits(driver.scenario, driver.interval)
+    for feeder, premium in get_premiums(driver).items():
+        limit_kw = np.abs(np.where(premium > 0, *limits_kw[feeder][::-1]))
+        cost += DT * np.sum(np.abs(premium) * np.maximum(SLACK_FRACTION * limit_kw, MIN_LIMIT_KW))
+    return (
+        cost
+        / solve_central(
+            driver.scenario, driver.describe_inputs(), driver.scenario.balance_tolerance_kw
+        ).absolute_cost
+    )
 
 
 def count_binding_levels(driver):

@@ -178,6 +178,7 @@ FIELDS_BY_MODEL: Final = {
     "SiteAnswer": {
         "totals": "The sums of the bills in `intervals`, by kind of line, and so without the pools' shares.",
         "final_bills": "Those of the last 7 final days, the oldest first.",
+        "feeders": "Those that carry the site's flow, from its own upwards.",
     },
     "FinalBill": {
         "end": "The end of the day's last interval.",

@@ -390,6 +390,7 @@ class SiteAnswer(Answer):
     totals: dict[str, str]
     total: str
     final_bills: list[FinalBill]
+    feeders: ByMarket[list[str]]
 
 
 class StatementAnswer(Answer):

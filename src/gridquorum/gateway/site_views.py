@@ -53,6 +53,7 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
         unit.format_micros(totals_micros.total()),
         [_describe_final_bill(day, unit) for day in documents.final_days],
+        group_by_market([members.feeders[feeder].feeder for feeder in path] for path in paths),
     )
 
 

@@ -185,13 +185,18 @@ def _get_prior_w(district, meters, document, site):
     row_w = document.bills[site].scheduled_w
     if not district.sites[site].is_grid_connection:
         return row_w, ROUNDING_WH
-    flows_wh = []
-    for feeder, key in (*enumerate(district.check_meter_keys), (None, None)):
-        checked_wh = key and meters[key].select(document.height).measure_interval_wh(document.interval)
-        sites_wh = [
-            document.bills[item].metered_wh[0] for item in district.list_feeder_sites(feeder) if item != site
-        ]
-        flows_wh += sites_wh if checked_wh is None else [checked_wh[0]]
+
+    def list_flows_wh(feeder):
+        key = None if feeder is None else district.check_meter_keys[feeder]
+        if (
+            checked_wh := key and meters[key].select(document.height).measure_interval_wh(document.interval)
+        ) is not None:
+            return [checked_wh[0]]
+        sites = np.flatnonzero(district.find_attached_sites(feeder)[:, 0])
+        own_wh = [document.bills[item].metered_wh[0] for item in sites if item != site]
+        return own_wh + [item for child in district.list_children(feeder) for item in list_flows_wh(child)]
+
+    flows_wh = list_flows_wh(None)
     return (-4 * sum(flows_wh), row_w[1]), ROUNDING_WH + MAX_LOSS_FRACTION * sum(map(abs, flows_wh))
 
 

@@ -84,7 +84,11 @@ def _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w
         limit_w = signed.compute_feeder_limits_w(feeder, 0, solve)[direction, 0]
         is_threatened = mean_w is None or -sign * mean_w[0] > limit_w - TOLERANCE_W
         # A failed solve has no rows.
-        flow_w = sum(row.power_w[0, 0] for row in rows if district.sites[row.site].feeder == feeder)
+        flow_w = sum(
+            row.power_w[0, 0]
+            for row in rows
+            if feeder in district.list_path(district.sites[row.site].feeders[0])
+        )
         if is_threatened and -sign * flow_w <= TOLERANCE_W:
             return
     verdict.fail("corrected", f"solve {solve.number} changes the shift in force from {old_w} to {new_w} W")

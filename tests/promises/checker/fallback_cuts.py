@@ -39,7 +39,7 @@ def _measure_cut_w(signed, solve, row, previous_row):
 def _list_limits(district, signed, solve, is_member):
     """Yield each limit's sites as a mask, its market, and its draw and supply limit by interval."""
     for feeder, market in district.feeder_limits_w:
-        is_behind = np.array([site.feeder == feeder for site in district.sites])
+        is_behind = district.find_covered_sites(feeder)[:, market]
         yield is_behind, market, signed.compute_feeder_limits_w(feeder, market, solve)
     for site in np.flatnonzero(~is_member).tolist():
         if (limits_w := signed.find_tariff_limits_w(site, solve)) is not None:

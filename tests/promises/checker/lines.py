@@ -51,10 +51,10 @@ def get_prices(summary, bill):
     return np.array((bill.feeder_prices or summary)[0])
 
 
-def compute_premiums(district, summary, bill):
+def compute_premiums(district, summary, prices):
     """Return by market the price less its reference, or 0 if the price is usual."""
     references = np.array(summary.reference_prices)
-    premiums = get_prices(summary, bill) - references
+    premiums = prices - references
     return premiums * (abs(premiums) > abs(references) // 2 + district.deviation_adder_micros_per_kwh)
 
 
@@ -77,7 +77,9 @@ def compute_own_lines(district, summary, position, bill, metered_wh, is_blackout
     products = {
         DEVIATION: deviation_qwh * prices,
         DEVIATION_ADDER: abs(deviation_qwh) * ~is_free * adders * is_bound,
-        MISSED_ROW: (missed_qwh * compute_premiums(district, summary, bill) * is_bound).clip(0),
+        MISSED_ROW: (
+            missed_qwh * compute_premiums(district, summary, get_prices(summary, bill)) * is_bound
+        ).clip(0),
         DENIAL: 0 * prices,
     }
     if site in position.deniers and (certified := position.certified):

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from tests.promises.checker.lines import compute_premiums, get_prices
+from tests.promises.checker.lines import compute_premiums
 from tests.promises.checker.wire import QWH_PER_KWH
 
 GAP_RULES = ("feeder_gap", "district_gap", "false_meter")
@@ -13,7 +13,7 @@ RULES_WITHOUT_GAP = ("quarantine", "overdue_call")
 RULES_WITHOUT_LIE = ("meter_silent", "overdue_call")
 
 
-def check_payout_blocks(district, ledger, signed, documents, days, verdict):
+def check_payout_blocks(district, ledger, signed, positions, documents, days, verdict):
     """`documents` must precede every ruling, after which a liable site's block outlasts its case."""
     # By feeder: the least and the most that its unexplained energy can be worth.
     gaps_micros, old_deposits = np.zeros((len(district.feeder_keys), 2)), None
@@ -23,7 +23,7 @@ def check_payout_blocks(district, ledger, signed, documents, days, verdict):
         old_flags, flags = cases.advance(document.height - 1), cases.advance(document.height)
         lasting_flags = [flag for flag in flags if flag in old_flags]
         for feeder in range(len(gaps_micros)):
-            low, high = _bound_gap_micros(district, signed.meters, document, feeder)
+            low, high = _bound_gap_micros(district, signed.meters, positions, document, feeder)
             # Before a case, a gap counts only while it is undecided.
             is_open = any(flag.feeder == feeder and flag.rule in GAP_RULES for flag in lasting_flags)
             gaps_micros[feeder] += (low, high) if is_open else (min(low, 0), max(high, 0))
@@ -61,24 +61,26 @@ class _OpenCases:
         return list(self._flags_by_case.values())
 
 
-def _bound_gap_micros(district, meters, document, feeder):
-    """Return the range of the value of a check meter's excess over its sites and their surveyed losses."""
-    key, bills = (
-        district.check_meter_keys[feeder],
-        [document.bills[i] for i in district.list_feeder_sites(feeder)],
+def _bound_gap_micros(district, meters, positions, document, feeder):
+    """Return the range of the value of a check meter's excess over the meters below it, and the losses."""
+    keys = [district.check_meter_keys[item] for item in (feeder, *district.list_children(feeder))]
+    checked_wh = [meters[key].select(document.height).measure_interval_wh(document.interval) for key in keys]
+    if any(item is None for item in checked_wh) or not all(
+        meters.is_regular(key, document.height) for key in keys
+    ):
+        return -math.inf, math.inf
+    is_attached, prices = (
+        district.find_attached_sites(feeder),
+        positions.get_feeder_prices(document.interval, feeder),
     )
-    if not bills:
-        return -math.inf, math.inf
-    checked_wh = meters[key].select(document.height).measure_interval_wh(document.interval)
-    if checked_wh is None or not meters.is_regular(key, document.height):
-        return -math.inf, math.inf
-    metered_wh, prices = np.array([bill.metered_wh for bill in bills]), get_prices(document.summary, bills[0])
-    gap_qwh = 4 * (checked_wh - metered_wh.sum(0))
+    metered_wh = np.array([bill.metered_wh for bill in document.bills]) * is_attached
+    gap_qwh = 4 * (checked_wh[0] - sum(checked_wh[1:]) - metered_wh.sum(0))
     # Energy that the sites' meters invent is worth the reference price.
-    premiums = (-gap_qwh * compute_premiums(district, document.summary, bills[0])).clip(0)
+    premiums = (-gap_qwh * compute_premiums(district, document.summary, prices)).clip(0)
     value_micros = ((gap_qwh * prices).sum() + premiums.sum()) / QWH_PER_KWH
     # A bill shows only the net energy, so the losses are those of a throughput between that and the bounds.
-    min_wh, max_wh = abs(metered_wh).sum(0), sum(np.sum(district.sites[b.site].bounds, 1) for b in bills) / 4
+    bounds_w = np.array([site.bounds for site in district.sites]).sum(2) * is_attached
+    min_wh, max_wh = abs(metered_wh).sum(0), bounds_w.sum(0) / 4
     losses_micros = np.array([min_wh, np.maximum(min_wh, max_wh)]) * district.feeder_loss_ppm * prices / 1e9
     rounding_micros = abs(prices).sum() / 1000 * bool(district.feeder_loss_ppm) + 6
     return (
@@ -97,6 +99,6 @@ def _bound_block_micros(district, flags, gaps_micros, site, deposit_micros):
             min_micros, max_micros = (0, math.inf) if flag.feeder is None else gaps_micros[flag.feeder]
             if flag.site == site:
                 ranges_micros.append((min_micros, max_micros))
-            elif flag.site is None and flag.feeder in (None, district.sites[site].feeder):
+            elif flag.site is None and flag.feeder in (None, *district.sites[site].feeders):
                 ranges_micros.append((0, max_micros))
     return map(max, zip(*ranges_micros, strict=True))

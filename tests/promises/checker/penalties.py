@@ -68,7 +68,9 @@ def check_feeder_shortfalls(district, ledger, days, verdict):
         )
         for bill, site in zip(day.bills, district.sites, strict=True):
             deficit_micros, relief_micros = (get_amount(bill, FEEDER_SHORTFALL, item) for item in (None, 0))
-            if deficit_micros < 0 or (deficit_micros and site.feeder not in limited_feeders):
+            if deficit_micros < 0 or (
+                deficit_micros and limited_feeders.isdisjoint(district.list_site_feeders(bill.site))
+            ):
                 _report_line(bill, FEEDER_SHORTFALL, verdict)
             if relief_micros and not (has_relief and site.is_grid_connection == (relief_micros < 0)):
                 _report_line(bill, FEEDER_SHORTFALL, verdict)

@@ -70,10 +70,9 @@ class _Trades:
 
     def _compute_prices(self, summary):
         """Return them by cap, site, market and interval modulo HORIZON."""
-        district, prices = self._district, wire.convert_prices(summary[2])
-        feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
+        district = self._district
         site_prices = np.roll(
-            [feeder_prices.get(site.feeder, prices) for site in district.sites], summary[1], -1
+            district.spread_to_sites(district.compute_feeder_prices(summary)), summary[1], -1
         )
         caps = district.scarcity_cap_micros_per_kwh, district.price_cap_micros_per_kwh
         return np.array([site_prices.clip(-cap, cap) for cap in caps])

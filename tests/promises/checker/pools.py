@@ -1,5 +1,7 @@
 """A day's pools have the amounts that its meters and prices give, and are shared by the members' energy."""
 
+from collections import Counter
+
 import numpy as np
 
 from tests.promises.checker import lines
@@ -20,16 +22,16 @@ def check_shares(district, days, verdict):
         remainder_micros -= day.account_payments_micros[0]
         if abs(remainder_micros) > len(day.bills):
             verdict.fail("billed", f"the balancing account keeps {remainder_micros} after {day.name}")
+        loss_pools = _list_loss_pools(district, day)
         for card, bill, site_weights_wh in zip(district.sites, day.bills, weights_wh.tolist(), strict=True):
             expected_micros = {
                 (lines.RENT, None): _compute_share(day.rent_pool, sum(site_weights_wh)),
                 (lines.BALANCING, None): _compute_share(day.balancing_pool, sum(site_weights_wh)),
             }
-            neighbours = [] if card.feeder is None else district.list_feeder_sites(card.feeder)
             for market, energy in enumerate(bill.energies):
-                pools = [_get_loss_pool(day, neighbours, market)] if neighbours else []
+                pools = [loss_pools[feeder, market] for feeder in district.list_path(card.feeders[market])]
                 if [Pool(*pool) for pool in energy.loss_pools] != pools:
-                    verdict.fail("billed", f"{bill.name} has another loss pool than its feeder")
+                    verdict.fail("billed", f"{bill.name} has another loss pool than its feeders")
                 expected_micros[lines.FEEDER_LOSS, market] = sum(
                     _compute_share(p, energy.weight_wh) for p in pools
                 )
@@ -40,10 +42,16 @@ def _compute_share(pool, weight_wh):
     return pool.amount_micros * weight_wh // max(pool.total_weight_wh, 1)
 
 
-def _get_loss_pool(day, sites, market):
-    """Return the amount in the bill of the first of a feeder's `sites`, and the weight of all."""
-    energies = [day.bills[site].energies[market] for site in sites]
-    return Pool(sum(pool[0] for pool in energies[0].loss_pools), sum(item.weight_wh for item in energies))
+def _list_loss_pools(district, day):
+    """Return by feeder and market the amount in the bill of its first site, and the weight of all."""
+    amounts_micros, weights_wh = {}, Counter()
+    for card, bill in zip(district.sites, day.bills, strict=True):
+        for market, energy in enumerate(bill.energies):
+            path = district.list_path(card.feeders[market])
+            for feeder, pool in zip(path, (*energy.loss_pools, *[(0, 0)] * len(path)), strict=False):
+                amounts_micros.setdefault((feeder, market), pool[0])
+                weights_wh[feeder, market] += energy.weight_wh
+    return {key: Pool(amount_micros, weights_wh[key]) for key, amount_micros in amounts_micros.items()}
 
 
 def check_rents(district, signed, positions, days, verdict):
@@ -88,31 +96,36 @@ def _sum_missed_rows(district, position, document, metered_wh):
     )
 
 
-def check_feeder_gaps(district, meters, days, verdict):
+def check_feeder_gaps(district, meters, positions, days, verdict):
     """The value of a check meter's excess is shared as losses, or waits in the feeder's suspense account.
 
     `days` must precede every ruling, which moves an amount that no reading shows.
     """
-    for feeder, key in enumerate(district.check_meter_keys):
-        sites = district.list_feeder_sites(feeder)
-        for day in days if sites else ():
-            readings = meters[key].select(day.cutoff_height, day.intervals.start * INTERVAL_MS)
-            checked_wh = [readings.measure_interval_wh(interval) for interval in day.intervals]
-            # Later days then correct an estimate of the check meter.
-            if any(item is None for item in checked_wh) or not meters.is_regular(key, day.cutoff_height):
-                break
-            gap_micros, premium_micros = (
-                -sum(lines.sum_lines(day.bills[i], lines.CORRECTION) for i in sites),
-                0,
+    for feeder in range(len(district.parents)):
+        keys = [district.check_meter_keys[item] for item in (feeder, *district.list_children(feeder))]
+        cells = np.argwhere(is_attached := district.find_attached_sites(feeder)).tolist()
+        for day in days if district.find_covered_sites(feeder).any() else ():
+            selected = (
+                meters[key].select(day.cutoff_height, day.intervals.start * INTERVAL_MS) for key in keys
             )
+            checked_wh = [[item.measure_interval_wh(i) for i in day.intervals] for item in selected]
+            # Later days then correct an estimate of a check meter.
+            if any(item is None for items in checked_wh for item in items):
+                break
+            if not all(meters.is_regular(key, day.cutoff_height) for key in keys):
+                break
+            gap_micros = -sum(lines.get_amount(day.bills[i], lines.CORRECTION, market) for i, market in cells)
+            premium_micros, excesses_wh = 0, 2 * np.array(checked_wh[0]) - np.sum(checked_wh, 0)
             for index, document in enumerate(day.documents):
-                gap_qwh = 4 * (checked_wh[index] - np.sum([day.get_metered_wh(i, index) for i in sites], 0))
-                summary, bill = document.summary, document.bills[sites[0]]
-                gap_micros += int((gap_qwh * lines.get_prices(summary, bill) // QWH_PER_KWH).sum())
+                metered_wh = np.array([day.get_metered_wh(site, index) for site in range(len(is_attached))])
+                gap_qwh = 4 * (excesses_wh[index] - (metered_wh * is_attached).sum(0))
+                prices = positions.get_feeder_prices(document.interval, feeder)
+                gap_micros += int((gap_qwh * prices // QWH_PER_KWH).sum())
                 # While the gap is in doubt, energy that the sites' meters invent has the reference price.
-                premiums = lines.compute_premiums(district, summary, bill)
+                premiums = lines.compute_premiums(district, document.summary, prices)
                 premium_micros += int((-gap_qwh * premiums // QWH_PER_KWH).clip(0).sum())
-            paid_micros = sum(_get_loss_pool(day, sites, market).amount_micros for market in lines.MARKETS)
+            pools = _list_loss_pools(district, day)
+            paid_micros = sum(pool.amount_micros for key, pool in pools.items() if key[0] == feeder)
             paid_micros += day.suspense_payments_micros.get(feeder, 0)
             verdict.count("feeder gaps")
             if not gap_micros <= paid_micros <= gap_micros + premium_micros:

@@ -19,8 +19,9 @@ Position = namedtuple(
     "trades certified deniers is_exact",
     defaults=((), None, (), True),
 )
-# `height` published the schedule. `prices` are the district's, and the others are by site and market.
-Trade = namedtuple("Trade", "solve height prices power_w site_prices")
+# `height` published the schedule. `prices` are the district's, the next two are by site and market, and
+# `feeder_prices` is like a result of `District.compute_feeder_prices`.
+Trade = namedtuple("Trade", "solve height prices power_w site_prices feeder_prices")
 
 
 def list_traded_intervals(ledger, solve):
@@ -75,20 +76,26 @@ class Positions(FinalValues):
         zeros, prices = np.zeros((len(self._district.sites), 2), np.int64), self._summaries[interval].prices
         return Position(zeros, zeros, zeros, zeros + prices, zeros > 0, prices, None, None)
 
+    def get_feeder_prices(self, interval, feeder):
+        """Return the last billed ones."""
+        position = self[interval]
+        return (
+            position.trades[-1].feeder_prices[feeder]
+            if position.trades
+            else np.array(position.prices_micros_per_kwh)
+        )
+
     def _add_schedule(self, ledger, solve, summary, rows):
-        district, prices = self._district, wire.convert_prices(summary[2])
-        feeder_prices = {feeder: wire.convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
-        site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
+        district, feeder_prices = self._district, self._district.compute_feeder_prices(summary)
         power_w, is_cut = np.array([row.power_w for row in rows]), np.array([row.is_cut for row in rows])
         shift_w, replacements, final_trades = wire.decode_vector(summary[3]), {}, []
         for interval in list_traded_intervals(ledger, solve):
             column, replaced = interval - summary[1], self.get(interval)
             is_begun = solve.is_correction and interval == solve.first_interval
             old = self.begin_trade(solve, summary, interval, None)
-            billed_prices = self._cap_prices(interval, prices[:, column], site_prices[..., column])
-            trade = Trade(
-                solve.number, solve.last_height, billed_prices[0], power_w[..., column], billed_prices[1]
-            )
+            billed = self._cap_prices(interval, {key: item[:, column] for key, item in feeder_prices.items()})
+            terms = billed[None], power_w[..., column], district.spread_to_sites(billed), billed
+            trade = Trade(solve.number, solve.last_height, *terms)
             is_provisional = interval in self._provisional
             self[interval] = Position(
                 trade.power_w,
@@ -98,7 +105,7 @@ class Positions(FinalValues):
                 is_cut[..., column],
                 trade.prices.tolist(),
                 shift_w[:, column],
-                prices[:, column].tolist(),
+                feeder_prices[None][:, column].tolist(),
                 (*(old.trades if old else ()), trade),
                 old if is_provisional else None,
                 summary[9] if is_provisional else (),
@@ -117,13 +124,18 @@ class Positions(FinalValues):
             solve.last_height + 1, summary[9], replacements, final_trades, pending_intervals
         )
 
-    def _cap_prices(self, interval, prices, site_prices):
-        """Return the billed prices of the district and of the sites."""
+    def _cap_prices(self, interval, prices):
+        """Return the billed ones of `prices`, which are by feeder."""
         district, summary = self._district, self._summaries.get(interval)
         caps = np.array(summary.caps) if summary else district.price_cap_micros_per_kwh
-        feeder_caps = dict(summary.feeder_caps) if summary else {}
-        site_caps = np.array([feeder_caps.get(site.feeder, (0, 0)) for site in district.sites])
-        return prices.clip(-caps, caps), _apply_caps(district, site_prices, site_caps, prices, caps)
+        feeder_caps, billed = (
+            dict(summary.feeder_caps) if summary else {},
+            {None: prices[None].clip(-caps, caps)},
+        )
+        for feeder in sorted(prices.keys() - {None}, key=lambda item: len(district.list_path(item))):
+            parent, own_caps = district.parents[feeder], np.array(feeder_caps.get(feeder, (0, 0)))
+            billed[feeder] = _apply_caps(district, prices[feeder], own_caps, prices[parent], billed[parent])
+        return billed
 
     def _cancel_late_trade(self, interval, rows, header):
         """The time of `header` is that by which the correction's result was final."""
@@ -145,9 +157,8 @@ def _add_trade(old, trade):
     return old_micros + (trade.power_w - old_w) * trade.site_prices // wire.QWH_PER_KWH
 
 
-def _apply_caps(district, site_prices, site_caps, district_prices, district_caps):
-    """A feeder's own cap applies where its price exceeds the district's. 0 stands for the full cap."""
-    own_caps = np.where(site_caps, site_caps, district.price_cap_micros_per_kwh)
-    billed = np.minimum(abs(district_prices), district_caps)
-    caps = np.where(abs(site_prices) > abs(district_prices), np.maximum(own_caps, billed), billed)
-    return site_prices.clip(-caps, caps)
+def _apply_caps(district, prices, caps, parent_prices, billed_parent_prices):
+    """A feeder's own cap applies where its price exceeds its parent's. 0 stands for the full cap."""
+    own_caps, billed = np.where(caps, caps, district.price_cap_micros_per_kwh), abs(billed_parent_prices)
+    caps = np.where(abs(prices) > abs(parent_prices), np.maximum(own_caps, billed), billed)
+    return prices.clip(-caps, caps)

@@ -20,14 +20,16 @@ def compute_grid_rent(signed, position, document, site, power_w):
 
 
 def compute_feeder_rents(district, position, power_w):
-    """Return by feeder what its sites pay beyond the district's prices, and the rounding error's limit."""
-    old_w, rents_micros, term_count = 0, np.zeros(len(district.sites)), 0
+    """Return by feeder what its subtree pays beyond its parent's prices, and the rounding error's limit."""
+    old_w, rents_micros, term_count = 0, np.zeros(len(district.parents)), 0
     for trade in (*position.trades, *(item._replace(power_w=power_w) for item in position.trades[-1:])):
-        products = (trade.power_w - old_w) * (trade.site_prices - trade.prices)
-        rents_micros += products.sum(1) / QWH_PER_KWH
-        old_w, term_count = trade.power_w, term_count + np.count_nonzero(products)
-    feeders = range(len(district.feeder_keys))
-    return np.array([rents_micros[district.list_feeder_sites(item)].sum() for item in feeders]), term_count
+        for feeder, parent in enumerate(district.parents):
+            if (premiums := trade.feeder_prices[feeder] - trade.feeder_prices[parent]).any():
+                products = (trade.power_w - old_w) * premiums * district.find_covered_sites(feeder)
+                rents_micros[feeder] += products.sum() / QWH_PER_KWH
+                term_count += np.count_nonzero(products)
+        old_w = trade.power_w
+    return rents_micros, term_count
 
 
 def _compute_traded_rent(signed, trades, document, site):

@@ -81,7 +81,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
 def _check_feeders(district, solve, rows, in_force_w, signed, verdict):
     for feeder, market in district.feeder_limits_w:
         verdict.count("limited feeders")
-        is_member = [site.feeder == feeder for site in district.sites]
+        is_member = district.find_covered_sites(feeder)[:, market]
         flow_w = sum(row.power_w[market] for row in rows if is_member[row.site])
         max_draw_w, max_supply_w = signed.compute_feeder_limits_w(feeder, market, solve).clip(MIN_LIMIT_W)
         if solve.is_correction:

@@ -31,7 +31,8 @@ Row = namedtuple("Row", "site first_interval round power_w is_cut rest", default
 # The ratings are by market, and the others by register.
 MeterCard = namedtuple("MeterCard", "ratings_w resolutions_wh ages_ms")
 SharedLimit = namedtuple("SharedLimit", "site max_import_w max_export_w excess_price_micros_per_kwh")
-Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
+# `feeders` is by market.
+Site = namedtuple("Site", "name key meter_key feeders is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator feeder case", defaults=(None, 0))
 
 
@@ -174,7 +175,14 @@ class District:
         self.feeder_keys = [card[1] for card in genesis[4]]
         self.check_meter_keys = [card[2][1] for card in genesis[4]]
         self.sites = [
-            Site(card[0], card[2], card[3][1], feeders.get(card[4]), *card[5:7]) for card in genesis[3]
+            Site(
+                card[0],
+                card[2],
+                card[3][1],
+                list(map(feeders.get, card[4] if isinstance(card[4], list) else [card[4]] * 2)),
+                *card[5:7],
+            )
+            for card in genesis[3]
         ]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
         self.meter_cards = {
@@ -198,6 +206,7 @@ class District:
         if any(values):
             self.shared_limit = SharedLimit(len(self.sites) - 1, *values)
             del self.meter_cards[self.sites[-1].meter_key]
+        self.parents = [feeders.get(named.get(f"feeders.{name}.parent")) for name in feeders]
         # By feeder and market: the draw and the supply limit.
         self.feeder_limits_w = {
             (feeder, market): named[key]
@@ -211,8 +220,40 @@ class District:
     def is_shared_limit(self, site):
         return self.shared_limit is not None and site == self.shared_limit.site
 
-    def list_feeder_sites(self, feeder):
-        return [index for index, site in enumerate(self.sites) if site.feeder == feeder]
+    def list_path(self, feeder):
+        """Return the feeder and its ancestors."""
+        return [] if feeder is None else [feeder, *self.list_path(self.parents[feeder])]
+
+    def list_site_feeders(self, site):
+        """Return all feeders that carry any of its flow."""
+        return [item for feeder in self.sites[site].feeders for item in self.list_path(feeder)]
+
+    def list_children(self, feeder):
+        return [child for child, parent in enumerate(self.parents) if parent == feeder]
+
+    def find_attached_sites(self, feeder):
+        """Return a mask by site and market."""
+        return np.array([[item == feeder for item in site.feeders] for site in self.sites])
+
+    def find_covered_sites(self, feeder):
+        """Like `find_attached_sites`, but with the sites of its descendants."""
+        return np.array([[feeder in self.list_path(item) for item in site.feeders] for site in self.sites])
+
+    def compute_feeder_prices(self, summary):
+        """Return a schedule's prices by feeder, and the district's under None."""
+        premiums = dict(summary[5])
+        return {
+            feeder: convert_prices(
+                summary[2], *(premiums[item] for item in self.list_path(feeder) if item in premiums)
+            )
+            for feeder in (None, *range(len(self.parents)))
+        }
+
+    def spread_to_sites(self, by_feeder):
+        """Return by site and market the value of its feeder. The values begin with the market."""
+        return np.array(
+            [[by_feeder[item][market] for market, item in enumerate(site.feeders)] for site in self.sites]
+        )
 
     def is_proof_valid(self, result):
         """Whether a quorum of different validators voted to finalize the header or a descendant."""

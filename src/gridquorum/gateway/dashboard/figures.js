@@ -32,7 +32,8 @@ function createPriceFigure(market, plan, site, view) {
     (name) => own?.[name][market] ?? totals[name],
   );
   const districtPrice = own?.district_price_per_kwh[market] ?? price;
-  const causes = explainPrice(price, shadowPrice, districtPrice, own?.congested_feeders?.[market]);
+  const feeders = [site?.feeders[market][0], own?.congested_feeders?.[market]];
+  const causes = explainPrice(price, shadowPrice, districtPrice, ...feeders);
   const note = [formatInterval(interval.start), ...causes].join(". ");
   return createFigure(market, title, { value: formatPrice(price, view.currency), note });
 }

@@ -23,15 +23,18 @@ export function listSiteMarkets({ intervals }) {
 }
 
 // Returns why a price is not the district's shadow price, and what a negative one means.
-const describeFullFeeders = (names) =>
-  names?.length
-    ? `${names.length > 1 ? "Feeders" : "Feeder"} ${names.join(" and ")} ${names.length > 1 ? "are" : "is"} full`
-    : "Your feeder is full";
+function describeFullFeeders(ownFeeder, fullFeeders) {
+  const ancestors = (fullFeeders ?? []).filter((name) => name !== ownFeeder);
+  if (!ancestors.length) return "Your feeder is full";
+  const names = `${ancestors.length > 1 ? "feeders" : "feeder"} ${ancestors.join(" and ")}`;
+  if (ancestors.length < fullFeeders.length) return `Your feeder and ${names} above it are full`;
+  return `Above your feeder, ${names} ${ancestors.length > 1 ? "are" : "is"} full`;
+}
 
-export const explainPrice = (price, shadowPrice, districtPrice, fullFeeders) =>
+export const explainPrice = (price, shadowPrice, districtPrice, ownFeeder, fullFeeders) =>
   [
     price !== districtPrice &&
-      `${describeFullFeeders(fullFeeders)}; the district's price is ${formatPriceNumber(districtPrice)}`,
+      `${describeFullFeeders(ownFeeder, fullFeeders)}; the district's price is ${formatPriceNumber(districtPrice)}`,
     price !== shadowPrice && `Capped from ${formatPriceNumber(shadowPrice)}`,
     isShownNegative(price) && NEGATIVE_PRICE,
   ].filter(Boolean);
