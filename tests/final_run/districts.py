@@ -116,7 +116,6 @@ class District:
             flows_wh = net_wh[nodes] + np.rint(loss * gross_wh[nodes]).astype(np.int64)
             self.true_wh[self.grid + nodes] = flows_wh
             np.add.at(net_wh, self.tree.parents[nodes], flows_wh)
-            np.add.at(gross_wh, self.tree.parents[nodes], np.abs(flows_wh))
         self.true_wh[self.grid] = -net_wh[0]
 
     @property
