@@ -37,7 +37,7 @@ def _compute_limit_lines(district, day):
             if not lines.has_row(district, document.summary, site):
                 continue
             deviations_w[site] = power_w - document.bills[site].scheduled_w[0]
-            if card.feeder is None and energy.qualities[index] in (INTERPOLATED, ESTIMATED):
+            if card.feeders[0] is None and energy.qualities[index] in (INTERPOLATED, ESTIMATED):
                 room_w = (card.bounds[0][0] if price > 0 else -card.bounds[0][1]) - power_w
                 amounts_micros[site, lines.UNMETERED] += max(room_w * price // QWH_PER_KWH, 0)
         sign = 1 if flow_w > 0 else -1
