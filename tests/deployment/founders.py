@@ -120,18 +120,18 @@ def write_private_file(path, text):
     path.chmod(0o600)
 
 
-def create_meter(root, serial):
-    run_command("card", "meter", root / serial, "--serial", serial, "--electricity-kw", 4000)
+def create_meter(root, serial, *options):
+    run_command("card", "meter", root / serial, "--serial", serial, "--electricity-kw", 4000, *options)
     (root / serial / "meter.toml").write_text('genesis = "../genesis.json"\nkey = "meter.key"\n')
     return root / serial / f"{serial}.meter.card"
 
 
-def create_site(root, name, devices):
+def create_site(root, name, devices, *meter_options):
     directory = root / name
     directory.mkdir()
     write_private_file(directory / "devices.toml", devices)
     (directory / "site.toml").write_text(SITE_CONFIG)
-    meter_card = create_meter(root, f"M-{name}")
+    meter_card = create_meter(root, f"M-{name}", *meter_options)
     run_command(
         "card", "site", directory, "--devices", directory / "devices.toml", "--meter-card", meter_card
     )

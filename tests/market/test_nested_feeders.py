@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.core.schedule import Plan
 from gridquorum.market.settlement.positions import trade_plan
@@ -60,3 +61,51 @@ def test_site_trades_at_the_prices_of_its_path_in_each_market(topology):
     assert (position.spread_prices(topology.tree)[0] == prices_micros_per_kwh).all()
     assert (position.traded_micros == POWER_W * prices_micros_per_kwh // 4000).all()
     assert sum(item.rent_micros for item in position.feeders.values()) == position.traded_micros.sum()
+
+
+def trade_plans(topology, *changes, caps=0):
+    """Each change has premiums in eighths of electricity, and what site 0 draws. Site 0 is on feeder 3."""
+    positions = {}
+    for premiums, draw_w in changes:
+        premiums = tuple((feeder, create_price_vector((item, 0))) for feeder, item in premiums.items())
+        power_w = np.zeros_like(create_plan().power_w)
+        power_w[0, 0], power_w[-1, 0] = draw_w, -draw_w
+        plan = replace(create_plan(), premiums=premiums, power_w=power_w)
+        zone_caps = np.zeros((1 + len(premiums), *VECTOR_SHAPE), np.int64) + np.reshape(caps, (-1, 1, 1))
+        positions = trade_plan(topology, positions, plan, START_INTERVAL, zone_caps, {})
+    return positions[START_INTERVAL]
+
+
+def get_eighths(topology, position):
+    """Return the last, the lowest and the highest price of site 0's electricity."""
+    return (position.spread_prices(topology.tree)[:, 0, 0] / 125_000).tolist()
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        # The child is no longer congested, but its ancestor is.
+        (({3: 4}, {1: 1}), [3, 3, 6]),
+        # The child's premium cancels its ancestor's.
+        (({1: 1, 3: -1},), [2, 2, 2]),
+        # The child was priced by its ancestor before it had a price of its own.
+        (({1: 6}, {3: 1}), [3, 3, 8]),
+    ],
+)
+def test_prices_follow_the_path_from_plan_to_plan(topology, changes, expected):
+    assert get_eighths(topology, trade_plans(topology, *((item, 4000) for item in changes))) == expected
+
+
+def test_energy_is_sold_back_to_the_feeder_that_has_earned_its_rent(topology):
+    position = trade_plans(topology, ({1: 4}, 8000), ({1: 4, 3: 1}, 4000))
+    assert {feeder: item.rent_micros for feeder, item in position.feeders.items()} == {
+        1: 500_000,
+        3: -125_000,
+    }
+
+
+@pytest.mark.parametrize(("premium", "expected"), [(0, 8), (-10, 8), (-36, 6), (10, 16)])
+def test_own_cap_applies_only_beyond_the_parents_price(topology, premium, expected):
+    """The price of feeder 1 is 42 eighths, and its cap 8."""
+    position = trade_plans(topology, ({1: 40, 3: premium}, 4000), caps=(0, 1_000_000, 2_000_000))
+    assert get_eighths(topology, position)[0] == expected
