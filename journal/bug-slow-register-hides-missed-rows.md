@@ -13,6 +13,9 @@
 | Score in the final run | A day late |
 | A window of two hours for the provisional run | It measures every meter with the default heat card for four times as many intervals. |
 
-**Limit.** The advance also has the last hour's energy, so a plant with an hourly register is scored below a quarter of its rows, instead of a half.
+That alone changed nothing: a dead plant still kept 400 kW. A failing range is lifted once the meter projects that the site delivers its row, and the projection of a slow register follows the row.
+For a coarse meter that projection is now at most what the register has advanced in the interval (`limit_to_registers`), and the plant keeps 4 kW.
+
+**Limit.** A repaired plant whose register is hourly regains its range more slowly. The advance also has the last hour's energy, so a plant with an hourly register is scored below a quarter of its rows, instead of a half.
 
 **Tests.** `tests/market/test_slow_registers.py`.

@@ -12,13 +12,14 @@ import pytest
 
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import read_client_config
+from gridquorum.health.clock import BootClock
 from gridquorum.meter.gateway import accept_registers, run_meter
 from gridquorum.meter.service import MeterService
 from gridquorum.network import SystemClock
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.payloads import Reading
-from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MINUTE_MS
 from tests.deployment import founders
 from tests.deployment.founders import run_command
 from tests.deployment.processes import (
@@ -104,6 +105,44 @@ def test_readings_by_http_and_mqtt_survive_a_crash_and_reach_the_ledger(root):
     earlier, later, last = readings[-3:]
     assert (later.registers_wh[0] - earlier.registers_wh[0]) / (later.time_ms - earlier.time_ms) == 0.1
     assert last.registers_wh[0] == 1500
+
+
+class LaggingClock(BootClock):
+    def get_time_ms(self):
+        return super().get_time_ms() - 5 * MINUTE_MS
+
+
+@pytest.mark.district
+def test_reading_of_a_wrong_clock_reaches_the_ledger_with_its_true_time(root):
+    meter, (port,) = Service("meter", root / "M-cold-store"), founders.find_free_ports(1)
+    meter.config.write_text(f"{meter.config.read_text()}[http]\nport = {port}\n")
+    validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
+
+    def sign_offline_and_submit():
+        wait_until(lambda: is_listening(port))
+        token = (root / "M-cold-store/http.token").read_text().strip()
+        start_ms = 1000 * time.time()
+        assert send_request(port, token, "registers", encode_registers(1500)) == (204, None)
+        end_ms = 1000 * time.time()
+        for validator in validators:
+            run_command("validator", "init", validator.config)
+            validator.start()
+        wait_until(lambda: send_request(port, token, "status")[1]["saved_height"])
+        return start_ms, end_ms, send_request(port, token, "status")[1]["saved_height"]
+
+    async def run_service():
+        task = asyncio.create_task(run_meter(meter.config, LaggingClock()))
+        try:
+            start_ms, end_ms, height = await asyncio.to_thread(sign_offline_and_submit)
+        finally:
+            task.cancel()
+        (reading,) = await read_saved_readings(root, height)
+        assert start_ms - MAX_CLOCK_SKEW_MS < reading.time_ms < end_ms + MAX_CLOCK_SKEW_MS
+
+    with ExitStack() as stack:
+        for validator in validators:
+            stack.callback(validator.kill)
+        asyncio.run(run_service())
 
 
 def test_service_polls_its_meter_and_signs_no_value_that_is_not_available(root):

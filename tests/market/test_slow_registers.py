@@ -5,8 +5,11 @@ import pytest
 
 from gridquorum.market.credit.ranges import DRAW, find_failing_ranges
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MINUTE_MS, QWH_PER_WH
+from gridquorum.site.specification import Generator
+from tests.market import plant_district
 from tests.market.meter_cards import declare_registers
 from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_error_bounds import set_cards
 
 INTERVAL_COUNT = 16
 
@@ -44,3 +47,27 @@ def test_site_that_misses_its_rows_loses_its_excess(seed, age_minutes, delivered
 @pytest.mark.parametrize("age_minutes", [20, 37, 60])
 def test_site_that_follows_uneven_rows_misses_none(seed, age_minutes):
     assert not any(list_miss_scores(seed, age_minutes, 1, [0, 0, 0.12, 0.9])[0])
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_plant_regains_its_range_only_once_its_slow_register_advances(is_repaired, monkeypatch):
+    """The plant bids 400 kW throughout, but its output reaches nobody."""
+    set_cards(monkeypatch, (1000,) * 4, (0, 60 * MINUTE_MS, 0, 0))
+    sites = (
+        plant_district.create_grid_site(2000, 0),
+        plant_district.create_site("works", plant_district.create_load(1200), electricity=(2000, 0)),
+        plant_district.create_site("broken", Generator("electricity", 400, 0.1), electricity=(400, 400)),
+    )
+    district = plant_district.start_district(sites)
+    buildings, is_broken = district.physics.buildings, True
+    adopt_set_points = buildings.adopt_set_points
+    buildings.adopt_set_points = lambda site, interval, draw_w: adopt_set_points(
+        site, interval, draw_w * (site != 2 or not is_broken)
+    )
+    district.run_until(166)
+    is_broken, supplies_w = not is_repaired, []
+    for minute in range(167, 215):
+        district.run_until(minute)
+        supplies_w.append(-district.state.schedule.plan.power_w[2, ELECTRICITY].min())
+    # The margin of a range is 1% of the connection.
+    assert (max(supplies_w) > 4000) == is_repaired

@@ -37,6 +37,7 @@ from gridquorum.market.balancing.limits import list_current_limits, list_watched
 from gridquorum.market.balancing.margins import Margins, clip_margins
 from gridquorum.market.balancing.projection import (
     LimitMeters,
+    limit_to_registers,
     project_limit_meters,
     project_site_deviations,
     project_site_errors,
@@ -212,7 +213,7 @@ def project_delivered_ranges(inputs: BalancingInput, time_ms: int) -> Int64Array
     unmetered_w = inputs.balancing.drift.corrected_rows.sum_unmetered_changes_w(until_ms)
     means_w = row_w, row_w + deviations_w[..., None], row_w + (deviations_w - unmetered_w)[..., None]
     delivered_w = np.min([measure_range(mean_w) for mean_w in means_w], 0)
-    return add_margin(topology, delivered_w)
+    return add_margin(topology, limit_to_registers(inputs, time_ms // INTERVAL_MS, delivered_w))
 
 
 def plan_correction(

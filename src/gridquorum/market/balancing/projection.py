@@ -120,6 +120,21 @@ def project_site_errors(inputs: BalancingInput, time_ms: int) -> Int64Array:
     return errors_w
 
 
+def limit_to_registers(inputs: BalancingInput, interval: int, range_w: Int64Array) -> Int64Array:
+    """Limit each site's `range_w` to the mean power by which a coarse register has advanced in `interval`.
+
+    The projection of such a register follows the row, even while it stands still.
+    """
+    site_count = inputs.topology.site_count
+    parts = inputs.list_parts(inputs.topology.member_sites, interval)
+    lengths_ms = sum_rows(parts.to_ms - parts.from_ms, parts.meters, site_count)[:, None]
+    means_w = (
+        QWH_PER_WH * sum_rows(parts.net_wh, parts.meters, site_count) * INTERVAL_MS // lengths_ms.clip(1)
+    )
+    is_limited = bound_powers(inputs.metering.table, np.arange(site_count)).is_coarse & (lengths_ms > 0)
+    return np.where(is_limited[..., None], split_directions(means_w).clip(0, range_w), range_w)
+
+
 def _bound_departed_powers(
     inputs: BalancingInput, time_ms: int, sites: Int64Array, powers: MeterPowers
 ) -> Int64Array:
