@@ -164,3 +164,19 @@ def test_heat_pump_offsets_a_load_by_its_capacity_times_its_cop(tmp_path):
     assert build_with_column(tmp_path, devices, "x", 10).warnings == ()
     with pytest.raises(InputError, match="offset at most 81 kW"):
         build_with_column(tmp_path, devices, "x", 9)
+
+
+@pytest.mark.parametrize(("weekday", "expected_kwh"), [("mon", 80), ("tue", 0)])
+def test_batch_runs_only_on_its_weekdays(weekday, expected_kwh):
+    batch = spec.BatchLoad("electricity", 40, 120, datetime.time(6), datetime.time(18), (weekday,))
+    assert adopt_answer(create_planner(batch), START).power_w.sum() / 4000 == pytest.approx(
+        expected_kwh, abs=0.1
+    )
+
+
+def test_override_stops_a_unit_whose_capacity_is_below_its_minimum_load():
+    pump = spec.HeatPump("max_kw", 3.0, min_on_kw=50)
+    controller = create_controller(create_planner(pump, max_kw=np.tile([60.0, 40.0], 100)))
+    override = Override("heat_pump", {"power_kw": 80}, START_TIME + datetime.timedelta(hours=1))
+    controller.apply_override("test", override, START * INTERVAL_MS)
+    assert list_total_set_points(controller) == pytest.approx([60, 0])
