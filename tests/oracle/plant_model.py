@@ -29,8 +29,8 @@ def constrain_unit(program, unit, max_kw, power, on, start, stop, first_share):
     indexes, is_available = np.arange(INTERVAL_COUNT), max_kw >= unit.min_on_kw
     was_on = on.delay(float(unit.is_on))
     program.require_zero(on - was_on - start + stop)
-    program.require_between(_sum_recent(start, unit.min_up_count) - on, upper=0.0)
-    program.require_between(_sum_recent(stop, unit.min_down_count) + on, upper=1.0)
+    program.require_wide_bound(_sum_recent(start, unit.min_up_count) - on, 0.0)
+    program.require_wide_bound(_sum_recent(stop, unit.min_down_count) + on, 1.0)
     program.require_between(power - on * unit.min_on_kw, lower=0.0)
     is_limited = (indexes >= (unit.output_kw is None)) & is_available
     above_edge_kw = (max_kw - unit.edge_kw).clip(0)
@@ -72,9 +72,9 @@ def add_batch(program, batch, state, first_interval, start_ranges):
     for starts in start_ranges:
         program.require_zero(start[starts] - 1 / len(starts), is_summed=True)
     is_running = np.arange(INTERVAL_COUNT) < count_remaining_intervals(batch, state, first_interval)
-    on = _sum_recent(start, batch.duration_minutes // INTERVAL_MINUTES) + is_running
-    if commitment is not None:
-        program.require_zero(on - commitment)
+    # A variable of its own keeps the sum out of the district's rows, which then factorize much faster.
+    on = program.add_variables(INTERVAL_COUNT, *((0, 1) if commitment is None else (commitment, commitment)))
+    program.require_zero(_sum_recent(start, batch.duration_minutes // INTERVAL_MINUTES) + is_running - on)
     return on
 
 

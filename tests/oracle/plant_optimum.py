@@ -58,7 +58,8 @@ def solve_plant_optimum(scenario, inputs, limits=None, imbalance_kw=0.0):
         return float(terms.sum()), float(np.abs(terms).sum())
 
     try:
-        relaxed_solution = program.solve(SOLVER_TOLERANCE)
+        # The minimum times barely raise the relaxation's cost, and take up to 20 times as long.
+        relaxed_solution = program.solve(SOLVER_TOLERANCE, ignores_wide_rows=True)
         optimum = PlantOptimum(*sum_costs(relaxed_solution))
     except InfeasibleError:
         # Clarabel also gives up on feasible programs, so only HiGHS's proof counts.

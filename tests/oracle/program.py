@@ -99,6 +99,7 @@ class Program:
         self._binaries = [np.zeros(0, dtype=int)]
         self._equalities = _Rows()
         self._inequalities = _Rows()
+        self._wide_rows = [np.zeros(0, dtype=int)]
         # Of the last solution, by equality: the cost of adding 1 to its vector; NaN if it has no variable.
         self.multipliers = np.zeros(0)
 
@@ -129,6 +130,11 @@ class Program:
             self._inequalities.append(vector - upper, is_summed=False)
         if lower is not None:
             self._inequalities.append(vector * -1.0 + lower, is_summed=False)
+
+    def require_wide_bound(self, vector, upper):
+        """Like `require_between`, for rows that span so many intervals that they slow the factorization."""
+        self._wide_rows.append(self._inequalities.row_count + np.arange(len(vector.constant)))
+        self.require_between(vector, upper=upper)
 
     def require_binary(self, vector):
         """`vector` is a result of `add_variables`, with bounds of 0 or 1."""
@@ -165,7 +171,7 @@ class Program:
             -np.r_[equality_constant, inequality_constant],
         )
 
-    def solve(self, tolerance):
+    def solve(self, tolerance, ignores_wide_rows=False):
         """Return the minimizer. Fixed variables and redundant rows are removed first, for speed."""
         lower, upper, scale = self.get_bounds()
         is_free = lower < upper
@@ -180,6 +186,7 @@ class Program:
         highest = inequalities.copy()
         highest.data *= np.where(highest.data > 0, upper[highest.indices], lower[highest.indices])
         can_bind = highest.sum(axis=1) + inequality_constant > FIXED_ROW_TOLERANCE
+        can_bind[np.concatenate(self._wide_rows)] &= not ignores_wide_rows
         if np.any(np.abs(equality_constant[~has_variable]) > FIXED_ROW_TOLERANCE) or np.any(
             can_bind & (np.diff(inequalities.indptr) == 0)
         ):
