@@ -11,6 +11,7 @@ from gridquorum.simulation.events import DeviceOutage
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.specification import ConnectionLimits, Generator
+from gridquorum.site.tariff import compute_own_draw_kw, create_tariff
 from tests.market import limited_district
 from tests.market.final_days import finalize_days
 from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
@@ -137,7 +138,6 @@ def test_generator_that_corrections_start_counts_with_its_mean(later_steps):
     assert -15_000 < get_peak_w(district) <= 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-grid-site-forgets-relief.md")
 def test_grid_site_that_restores_an_older_state_keeps_its_battery_s_relief():
     events = (create_step(300, 20, 30),)
     scenario = limited_district.create_limited_scenario("grid", (create_load(390),), events=events)
@@ -158,3 +158,40 @@ def test_grid_site_that_restores_an_older_state_keeps_its_battery_s_relief():
     restart_agent(district, 2, record)
     run_until(district, 21.2)
     assert get_discharge_kw() == pytest.approx(expected_kw, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("device", "load_kw"),
+    [
+        (limited_district.BATTERY, 390),
+        (Generator("electricity", 800, 0.5), 390),
+        (Generator("electricity", 800, 0.5), 600),
+    ],
+    ids=["battery", "idle generator", "running generator"],
+)
+@pytest.mark.parametrize("step_minutes", [(20,), (18, 22)])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_restarted_grid_site_keeps_its_relief_and_its_terms(device, load_kw, step_minutes, is_wiped):
+    events = [create_step(300 // len(step_minutes), minute, 30) for minute in step_minutes]
+    scenario = limited_district.create_limited_scenario("grid", (create_load(load_kw),), events=events)
+    *members, site = scenario.sites
+    site = replace(site, electricity=ConnectionLimits(2000, 2000), devices=(*site.devices, device))
+    district = InProcessDistrict(replace(scenario, sites=(*members, site)))
+    empty_record = copy.deepcopy(district.agents[2].controller.update_record())
+
+    def get_own_draw_and_limit_kw():
+        agent = district.agents[2]
+        planner, interval = agent.planner, agent.controller.interval
+        tariff = create_tariff(
+            planner, 2, None, interval, agent.key, agent.controller.record.correction_offset
+        )
+        return compute_own_draw_kw(planner, interval), tariff.current_limits_w[0] / 1000
+
+    run_until(district, 23)
+    expected_kw = get_own_draw_and_limit_kw()
+    assert expected_kw[0] < -250
+    restart_agent(district, 2, empty_record if is_wiped else district.agents[2].controller.update_record())
+    # A rebuilt plan lacks the correction's guard of a few kW, which a further correction restores.
+    for minute in (23.01, 23.1, 23.5, 29):
+        run_until(district, minute)
+        assert get_own_draw_and_limit_kw() == pytest.approx(expected_kw, abs=15 if is_wiped else 0.01)

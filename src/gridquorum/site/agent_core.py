@@ -104,7 +104,6 @@ class AgentCore:
         # The ledger may lack the stored tariff, unless a later solve's has replaced it.
         stored_tariff = controller.record.revised_tariff
         self._is_revision_due = stored_tariff is not None and stored_tariff.solve == stored_solve
-        self._correction_plan: LocalPlan | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = self._is_outage_announced = False
         # The time of the latest request since the site was last heard, and its spacing from the next.
@@ -248,8 +247,6 @@ class AgentCore:
         if self._history is not None and self._history.solve == schedule.solve:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
-            if plan is not None and plan.problem.remainder is not None and self.planner.has_grid:
-                self._correction_plan = plan
         if not (row.is_held or self._has_current_devices(plan)) and has_own_devices(self.planner):
             # `revise_tariff` has no plan to declare, so a new solve must replace the terms of the first bid.
             self.controller.record.needs_solve = True
@@ -347,7 +344,9 @@ class AgentCore:
         tariff = None
         if has_changed_controls(plan, self._offer_controls_kw) and self._has_current_devices(plan):
             interval = self.controller.interval
-            tariff = create_tariff(self.planner, self.site, plan, interval, self.key, self._correction_plan)
+            tariff = create_tariff(
+                self.planner, self.site, plan, interval, self.key, self.controller.record.correction_offset
+            )
         self._is_revision_due = tariff is not None and tariff != self._tariff
         self.controller.record.revised_tariff = replace(tariff, solve=self._tariff_solve) if tariff else None
 
@@ -391,7 +390,13 @@ class AgentCore:
     ) -> Entry | None:
         self._tariff_forecast, interval = self.planner.forecast, self.controller.interval
         tariff = create_tariff(
-            self.planner, self.site, plan, interval, self.key, self._correction_plan, late_offset_kw
+            self.planner,
+            self.site,
+            plan,
+            interval,
+            self.key,
+            self.controller.record.correction_offset,
+            late_offset_kw,
         )
         if tariff is None or tariff == self._tariff:
             return None

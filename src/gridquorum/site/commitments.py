@@ -6,6 +6,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.planner import LocalPlan
+from gridquorum.site.tariff import has_own_devices
 
 
 def create_commitment(
@@ -17,7 +18,13 @@ def create_commitment(
         rest_power_w = _find_rest_power_w(schedule.solve, binding_interval, row, plan, controller)
         binding_interval += rest_power_w is None
     return Commitment(
-        schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w, rest_power_w
+        schedule.height,
+        schedule.solve,
+        row.first_interval,
+        binding_interval,
+        row.power_w,
+        rest_power_w,
+        row.rest if rest_power_w is not None and has_own_devices(controller.planner) else None,
     )
 
 

@@ -7,11 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridquorum.protocol.outcome import RestPower
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import (
     ELECTRICITY,
     HEAT,
     HORIZON,
+    INTERVAL_MS,
     MARKET_COUNT,
     PRICE_SCALE,
     FloatArray,
@@ -221,6 +223,30 @@ class SitePlanner:
             power_w[:, :row_length],
         )
         self.adopt_plan(first_interval, plan)
+        return plan
+
+    def adopt_corrected_row(
+        self, interval: int, power_w: Int64Array, row_length: int, rest: RestPower
+    ) -> LocalPlan:
+        """Rebuild a grid connection's plan for a correction of `interval`, whose means are `power_w`.
+
+        The row has only the sum of the grid and the other devices. Their draw before `rest.start_ms` is
+        taken from the cheapest plan for the mean until then, and they make up the difference after it.
+        """
+        self.bid_problem, fraction = None, interval + 1 - rest.start_ms / INTERVAL_MS
+        earlier_w = power_w.copy()
+        if fraction < 1:
+            earlier_w[:, 0] = np.rint((power_w[:, 0] - fraction * np.array(rest.power_w)) / (1 - fraction))
+        earlier_plan = self.adopt_row(interval, earlier_w, row_length)
+        remainder = Remainder(min(fraction, 1.0), earlier_plan.power_w[:, 0])
+        rest_w = power_w.copy()
+        rest_w[:, 0] = np.rint(power_w[:, 0] / remainder.fraction)  # `follow_power` reverses this.
+        plan = self._solve_nearest(
+            self._build_problem(interval, remainder=remainder),
+            lambda problem: problem.follow_power(rest_w, row_length),
+            rest_w[:, :row_length],
+        )
+        self.adopt_plan(interval, plan)
         return plan
 
     def _solve_nearest(self, problem: LocalProblem, solve: PlanFunction, power_w: Int64Array) -> LocalPlan:

@@ -54,13 +54,13 @@ def create_tariff(
     plan: LocalPlan | None,
     current_interval: int,
     key: SigningKey,
-    correction: LocalPlan | None = None,
+    correction_offset: tuple[int, float] | None = None,
     late_offset_kw: float | None = None,
 ) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices.
 
-    Without `plan`, it is for the set-points in force, from the next interval on. `correction` is the plan of
-    the latest published correction. With `late_offset_kw`, it begins with `current_interval`, in which the
+    Without `plan`, it is for the set-points in force, from the next interval on. `correction_offset` is from
+    the site's record. With `late_offset_kw`, it begins with `current_interval`, in which the
     mean draw of the site's other devices exceeds that of their set-points by that much.
     """
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
@@ -75,8 +75,8 @@ def create_tariff(
     values = _stack_terms(forecast, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
     own_use_kw = _compute_own_use_kw(planner, forecast, first_interval, planned_kw)
-    own_use_kw[:, :1] += _compute_mean_offset_kw(planner, plan, first_interval)
-    own_use_kw[:, 0] += np.array([1, -1]) * (late_offset_kw or 0.0)
+    offset_kw = compute_mean_offset_kw(planner, plan, first_interval) + (late_offset_kw or 0.0)
+    own_use_kw[:, 0] += np.array([1, -1]) * offset_kw
     limits_kw -= own_use_kw
     prices = prices * MICROS_PER_CURRENCY / planner.account_unit_value
     micros = np.rint(prices).clip(-MAX_PRICE_MICROS_PER_KWH, MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
@@ -86,7 +86,8 @@ def create_tariff(
         current_kw = _stack_terms(forecast, grids, current_interval, 1)[:, 2:].sum(0)
         controls_kw = planner.list_controls(range(current_interval, first_interval))
         current_kw -= _compute_own_use_kw(planner, forecast, current_interval, controls_kw)
-        current_kw -= _compute_mean_offset_kw(planner, correction, current_interval)
+        if correction_offset is not None and correction_offset[0] == current_interval:
+            current_kw[:, 0] -= np.array([1, -1]) * correction_offset[1]
         import_w, export_w = _convert_limits(current_kw)[:, 0].tolist()
         current_limits_w = import_w, export_w
     timelines = (item for item in planner.timelines if isinstance(item.model.device, Grid))
@@ -232,20 +233,19 @@ def _compute_own_use_kw(
     return np.stack((draw_kw, -draw_kw))
 
 
-def _compute_mean_offset_kw(planner: SitePlanner, plan: LocalPlan | None, interval: int) -> FloatArray:
+def compute_mean_offset_kw(planner: SitePlanner, plan: LocalPlan | None, interval: int) -> float:
     """Return the mean own use in `interval` less that of the set-points, which a correction has changed."""
     if plan is None or not has_own_devices(planner):
-        return np.zeros((2, 1))
+        return 0.0
     problem = plan.problem
     if (
         problem.remainder is None
         or problem.first_interval != interval
         or problem.specification is not planner.specification
     ):
-        return np.zeros((2, 1))
+        return 0.0
     rest_kw = _compute_own_use_kw(planner, problem.forecast, interval, plan.get_controls())[0, 0]
-    offset_kw = problem.uncontrolled_kw[ELECTRICITY] - (1 - problem.first_fraction) * rest_kw
-    return np.array([[offset_kw], [-offset_kw]])
+    return float(problem.uncontrolled_kw[ELECTRICITY] - (1 - problem.first_fraction) * rest_kw)
 
 
 def _encode_limits(limits_kw: FloatArray) -> bytes:

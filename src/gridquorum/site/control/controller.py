@@ -33,7 +33,12 @@ from gridquorum.site.devices.model import Pattern, RunState, State, convert_stat
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
-from gridquorum.site.tariff import MAX_CONTROL_CHANGE_KW, compute_own_draw_kw, has_own_devices
+from gridquorum.site.tariff import (
+    MAX_CONTROL_CHANGE_KW,
+    compute_mean_offset_kw,
+    compute_own_draw_kw,
+    has_own_devices,
+)
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
@@ -473,7 +478,14 @@ class Controller:
                 commitment.end_interval - first_interval,
             )
             fraction = 1 - elapsed_fraction * (first_interval == self.interval)
-            self.planner.follow_row(first_interval, power_w, plan, max(row_length, 1), fraction)
+            rest = commitment.grid_rest if first_interval == commitment.binding_interval else None
+            if plan is None and rest is not None and self.planner.has_grid:
+                plan = self.planner.adopt_corrected_row(first_interval, power_w, max(row_length, 1), rest)
+            else:
+                self.planner.follow_row(first_interval, power_w, plan, max(row_length, 1), fraction)
+            if plan is not None and plan.problem.remainder is not None and self.planner.has_grid:
+                offset_kw = compute_mean_offset_kw(self.planner, plan, first_interval)
+                self.record.correction_offset = first_interval, offset_kw
             self.planner.discard_plan(exit_interval)
 
     def _advance_interval(self, interval: int) -> None:

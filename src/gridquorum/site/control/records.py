@@ -15,6 +15,7 @@ from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import RestPower
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
@@ -40,6 +41,8 @@ class Commitment(msgspec.Struct, frozen=True):
     power_w: PowerVector
     # If a correction binds from its own interval: by market, the power that achieves the row's mean.
     rest_power_w: tuple[int, ...] | None = None
+    # The row's `rest`, only for a grid connection with other devices. Its `rest_power_w` is the mean.
+    grid_rest: RestPower | None = None
 
     @property
     def end_interval(self) -> int:
@@ -180,6 +183,8 @@ class SiteRecord(msgspec.Struct):
     earlier_checkpoints: list[Checkpoint] = []
     # Of the latest correction in which the site may have bid.
     correction_bid: CorrectionBid | None = None
+    # Of a grid connection: the latest corrected interval, and its `compute_mean_offset_kw`.
+    correction_offset: tuple[int, float] | None = None
     # Of the site's meters that the agent has read from the ledger.
     meter_keys: set[PublicKey] = set()
     # The time from which the clock has stepped back, and by device index the state and elapsed fraction then.
