@@ -10,6 +10,7 @@ import aiohttp
 
 from gridquorum.config.times import format_time
 from gridquorum.network import SystemClock
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.ocpp_gateway import PASSWORD_DIRECTORY_NAME, OcppGateway
@@ -46,11 +47,14 @@ def found_depot(root, fleet=FLEET, ocpp=OCPP, max_draw_kw=900):
     return path
 
 
-class OffsetClock(SystemClock):
-    offset_ms = 0
+class ManualClock(SystemClock):
+    """It begins a minute into the next interval."""
+
+    def __init__(self):
+        self.time_ms = (super().get_time_ms() // INTERVAL_MS + 1) * INTERVAL_MS + 60_000
 
     def get_time_ms(self):
-        return super().get_time_ms() + self.offset_ms
+        return self.time_ms
 
 
 class Charger:

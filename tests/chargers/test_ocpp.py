@@ -13,20 +13,18 @@ from gridquorum.chargers.samples import read_sample
 from gridquorum.chargers.server import MAX_MESSAGE_BYTES
 from gridquorum.config.times import format_time
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.ocpp_gateway import TRANSACTION_FILE_NAME
-from tests.chargers.support import FLEET, OCPP, OffsetClock, found_depot, run_agent
+from tests.chargers.support import FLEET, OCPP, ManualClock, found_depot, run_agent
 from tests.deployment.founders import run_command
 from tests.gateway.support import write_certificate
 from tests.network.support import wait_until
 
 
 def run_depot(root, *checks, **options):
-    """Each check gets a new boot of the agent. The first begins a minute into an interval."""
-    path, clock = found_depot(root, **options), OffsetClock()
+    """Each check gets a new boot of the agent."""
+    path, clock = found_depot(root, **options), ManualClock()
     run_command("site", "init", path)
-    clock.offset_ms = INTERVAL_MS - clock.get_time_ms() % INTERVAL_MS + 60_000
 
     async def run():
         for check in checks:
@@ -55,7 +53,7 @@ def test_vehicle_gets_a_profile_that_expires_and_is_renewed(tmp_path):
         assert a.find_profile()["transactionId"] == a.transaction_id
         expiry_ms = a.get_expiry_ms()
         assert 140_000 < expiry_ms - client.clock.get_time_ms() <= 300_000
-        client.clock.offset_ms += 150_000
+        client.clock.time_ms += 150_000
         await wait_until(lambda: a.get_expiry_ms() > expiry_ms)
         await a.stop_transaction()
         await wait_until(lambda: not get_vehicles(site))
@@ -97,7 +95,7 @@ def test_only_a_chargers_own_password_admits_it(tmp_path):
             await client.connect_charger("a", protocols=["ocpp2.0.1"])
         charger = await client.connect_charger("a", b"a:" + bytes.fromhex(password.decode()))
         assert (await charger.send_boot())["status"] == "Accepted"
-        client.clock.offset_ms += 31_000
+        client.clock.time_ms += 31_000
         assert "no link to b (it has called without its password)" in await wait_for_problem(
             site, "charger_unreachable"
         )
@@ -172,7 +170,7 @@ def test_queued_messages_leave_only_the_running_transaction_with_its_metered_ene
         assert list(get_vehicles(site)) == ["b"]
         await a.stop_transaction()
         await b.send_sample({"value": "50", "unit": "kWh"})
-        client.clock.offset_ms += 61_000
+        client.clock.time_ms += 61_000
         # 45 of 100 kWh are delivered, and 29 minutes at 100 kW give 48.3.
         await wait_until(lambda: any("'b' will lack 6.7 kWh" in item for item in site.get_status().warnings))
 
@@ -198,7 +196,7 @@ def test_others_make_room_for_a_charger_that_exceeds_its_limit(tmp_path):
         await b.start_transaction("Slow")
         await a.wait_for_limit(100_000)
         await b.wait_for_limit(20_000)
-        client.clock.offset_ms += 31_000
+        client.clock.time_ms += 31_000
         await b.send_power(20.5)
         assert site.get_status().problems == {}
         await b.send_power(70)
@@ -236,10 +234,10 @@ def test_unreachable_charger_keeps_its_room_until_its_profile_has_expired(tmp_pa
         await a.send_call("Heartbeat")
         await a.socket.close()
         await b.start_transaction()
-        client.clock.offset_ms += 31_000
+        client.clock.time_ms += 31_000
         assert "no link to a;" in await wait_for_problem(site, "charger_unreachable")
         await b.wait_for_limit(15_000)
-        client.clock.offset_ms += 300_000
+        client.clock.time_ms += 300_000
         await b.wait_for_limit(100_000)
 
     run_depot(tmp_path, check)

@@ -10,10 +10,14 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Measurement, Override
-from gridquorum.site.fleet.grouping import MAX_GROUP_COUNT
+from gridquorum.site.fleet.grouping import MAX_LANE_COUNT
 from tests.fleet.depots import Depot, create_expected, create_vehicle, draw_vehicles, get_time
+from tests.known_bugs import mark_known_bug
+from tests.oracle.fleet import add_fleet
+from tests.oracle.program import Program
 from tests.site.builders import adopt_answer, answer_prices, create_planner
 from tests.site.random_sites import START_INTERVAL as START
+from tests.site.random_sites import UTC
 
 TRUCKS = spec.EvFleet(700, 100)
 TRUCK = create_vehicle("bay", 30 + 52 / 60, 80 + 52 / 60, 75)
@@ -22,7 +26,7 @@ TRUCK = create_vehicle("bay", 30 + 52 / 60, 80 + 52 / 60, 75)
 @pytest.mark.parametrize("seed", range(8))
 def test_every_row_is_divided_within_all_limits(seed):
     generator = np.random.default_rng(seed)
-    count = [3, 10, MAX_GROUP_COUNT + 9, 40][seed % 4]
+    count = [3, 10, MAX_LANE_COUNT + 9, 40][seed % 4]
     vehicles = draw_vehicles(generator, count, ["night", "mixed"][seed // 4])
     max_kw = (0.6 if seed < 4 else 0.4) * sum(item.max_kw for item in vehicles) + 25
     depot = Depot(spec.EvFleet(max_kw, 11, 4.2, vehicles=vehicles), limits=spec.ConnectionLimits(5000))
@@ -237,3 +241,31 @@ def test_wrong_report_is_refused_and_changes_nothing(vehicles, message):
     with pytest.raises(InputError, match="a later report of `vehicles` is in use"):
         depot.report(age_minutes=1)
     assert depot.compute_powers_kw() == pytest.approx({"b": 100}, abs=0.01)
+
+
+def test_truck_catches_up_as_soon_as_an_override_ends():
+    depot = Depot(TRUCKS)
+    depot.report(create_vehicle("a", 0, 50, 75))
+    depot.publish(START)
+    depot.controller.apply_override("test", Override("ev_fleet", {"power_kw": 0}, get_time(4)), depot.time_ms)
+    depot.run_until(50)
+    assert depot.delivered_kwh["a"] == pytest.approx(75, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("kind", "count"),
+    [
+        ("night", MAX_LANE_COUNT),
+        ("mixed", 2 * MAX_LANE_COUNT),
+        pytest.param("night", 60, marks=mark_known_bug("merged vehicles lose flexibility")),
+    ],
+)
+def test_plan_costs_as_little_as_with_a_variable_for_each_vehicle(kind, count):
+    generator = np.random.default_rng(3)
+    fleet = spec.EvFleet(5000, 11, vehicles=draw_vehicles(generator, count, kind))
+    prices, program = generator.uniform(0.1, 0.3, 96), Program()
+    mean_kw = add_fleet(program, fleet, {}, UTC, START, START * 900)
+    program.add_cost(mean_kw, prices)
+    problem = create_planner(fleet, limits=spec.ConnectionLimits(5000)).create_problem(START)
+    cost = answer_prices(problem, prices).power_w[0] @ prices / 1000
+    assert cost == pytest.approx(mean_kw.evaluate(program.solve(1e-7)) @ prices, rel=0.001)

@@ -21,6 +21,8 @@ from gridquorum.network.http_server import listen_with_credentials
 SUBPROTOCOL: Final = "ocpp1.6"
 # A StopTransaction may carry all meter values of its transaction.
 MAX_MESSAGE_BYTES: Final = 1 << 20
+# A link is lost if a ping gets no answer within half of this.
+PING_INTERVAL_S: Final = 30.0
 # The most that an `AuthorizationKey` has.
 PASSWORD_BYTES: Final = 20
 
@@ -90,7 +92,7 @@ class CentralSystem:
             return web.Response(status=400, text=f"expected the WebSocket subprotocol {SUBPROTOCOL}")
         socket = web.WebSocketResponse(
             protocols=[SUBPROTOCOL],
-            heartbeat=depot.config.timeout_s,
+            heartbeat=PING_INTERVAL_S,
             max_msg_size=MAX_MESSAGE_BYTES,
             compress=False,
         )

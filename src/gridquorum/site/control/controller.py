@@ -293,11 +293,10 @@ class Controller:
         end_interval = max(self._get_schedule_end(), self.interval + 2)
         self.planner.cover_intervals(end_interval)
         self._set_fleet_time(time_ms)
-        self.fleets.serve_vehicles()
-        for timeline in self.planner.timelines:
-            timeline.enforce_limits(self.interval)
-        set_points = list_set_points(self.record, self.planner, range(self.interval, end_interval), time_ms)
-        return msgspec.structs.replace(set_points, chargers=self.fleets.divide_set_points(set_points))
+        set_points = self._list_set_points(end_interval, time_ms)
+        if self.fleets.serve_vehicles(set_points):
+            set_points = self._list_set_points(end_interval, time_ms)
+        return msgspec.structs.replace(set_points, chargers=self.fleets.list_charger_powers())
 
     def describe_shedding(self) -> list[str]:
         """Return a warning for each load of which the plan in force serves less than the forecast."""
@@ -325,6 +324,11 @@ class Controller:
             device.elapsed_fraction = timeline.get_elapsed_fraction(self.interval)
             device.planned_kw = timeline.get_plan(self.interval, planner.end_interval).tolist()
         return record
+
+    def _list_set_points(self, end_interval: int, time_ms: int) -> SetPoints:
+        for timeline in self.planner.timelines:
+            timeline.enforce_limits(self.interval)
+        return list_set_points(self.record, self.planner, range(self.interval, end_interval), time_ms)
 
     def _load_devices(self, device_names: Sequence[str], interval: int) -> None:
         record, self._site = self.record, self.planner.specification

@@ -104,28 +104,29 @@ class FleetTracker:
         if abs(change_kwh) > _get_material_kwh(timeline):
             self._record.needs_solve = True
 
-    def serve_vehicles(self) -> None:
-        """If the plan in force leaves vehicles short, plan again at once. A large change asks for a solve."""
-        if not any(self._needs_plan(name, timeline) for name, timeline in self._fleets.items()):
-            return
-        planner = self._planner
-        old_w = planner.compute_draw_w(planner.present_interval)[ELECTRICITY]
-        self._follow_row()
-        new_w = planner.compute_draw_w(planner.present_interval)[ELECTRICITY]
-        change_kwh = INTERVAL_HOURS * np.abs(new_w[: len(old_w)] - old_w[: len(new_w)]).sum() / 1000
-        self._record.needs_solve |= bool(change_kwh > min(map(_get_material_kwh, self._fleets.values())))
-        self._replanned_periods = {name: item.present_period for name, item in self._fleets.items()}
+    def serve_vehicles(self, set_points: SetPoints) -> bool:
+        """Divide any exception's power, and plan again if vehicles are short.
 
-    def divide_set_points(self, set_points: SetPoints) -> dict[str, dict[str, float]]:
-        """Return by fleet the present power of each charger that has a vehicle."""
-        powers_kw = {}
+        Return whether that has outdated `set_points`.
+        """
+        is_outdated = False
         for name, timeline in self._fleets.items():
-            present, time_ms = set_points.devices[name][0], timeline.present_ms
+            present = set_points.devices[name][0]
             is_planned = present.source in (Source.SCHEDULE, Source.LOCAL)
             exception_kw = None if is_planned else present.controls_kw["power_kw"]
             if exception_kw is not None or timeline.exception_kw is not None:
-                timeline.exception_kw = exception_kw
-                timeline.set_state(timeline.project_fleet(time_ms))
+                timeline.exception_kw, is_outdated = exception_kw, True
+                timeline.set_state(timeline.project_fleet(timeline.present_ms))
+        if any(self._needs_plan(name, timeline) for name, timeline in self._fleets.items()):
+            self._replan_site()
+            return True
+        return is_outdated
+
+    def list_charger_powers(self) -> dict[str, dict[str, float]]:
+        """Return by fleet the present power of each charger that has a vehicle."""
+        powers_kw = {}
+        for name, timeline in self._fleets.items():
+            time_ms = timeline.present_ms
             period = timeline.find_period(time_ms)
             stay_powers_kw, _ = period.division.compute_powers_kw(time_ms)
             powers_kw[name] = {
@@ -157,6 +158,16 @@ class FleetTracker:
                         f"{kwh + excess_kwh:.1f} kWh at its departure, because of {cause}"
                     )
         return warnings
+
+    def _replan_site(self) -> None:
+        """A large change of the site's draw asks for a solve."""
+        planner = self._planner
+        old_w = planner.compute_draw_w(planner.present_interval)[ELECTRICITY]
+        self._follow_row()
+        new_w = planner.compute_draw_w(planner.present_interval)[ELECTRICITY]
+        change_kwh = INTERVAL_HOURS * np.abs(new_w[: len(old_w)] - old_w[: len(new_w)]).sum() / 1000
+        self._record.needs_solve |= bool(change_kwh > min(map(_get_material_kwh, self._fleets.values())))
+        self._replanned_periods = {name: item.present_period for name, item in self._fleets.items()}
 
     def _needs_plan(self, name: str, timeline: FleetTimeline) -> bool:
         """Whether the shortfall is large, or a vehicle cannot make up for it once the next roll binds."""

@@ -4,11 +4,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_MS, FloatArray
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
 from gridquorum.site.devices.windowed_load import add_energy_row
 from gridquorum.site.fleet.division import MIN_ENERGY_KWH
-from gridquorum.site.fleet.grouping import group_vehicles
+from gridquorum.site.fleet.grouping import create_lanes
 from gridquorum.site.fleet.stays import FleetState, Slots, Stay, list_stays
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
@@ -34,7 +34,7 @@ class EvFleetModel(DeviceModel[EvFleet]):
         }
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        """A group's variable is its energy in each interval. The control is a power, as for any device."""
+        """A lane's variable is its energy in each interval. The control is a power, as for any device."""
         first, builder = context.first_interval, context.builder
         start_ms = max(self._start_ms, (first + context.outage_length) * INTERVAL_MS)
         end_ms = (first + HORIZON) * INTERVAL_MS
@@ -56,19 +56,19 @@ class EvFleetModel(DeviceModel[EvFleet]):
         durations = np.ones(HORIZON)
         durations[0] = (fractions[:, 0].sum() or context.first_fraction) / context.first_fraction
         sum_terms, peak_terms = [Term(power, durations)], []
-        for members, shapes in group_vehicles(upper / energies[:, None], energies):
-            member_upper = shapes * energies[members, None]
-            group_upper = member_upper.sum(axis=0)
-            variable = builder.add_variable(0.0, group_upper)
-            indexes, offsets = np.flatnonzero(group_upper), np.arange(HORIZON)
-            is_last = offsets == indexes[-1]
-            continues = (indexes[0] <= offsets) & (offsets < indexes[-1])
-            add_energy_row(
-                builder, self.label, variable, is_last * energies[members].sum(), continues, is_last
-            )
+        for lane in create_lanes(upper / energies[:, None], energies):
+            lane_upper, required, peak_kw = np.zeros((3, HORIZON))
+            continues, is_last = np.zeros((2, HORIZON), bool)
+            for group in lane:
+                member_upper, intervals = group.shapes * energies[group.members, None], group.intervals
+                lane_upper += member_upper.sum(axis=0)
+                peak_kw += (member_upper * peak_factors[group.members]).sum(axis=0)
+                continues[intervals.start : intervals[-1]] = is_last[intervals[-1]] = True
+                required[intervals[-1]] = energies[group.members].sum()
+            variable = builder.add_variable(0.0, lane_upper)
+            add_energy_row(builder, self.label, variable, required, continues, is_last)
             sum_terms.append(Term(variable, -1.0))
-            peak_kw: FloatArray = (member_upper * peak_factors[members]).sum(axis=0)
-            peak_terms.append(Term(variable, is_limited * peak_kw / group_upper.clip(1e-12)))
+            peak_terms.append(Term(variable, is_limited * peak_kw / lane_upper.clip(1e-12)))
         builder.add_row(sum_terms, slots.uncontrolled_kw @ fractions)
         if is_limited.any():
             peak = builder.add_variable(0.0, np.where(is_limited, limit_kw, 0.0))
