@@ -92,6 +92,9 @@ that it made at wrong prices in plans that *others* had denied, since a site the
 denial. It now counts [only for those that it has denied](#which-plans-of-a-chain-count), and the run has not been repeated. Another site
 paid 350 more without any surcharge, which was not traced. Charging each replacement by itself would have cost 951 instead of 308.
 
+That fault was later repeated in process, with final bills, six seeds, the outage and the load steps, but without the forecast changes. The sums over the sites were 50, 51, 105, 140, 151 and 480.
+The 350 did not recur: apart from surcharges, the worst site of a run differed by at most 80 in its trades. In the run with 480, the energy centre paid a surcharge of 162 as a denier.
+
 **Attacks**, at 100 sites, for the energy centre alone and for groups of 10 and 40. All other gains are within 20 of those of
 release 0.3.0, or negative.
 

@@ -47,7 +47,8 @@ def _check_intervals(card, site, readings, day, documents_by_interval, verdict):
         qualities = np.array([energy.qualities[index] for energy in bill.energies])
         if (expected_wh := readings.measure_interval_wh(interval)) is not None:
             verdict.count("measured final intervals")
-            is_wrong = (metered_wh != expected_wh) | (qualities != MEASURED)
+            # The idle register of a market without a connection may be slow.
+            is_wrong = (metered_wh != expected_wh) | (qualities != MEASURED) & np.any(card.bounds, 1)
         # What precedes the day's first reading continues the previous day. The grid's prior is not its row.
         elif not card.is_grid_connection and readings and readings[0].time_ms <= interval * INTERVAL_MS:
             expected_wh = readings.estimate_interval_wh(interval, rows_w.get)

@@ -110,7 +110,9 @@ class Meters(dict):
         super().__init__({key: MeterReadings() for key in district.meter_cards})
         # By key: the height from which its energy depends on a validation that the checker does not repeat.
         self._irregular_heights = {
-            key: 0 for key, card in district.meter_cards.items() if max(card.ages_ms) > MAX_CURRENT_AGE_MS
+            key: 0
+            for key, card in district.meter_cards.items()
+            if ((np.array(card.ages_ms) > MAX_CURRENT_AGE_MS) & (np.repeat(card.ratings_w, 2) > 0)).any()
         }
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
@@ -118,7 +120,7 @@ class Meters(dict):
                     self._add_reading(entry[:32], reading)
 
     def is_regular(self, key, height):
-        """Whether no register is slow, and up to `height` none has had an offset or has fallen."""
+        """Whether no rated register is slow, and up to `height` none has had an offset or has fallen."""
         return height < self._irregular_heights.get(key, math.inf)
 
     def _add_reading(self, key, reading):
