@@ -30,7 +30,7 @@ Measured on 24 generated hubs of 5 to 20 sites, with a cold solve and two rolls 
 
 I expected the second variant never to certify. It does, because the offsets are forgiven their rounding, but it has to converge to that rounding.
 
-Against the central solver, 360 solves of 60 further hubs of 5 to 40 sites were all certified (seeds 100 to 159). The worst cost gap was 0.006%, and the worst price error 4.4%. Warm solves took a median of 18 rounds, and 96 at p99.
+Against the central solver, 360 solves of 60 further hubs of 5 to 40 sites were all certified (seeds 100 to 159). The worst cost gap was 0.006%, and the worst price error 4.4%. Warm solves took a median of 18 rounds, and 96 at p99. In 8 hubs of 150 sites (seeds 300 to 307), all 24 solves were certified, with a worst cost gap of 0.002%.
 
 ## The computed flow
 

@@ -11,8 +11,15 @@ from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario import SharedLimitTable
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Pv, Tariff
-from tests.market_scenarios.sites import create_flexible_load, create_load, create_profile, create_site
+from tests.market_scenarios.sites import (
+    create_flexible_load,
+    create_generator,
+    create_load,
+    create_profile,
+    create_site,
+)
 
 FIRST_HOUR = range(4)
 
@@ -158,3 +165,51 @@ def test_excess_price_lets_a_plan_pass_the_limit(start_district):
     district = start_hub(start_district, peak_kw=700, excess_price=0.9)
     assert district.schedule.power_kw[SHARED_LIMIT_ID][ELECTRICITY, FIRST_HOUR] == approx(-700, abs=1)
     assert district.schedule.prices[ELECTRICITY, FIRST_HOUR] == approx(0.9, rel=0.02)
+
+
+def test_nested_feeders_add_their_premiums_to_the_congestion_price(start_district):
+    """Each of the three limits curtails one load. The tariff is 0.20, and all rent returns."""
+    district = start_district(
+        create_member("inner", 0.2, create_flexible_load(200, 0.9), feeder="inner"),
+        create_member("outer", 0.2, create_flexible_load(200, 0.6), feeder="outer"),
+        create_member("root", 0.2, create_flexible_load(200, 0.3)),
+        shared_limit=SharedLimitTable(350, 0),
+        feeders=(
+            FeederSpecification("outer", FlowLimits(250, 0)),
+            FeederSpecification("inner", FlowLimits(100, 0), parent="outer"),
+        ),
+    )
+    district.run_until(-14)
+    district.finish_day()
+    terms = {"inner": (100, 0.7), "outer": (150, 0.4), "root": (100, 0.1)}
+    for site_id, (power_kw, price) in terms.items():
+        assert district.get_metered_kw(site_id, 0) == approx(power_kw, abs=1)
+        assert district.sum_final_lines(site_id, LineKind.TRADE) == approx(24 * power_kw * price, rel=0.03)
+    assert sum(map(district.sum_final_lines, terms)) == approx(0, abs=1e-5)
+
+
+def start_switchable_hub(start_district):
+    """The first hour lacks 50 kW, and the generator's minimum load is 100 kW."""
+    generator = create_generator(300, 0.4, min_on_kw=100, start_cost=5)
+    district = start_district(
+        create_member("works", 0.2, create_load(1, "load"), electricity=(1000, 0)),
+        create_member("plant", 0.2, generator, export_price=0.1),
+        shared_limit=SharedLimitTable(600, 0),
+        profiles={"load": create_profile(300, 650, FIRST_HOUR)},
+    )
+    district.run_until(-14)
+    return district
+
+
+def test_switchable_generator_runs_only_while_the_limit_needs_it(start_district):
+    supply_kw = -start_switchable_hub(start_district).schedule.power_kw["plant"][ELECTRICITY]
+    assert supply_kw[FIRST_HOUR] == approx(100, abs=1)
+    assert not supply_kw[4:].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-minimum-load-relief-unpaid.md")
+def test_switchable_generator_is_paid_for_its_relief(start_district):
+    """The 50 kWh that the limit needs cost it 0.30 more than its supplier pays."""
+    district = start_switchable_hub(start_district)
+    district.finish_day()
+    assert district.sum_final_lines("plant", LineKind.TRADE) <= -0.98 * 50 * 0.3

@@ -23,7 +23,7 @@ def test_plans_with_an_excess_agree_with_the_central_solver(keys):
     driver = Driver(replace(scenario, sites=tuple(sites)), start_interval)
     for step in "cro":
         assert driver.run_step(step).is_published
-        cost_gap, _, price_errors = measure_schedule(driver)
-        assert abs(cost_gap) <= MAX_COST_GAP
-        assert measure_price_error(driver, price_errors) <= MAX_PRICE_ERROR
+        comparison = measure_schedule(driver)
+        assert abs(comparison.cost_gap) <= MAX_COST_GAP
+        assert measure_price_error(driver, comparison.price_errors) <= MAX_PRICE_ERROR
         assert -driver.state.schedule.plan.power_w[index, ELECTRICITY].min() > 1100 * contract_kw
