@@ -21,7 +21,7 @@ NAMES = ["first-1.o", "second-2.o"]
 
 def create_arguments(**changes):
     rows, sums = np.ones((3, *VECTOR_SHAPE), np.int64), np.zeros((2, *VECTOR_SHAPE), np.int64)
-    arguments = {"start": 0, "stop": 3, "zones": np.array([0, 1, 1]), "is_selected": np.ones(3, bool)}
+    arguments = {"start": 0, "stop": 3, "zones": np.array([[0, 0], [1, 1], [1, 1]]), "is_selected": np.ones(3, bool)}
     return arguments | {"rows": rows, "is_absolute": 0, "sums": sums} | changes
 
 
@@ -36,8 +36,8 @@ def test_strided_input_of_a_narrower_type_is_converted():
     [
         {"stop": 4},
         {"start": -1},
-        {"zones": np.array([0, 1, 2])},
-        {"zones": np.array([0, -1, 1])},
+        {"zones": np.array([[0, 0], [1, 1], [1, 2]])},
+        {"zones": np.array([[0, 0], [-1, 1], [1, 1]])},
         {"is_selected": np.ones(2, bool)},
         {"rows": np.ones((3, 2, 95), np.int64)},
         {"rows": np.ones((3, *VECTOR_SHAPE))},

@@ -29,7 +29,7 @@ class Input:
 class Indexes(Input):
     """An input whose values are indexes along `target_axis`."""
 
-    def __init__(self, axis: str, target_axis: str, *lengths: int) -> None:
+    def __init__(self, axis: str, target_axis: str | int, *lengths: int) -> None:
         super().__init__(np.int64, axis, *lengths)
         self.target_axis = target_axis
 
@@ -60,7 +60,8 @@ class Signature:
         self.declarations = list_declarations(function)
         self.arrays = [(index, item) for index, item in enumerate(self.declarations) if item]
         self._indexes = [(index, item) for index, item in self.arrays if isinstance(item, Indexes)]
-        self._fixed_lengths = {item.axis: item.axis for _, item in self.arrays if isinstance(item.axis, int)}
+        axes = [item.axis for _, item in self.arrays] + [item.target_axis for _, item in self._indexes]
+        self._fixed_lengths = {axis: axis for axis in axes if isinstance(axis, int)}
 
     def check_arguments(self, start: int, stop: int, arguments: Sequence[Any]) -> list[Any]:
         """Return the arguments with contiguous arrays. Raises ValueError if they contradict a declaration."""

@@ -8,14 +8,15 @@ directly below it. In an array by zone, a pool's value stands in each of its zon
 journal/nested-feeders.md has the proof of the clearing, and the alternatives.
 """
 
-from typing import Final
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.core.arrays import Mask
+from gridquorum.kernels import Indexes, Output, kernel
+from gridquorum.market.core.arrays import Mask, ZoneValues
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W, Zones
-from gridquorum.protocol.units import PRICE_BITS, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
 
 # For each level of zones.
 MAX_CLEARING_ITERATION_COUNT: Final = 16
@@ -28,13 +29,19 @@ class Congestion(Struct, frozen=True):
     sides: Int64Array
 
     def sum_pool(self, values: Int64Array) -> Int64Array:
-        if not self.zones.feeders:
-            return values
-        return self.share_pool(self.zones.tree.accumulate_subtrees(values, self.sides == 0))
+        return self._spread_pools(values, is_summed=True)
 
     def share_pool(self, values: Int64Array) -> Int64Array:
         """Give each pool the value of its head."""
-        return self.zones.tree.inherit_values(values, self.sides == 0) if self.zones.feeders else values
+        return self._spread_pools(values, is_summed=False)
+
+    def _spread_pools(self, values: Int64Array, is_summed: bool) -> Int64Array:
+        if not self.zones.feeders:
+            return values
+        tree, results = self.zones.tree, values.copy()
+        by_zone = tree.order, tree.parents, tree.feeder_count, self.sides
+        _spread_pools(0, MARKET_COUNT, np.arange(MARKET_COUNT), *by_zone, is_summed, results)
+        return results
 
     def count_pool_once(self, values: Int64Array) -> Int64Array:
         """Keep a pool's value in its head only, so that a sum over the zones has it once."""
@@ -62,6 +69,33 @@ class Congestion(Struct, frozen=True):
             sides = self.sides[zones]
             ordered[zones] = ordered[parent] + sides * (sides * (ordered[zones] - ordered[parent])).clip(0)
         return ordered
+
+
+@kernel
+def _spread_pools(
+    start: int,
+    stop: int,
+    markets: Annotated[Int64Array, Indexes("row", MARKET_COUNT)],
+    order: Annotated[Int64Array, Indexes("feeder", "zone")],
+    parents: Annotated[Int64Array, Indexes("zone", "zone")],
+    feeder_count: int,
+    sides: ZoneValues,
+    is_summed: int,
+    values: Annotated[Int64Array, Output(np.int64, "zone", *VECTOR_SHAPE)],
+) -> None:
+    """In `order`, each zone follows its parent."""
+    for row in range(start, stop):
+        market = markets[row]
+        for index in range(feeder_count * is_summed):
+            zone = order[feeder_count - 1 - index]
+            for interval in range(HORIZON):
+                if sides[zone, market, interval] == 0:
+                    values[parents[zone], market, interval] += values[zone, market, interval]
+        for index in range(feeder_count):
+            zone = order[index]
+            for interval in range(HORIZON):
+                if sides[zone, market, interval] == 0:
+                    values[zone, market, interval] = values[parents[zone], market, interval]
 
 
 def find_congestion(

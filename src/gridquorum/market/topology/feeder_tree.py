@@ -39,6 +39,8 @@ class FeederTree:
         self._site_cells = self.site_nodes * MARKET_COUNT + np.arange(MARKET_COUNT)
         # The nodes of each depth from 1 on.
         self.levels = _list_levels(self.parents)
+        # All nodes but ROOT, each after its parent.
+        self.order = np.concatenate((self.parents[:0], *self.levels))
         # Each node that has children, with those. It follows its own parent.
         self.families = [
             (parent, nodes[self.parents[nodes] == parent])
@@ -81,14 +83,11 @@ class FeederTree:
         """Return by node the sum over the sites whose flows pass through it. ROOT's has every site."""
         return self.accumulate_subtrees(self.sum_attached(site_values))
 
-    def accumulate_subtrees(self, node_values: Int64Array, is_joined: Mask | None = None) -> Int64Array:
-        """Add to each node's value those of its descendants. `node_values` needs no market axis.
-
-        A node passes its sum to its parent only where it `is_joined`.
-        """
+    def accumulate_subtrees(self, node_values: Int64Array) -> Int64Array:
+        """Add to each node's value those of its descendants. `node_values` needs no market axis."""
         sums = node_values.copy()
         for parent, nodes in reversed(self.families):
-            sums[parent] += sums[nodes].sum(0, where=True if is_joined is None else is_joined[nodes])
+            sums[parent] += sums[nodes].sum(0)
         return sums
 
     def inherit_values(self, node_values: ArrayT, is_joined: Mask) -> ArrayT:
