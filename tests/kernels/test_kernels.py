@@ -21,7 +21,12 @@ NAMES = ["first-1.o", "second-2.o"]
 
 def create_arguments(**changes):
     rows, sums = np.ones((3, *VECTOR_SHAPE), np.int64), np.zeros((2, *VECTOR_SHAPE), np.int64)
-    arguments = {"start": 0, "stop": 3, "zones": np.array([[0, 0], [1, 1], [1, 1]]), "is_selected": np.ones(3, bool)}
+    arguments = {
+        "start": 0,
+        "stop": 3,
+        "zones": np.array([[0, 0], [1, 1], [1, 1]]),
+        "is_selected": np.ones(3, bool),
+    }
     return arguments | {"rows": rows, "is_absolute": 0, "sums": sums} | changes
 
 
