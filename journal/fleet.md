@@ -42,3 +42,5 @@ The planner's state is one number per device. Rather than widen it everywhere, t
 - Before Python 3.12, `asyncio.wait_for` can swallow a cancellation. A test found an agent that did not stop.
 - An answer on a replaced connection once counted as the new connection's profile, so nothing was sent on that.
 - Solidstudio's virtual charge point logged no schema violation for 805 profiles. It reports 36 kW whatever its limit, which the agent named as `charger_uncontrolled`.
+- A vehicle that stays below its limit is planned at its measured power. My first rule then set its limit 25% above that. A single-phase car takes a third of any limit in amperes, so that would have lowered
+  its limit with every sample. It now keeps the spare power as its limit, and a lower limit teaches nothing.

@@ -243,6 +243,36 @@ def test_unreachable_charger_keeps_its_room_until_its_profile_has_expired(tmp_pa
     run_depot(tmp_path, check)
 
 
+def test_vehicle_that_takes_less_than_its_limit_is_planned_at_its_own_power(tmp_path):
+    async def check(site, client):
+        a, b = await client.boot_chargers("a", "b")
+        await a.start_transaction()
+        await a.wait_for_limit(100_000)
+        await a.send_power(20)  # It is still ramping up.
+        await asyncio.sleep(1.1)
+        assert get_vehicles(site) == {"a": 100}
+        for power_kw in (40, 50):
+            client.clock.time_ms += 31_000
+            await a.send_power(power_kw)
+            await wait_until(lambda expected={"a": power_kw}: get_vehicles(site) == expected)
+        assert a.get_limit() == 100_000
+        assert any("because of its 50 kW" in item for item in site.get_status().warnings)
+        # Beside an uncontrolled vehicle its limit falls. It takes half of that too, which is no new maximum.
+        await b.start_transaction("Slow")
+        await b.wait_for_limit(20_000)
+        b.answer = "Rejected"
+        await b.send_boot()
+        await a.wait_for_limit(20_000, tolerance=5000)
+        await a.send_call("Heartbeat")
+        await asyncio.sleep(0.2)
+        client.clock.time_ms += 31_000
+        await a.send_power(10)
+        await b.stop_transaction()
+        await wait_until(lambda: get_vehicles(site) == {"a": 50})
+
+    run_depot(tmp_path, check)
+
+
 def test_full_vehicle_yields_its_power_and_can_resume(tmp_path):
     async def check(site, client):
         a, b = await client.boot_chargers("a", "b")

@@ -1,5 +1,6 @@
 """What is known of one charger and its connectors. It has no clock, socket or file."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
@@ -12,6 +13,8 @@ from gridquorum.protocol.units import HOUR_MS
 # A high voltage raises the power at a current limit, and a charger's own electronics draw some.
 MAX_POWER_PER_LIMIT: Final = 1.1
 POWER_TOLERANCE_KW: Final = 0.5
+# A vehicle that stays this far below a steady limit can take no more.
+VEHICLE_POWER_PER_LIMIT: Final = 0.8
 # An older sample is from the charger's queue, and says nothing of the present power.
 MAX_SAMPLE_AGE_MS: Final = 120_000
 # Over a shorter time, a register's resolution would show as power.
@@ -43,6 +46,9 @@ class Session:
     register: Sample | None = None
     span_start: Sample | None = None
     measured_kw: float | None = None
+    # The most that the vehicle takes, once it has stayed below its limit, and that limit.
+    vehicle_kw: float | None = None
+    vehicle_limit_kw: float = 0.0
     is_above_limit: bool = False
     # Whether the vehicle takes no power although it may, as when it is full.
     is_declining: bool = False
@@ -118,6 +124,15 @@ class Connector:
         limit_kw = max([self.get_limit_kw(time_ms), *recent_kw])
         is_above_limit = power_kw > MAX_POWER_PER_LIMIT * limit_kw + POWER_TOLERANCE_KW
         session.is_above_limit = is_above_limit and session.accepted is not None
+        is_steady = start_ms - settling_ms > session.transaction.start_ms and all(
+            kw > limit_kw - POWER_TOLERANCE_KW for kw in [self.get_limit_kw(time_ms), *recent_kw]
+        )
+        # A vehicle with fewer phases takes a fixed part of any limit, so a lower limit shows nothing new.
+        is_comparable = is_steady and limit_kw > session.vehicle_limit_kw - POWER_TOLERANCE_KW
+        is_limited = is_comparable and POWER_TOLERANCE_KW < power_kw < VEHICLE_POWER_PER_LIMIT * limit_kw
+        is_changed = abs(session.measured_kw - (session.vehicle_kw or 0.0)) > POWER_TOLERANCE_KW
+        if is_changed and (is_limited or power_kw > (session.vehicle_kw or math.inf)):
+            session.vehicle_kw, session.vehicle_limit_kw = session.measured_kw, limit_kw
 
     def record_status(self, status: str, status_ms: int, time_ms: int) -> None:
         self.status, self.status_ms = status, status_ms

@@ -125,12 +125,17 @@ class Depot:
         possible_kw = {item: item.compute_possible_kw(time_ms) for item in self.connectors.values()}
         free_kw = self._limits.max_kw + ROUNDING_KW * len(sessions) - sum(possible_kw.values())
         available_kw = free_kw + sum(possible_kw[item] for item in sessions)
+        spare_kw = max(available_kw - sum(targets_kw[item.name] for item in sessions), 0.0)
         for connector, session in sorted(sessions.items(), key=lambda item: item[1].is_declining):
-            # A vehicle that declines keeps a small limit, without which it could never resume.
-            standby_kw = max(minimum_kw, MIN_CURRENT_A * connector.charger.config.kw_per_ampere)
-            target_kw = (
-                min(standby_kw, connector.max_kw) if session.is_declining else targets_kw[connector.name]
-            )
+            target_kw = targets_kw[connector.name]
+            if session.is_declining:
+                # It keeps a small limit, without which it could never resume.
+                target_kw = min(MIN_CURRENT_A * connector.charger.config.kw_per_ampere, connector.max_kw)
+            elif session.vehicle_kw is not None and target_kw > session.vehicle_kw - ROUNDING_KW:
+                # It is to take all that it can, and only a higher limit shows whether that has risen.
+                extra_kw = min(connector.max_kw - target_kw, spare_kw)
+                target_kw, spare_kw = target_kw + extra_kw, spare_kw - extra_kw
+            target_kw = max(target_kw, min(minimum_kw, connector.max_kw) * (target_kw > 0))
             power_kw = target_kw if target_kw <= available_kw else available_kw * (available_kw >= minimum_kw)
             available_kw -= power_kw
             if (increase_kw := max(power_kw - possible_kw[connector], 0.0)) <= max(free_kw, 0.0):

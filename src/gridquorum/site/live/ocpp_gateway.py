@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import importlib.util
+import math
 import time
 from contextlib import suppress
 from typing import Final
@@ -136,7 +137,7 @@ class OcppGateway:
             convert_to_timestamp(departure_ms),
             0.0 if session.is_declining else energy_kwh,
             connector.name,
-            min(connector.max_kw, tag.max_kw or connector.max_kw),
+            min(connector.max_kw, tag.max_kw or math.inf, session.vehicle_kw or math.inf),
             uncontrolled_kw=round(connector.compute_possible_kw(time_ms), 1) if is_uncontrolled else None,
         )
 
