@@ -47,3 +47,13 @@ A complete fix would give a site that has room a step large enough to resolve th
 **Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_every_bound`, which is expected to fail. It runs district 190178, so it shows an error of the comparison.
 
 **State.** The three errors of the comparison are corrected. The certificate is unchanged, so the test uses district 190196.
+
+## Second reading of the three corrections
+| Correction | Right? | As strict? |
+| --- | --- | --- |
+| An imbalance at `infeasible_price` | Yes | Stricter. A wrong imbalance still showed only through its cost, so the differential now checks the balance itself. |
+| A row's rounding is traded at the prices | Yes, since a row stands for any power within 0.5 W | Slightly looser, as it must be: in 40 cold solves it lowered the cost gap by a median of 0.0006 and at most 0.009 percentage points. |
+| Dropped shifts are tested in turn | Yes, since the market also drops them in turn | Looser only where a shift is scarce once others are gone. As before, a shift that is infeasible, or that Clarabel gives up on, excuses all that were dropped with it. |
+
+Before and after them, the differential never checked that a row can be followed. A row that missed its devices by 484 kW in one interval passed, since it was costed at the nearest draw that they can make.
+That is now a violation.
