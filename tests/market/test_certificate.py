@@ -87,7 +87,7 @@ def test_regrets_match_python_integers_at_extreme_inputs(bits):
     power_w, limits_w, prices = (item.astype(object) for item in (answers.power_w, limits_w, prices))
     offsets, scales = answers.gradient + prices, abs(prices) + certificate.PRICE_FLOOR
     max_offsets = np.maximum(abs(prices), certificate.PRICE_FLOOR) // 64
-    rounding = 2 * PRICE_SCALE // expand_steps(answers.step_bits).astype(object)
+    rounding = PRICE_SCALE // expand_steps(answers.step_bits).astype(object)
     distances = np.minimum(np.maximum(abs(offsets) - rounding, 0), scales)
     room_w = np.maximum(np.where(offsets > 0, limits_w[..., :1] + power_w, limits_w[..., 1:] - power_w), 0)
     assert (regrets.distant_room_w[0] == (room_w * (distances > max_offsets)).sum(0)).all()

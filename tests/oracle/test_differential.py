@@ -7,7 +7,6 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
-from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import (
@@ -142,9 +141,9 @@ def test_rounding_and_shared_peaks_cause_no_violation(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("test 1 exempts the offset of a bid with a small step as rounding")
-def test_certified_plan_meets_every_bound():
-    assert [verdict for verdict in run_district(190196, 7, 40) if verdict.list_violations()] == []
+@pytest.mark.parametrize(("seed", "solve_count"), [(190196, 7), (190158, 11)], ids=["store", "charger"])
+def test_small_step_hides_no_offset_as_rounding(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():

@@ -76,7 +76,7 @@ IMBALANCE_VALUE_DIVISOR: Final = 16_384
 REMOVAL_VALUE_DIVISOR: Final = 128
 MAX_REMOVAL_PRICE: Final = 256 * PRICE_SCALE
 # The error of a marginal value is this power divided by the step.
-OFFSET_ROUNDING_W: Final = 2
+OFFSET_ROUNDING_W: Final = 1
 # The rounding of an imbalance is this plus half a watt per site. Where no site moves, and at an ordinary
 # price in test 6, it is MIN_PERSISTENT_IMBALANCE_W instead, which no price would remove.
 ROUNDING_W: Final = 4
