@@ -22,13 +22,18 @@ def time_call(function, *arguments):
 
 class TimingDriver(Driver):
     def run_step(self, step):
-        self.create_ms, self.step_ms = [], []
+        self.create_ms, self.step_ms, self.stage_ms = [], [], []
         return super().run_step(step)
 
     def create_problem(self, *arguments):
         problem, elapsed_ms = time_call(super().create_problem, *arguments)
         self.create_ms.append(elapsed_ms)
         return problem
+
+    def apply_stage(self, commitment, problem, *arguments):
+        staged, elapsed_ms = time_call(super().apply_stage, commitment, problem, *arguments)
+        self.stage_ms += [elapsed_ms] * problem.is_relaxed
+        return staged
 
     def solve_step(self, *arguments):
         plan, elapsed_ms = time_call(super().solve_step, *arguments)
@@ -57,6 +62,9 @@ def main():
             *np.percentile(driver.step_ms, (99, 100)),
         )
         print(f"solve {solve + 1:<3}{len(driver.step_ms):6}", *(f"{time_ms:15.3f}" for time_ms in times_ms))
+        if driver.stage_ms:
+            mean_ms, max_ms = np.mean(driver.stage_ms), max(driver.stage_ms)
+            print(f"  {len(driver.stage_ms)} commitments of a site: mean {mean_ms:.1f}, slowest {max_ms:.1f}")
 
 
 if __name__ == "__main__":

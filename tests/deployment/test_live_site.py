@@ -539,3 +539,22 @@ def test_entry_that_meets_a_full_queue_is_a_problem_until_it_is_submitted(setup,
         assert "entry_queue_full" not in site.get_status().problems
 
     run_with_site(setup, check)
+
+
+def test_power_of_an_engine_that_has_started_by_itself_begins_its_minimum_time(root):
+    def check(site):
+        send_forecast(site)
+        send(site, "state", device="engine", time=format_time(START * INTERVAL_S), power_kw=19)
+        assert get_current(site, "engine") == ("local", {"power_kw": 0})
+        send(site, "state", device="engine", time=format_time(START * INTERVAL_S), power_kw=21)
+        return site.wait_until_saved()
+
+    path = root / "cold-store" / "devices.toml"
+    engine = 'type = "generator"\nname = "engine"\nmarket = "electricity"\nmax_kw = 90\ncost_per_kwh = 0.3\n'
+    path.write_text(f"{path.read_text()}[[devices]]\n{engine}min_on_kw = 40\nmin_up_minutes = 60\n")
+    run_command("site", "init", root / "cold-store" / "site.toml")
+    run_with_site(setup := load_site_setup(root / "cold-store" / "site.toml"), check)
+    for interval_count, expected_kw in ((3, 40), (5, 0)):
+        time_ms = START_MS + interval_count * INTERVAL_MS
+        current = run_with_site(setup, lambda site: get_current(site, "engine"), time_ms)
+        assert current == ("local", {"power_kw": expected_kw})

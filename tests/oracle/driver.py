@@ -165,6 +165,9 @@ class Driver:
             self.interval, np.sign(self.shift_w[ELECTRICITY]), previous_w, limits_w
         )
 
+    def apply_stage(self, commitment, problem, stage, step):
+        return commitment.apply_stage(problem, stage, step)
+
     def solve_step(self, site, reference_w, step_w, prices):
         return self.problems[site].solve_step(reference_w, step_w, prices)
 
@@ -262,8 +265,8 @@ class Driver:
                 prices = request.decode_prices(outcome)
                 step = StepInput(*vectors, prices)
                 if site not in histories:
-                    self.problems[site] = commitments[site].apply_stage(
-                        self.problems[site], request.stage, step
+                    self.problems[site] = self.apply_stage(
+                        commitments[site], self.problems[site], request.stage, step
                     )
                     histories[site] = SolveHistory(solve.solve, self.problems[site])
                 plan = plans[site, solve.round] = self.solve_step(site, *step)

@@ -147,3 +147,35 @@ def test_state_survives_a_downtime_of_several_days():
     site.restart()
     site.adopt_plan(site.bid(LOW_PRICE))
     assert not any(site.list_set_points()[1:]) and 50 in site.list_set_points("1")[:12]
+
+
+@pytest.mark.parametrize(("step", "override_kw", "planned_kw"), [(HIGH_PRICE, 0, 100), (LOW_PRICE, 70, 0)])
+def test_minimum_time_passes_during_an_override(step, override_kw, planned_kw):
+    site = start_site(replace(ENGINE, initial_on=True), step=step)
+    override_power(site, override_kw, 100)
+    for _ in range(20):
+        site.wait(5)
+    assert site.list_set_points()[0] == planned_kw
+
+
+def test_report_of_a_running_unit_is_ignored_while_it_is_out_of_service():
+    site = start_site(ENGINE, step=HIGH_PRICE)
+    site.report(in_service=False)
+    site.wait(60)
+    site.controller.freeze_inputs()
+    site.report(is_on=True)
+    assert not site.controller.record.needs_solve
+
+
+def test_late_row_does_not_stop_a_unit_that_the_earlier_one_has_started():
+    site = start_site(ENGINE, step=create_step(create_steps((0, 1), (1, 95))))
+    plan = site.bid(LOW_PRICE)
+    site.wait(11)
+    site.adopt_plan(plan)
+    assert site.list_set_points()[:5] == [40, 40, 40, 40, 0]
+
+
+def test_local_control_after_an_exit_does_not_undo_a_start():
+    site = start_site(ENGINE, step=HIGH_PRICE)
+    site.controller.set_exit_interval(site.interval)
+    assert site.list_set_points()[:2] == [40, 40]

@@ -135,8 +135,10 @@ def solve_nearest(
     """
     if not problem.is_relaxed:
         return solve(problem)
-    results = []
-    for candidate in (*candidates, {}):
+    results, distinct = [], {}
+    for patterns in (continue_patterns(problem, item) for item in (*candidates, {})):
+        distinct[tuple((index, item.tobytes()) for index, item in patterns.items())] = patterns
+    for candidate in distinct.values():
         plan = commit_devices(keep_patterns(problem, solve, candidate), solve, RoundingGoal(is_nearest=True))
         results.append((measure_error(plan), plan))
         if not results[-1][0]:

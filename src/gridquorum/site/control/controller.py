@@ -30,6 +30,7 @@ from gridquorum.site.control.records import (
 from gridquorum.site.control.set_points import describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, get_session_intervals
 from gridquorum.site.devices.model import Pattern, RunState, State, convert_state, require_state
+from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
@@ -112,8 +113,7 @@ class Controller:
         self._time_ms = time_ms
         self.set_interval(interval)
         if self._get_elapsed_fraction():
-            for timeline in self.planner.timelines:
-                timeline.record_switch(self.planner.forecast, self.interval)
+            self._exceptions.record_switches(time_ms)
         self._set_fleet_time(time_ms)
         if self._rewound_states and self.interval >= (rewound_interval := self._rewound_ms // INTERVAL_MS):
             # A clock that merely runs enters that interval earlier. Otherwise the step back is undone.
@@ -237,6 +237,17 @@ class Controller:
             has_begun = time_ms - self.interval * INTERVAL_MS > MAX_REPLANNING_DELAY_MS
             self.planner.discard_plan(self.interval + has_begun)
         self.on_change()
+
+    def infer_start(self, measurement: Measurement, time_ms: int) -> Measurement:
+        """Return `measurement` with `is_on` if its power shows a run. A low one may be a mere pause."""
+        names, power_kw = list(self.record.devices), measurement.power_kw
+        if power_kw is None or measurement.is_on is not None or measurement.device not in names:
+            return measurement
+        model = self.planner.timelines[index := names.index(measurement.device)].model
+        is_running = isinstance(model, SwitchableModel) and power_kw >= model.min_on_kw / 2
+        if is_running and not self._exceptions.project_run_state(index, time_ms).is_on:
+            return msgspec.structs.replace(measurement, is_on=True)
+        return measurement
 
     def apply_override(self, source: str, override: Override, time_ms: int) -> None:
         index, record = self.find_device(source, override.device)

@@ -14,7 +14,7 @@ from gridquorum.site.control.segments import Segment, has_exceptions, project_se
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
 from gridquorum.site.devices.model import RunState, State, require_state
-from gridquorum.site.devices.switchable import require_run_state
+from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
 from gridquorum.site.specification import ThermalZone
@@ -86,6 +86,17 @@ class ExceptionTracker:
         return require_run_state(
             state or self.get_timeline(index).project_state(self._planner.forecast, interval)
         )
+
+    def record_switches(self, time_ms: int) -> None:
+        """Record each start and stop that the set-points have caused by `time_ms`."""
+        planner = self._planner
+        for index, timeline in enumerate(planner.timelines):
+            if not isinstance(timeline.model, SwitchableModel):
+                continue
+            if has_exceptions(self._get_record(index), planner.present_interval):
+                self.record_elapsed_part(index, time_ms)
+            else:
+                timeline.record_switch(planner.forecast, planner.present_interval)
 
     def record_window_end(self, index: int, first_interval: int) -> None:
         """A session whose window has ended since `first_interval` may still be extended."""

@@ -104,7 +104,7 @@ class MeasurementTracker:
         """A report that differs from the set-point is a switch, from which the minimum times count."""
         previous, record.measured_state = record.measured_state, (float(is_on), measured_ms)
         model, state = self.planner.timelines[index].model, self._exceptions.project_run_state(index, time_ms)
-        if not isinstance(model, SwitchableModel) or state.is_on == is_on:
+        if not isinstance(model, SwitchableModel) or state.is_on == is_on or not record.is_in_service:
             return
         # A device takes a while to follow a set-point, unless it has been seen to do so.
         switch_ms = (self.interval - state.age) * INTERVAL_MS

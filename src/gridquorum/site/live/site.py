@@ -183,9 +183,11 @@ class LiveSite:
         self._advance_time()
 
     def apply_measurement(self, source: str, measurement: Measurement) -> None:
-        """A power alone changes no plan, so it is not saved, and can precede the first forecast."""
+        """A power alone is not saved, and can precede the first forecast, unless it shows a start."""
         time_ms = self._advance_time()
         self._loads.check_power(source, measurement, time_ms)
+        if self._controller is not None:
+            measurement = self._controller.infer_start(measurement, time_ms)
         if not measurement.has_only_power:
             self._require_controller(source).apply_measurement(source, measurement, time_ms)
         if measurement.power_kw is not None:
