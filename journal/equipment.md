@@ -22,12 +22,11 @@ map is a dictionary of `Point`, which a user's config and the SunSpec models sha
 ## What was not as expected
 
 - SunSpec's code for a missing accumulator is 0, which is also the true export of most sites. Refusing every 0 would never sign for them, and
-  accepting it would sign a restarting meter's zeros. The driver accepts 0 beside a counting register, until that register has counted itself. After a restart of
-  the service, one false 0 beside a true value is still signed; the ledger knows that fault.
+  accepting it would sign a restarting meter's zeros. The driver accepts 0 beside a counting register, until that register has counted itself. After a restart, the last signed reading tells that.
 - pymodbus 3.17 raises on an undecodable frame inside the event loop's callback. I expected that to end the service on a serial port, which was wrong: of 40,000 random
   frames with a valid CRC, none raised on RTU, and 38,426 did on TCP. There it logs a traceback at every poll, so the bus discards such frames, and the request times out.
 - A 32-bit counter with a scale other than 1 Wh overflows at a value that the ledger takes for a fall. Unwrapping it needs a count of overflows that survives
-  a lost state directory and ends at a meter's exchange. That is not built, and the manual states the limit.
+  a lost state directory and ends at a meter's exchange. [Equipment control](equipment-control.md) has the solution.
 
 ## Checks against other programs
 

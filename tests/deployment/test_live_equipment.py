@@ -5,19 +5,23 @@ import datetime
 import json
 import signal
 import time
-from contextlib import ExitStack, asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing, contextmanager
 from types import SimpleNamespace
 
 import pytest
 import uvloop
 
 from gridquorum.config.genesis_file import read_genesis_file
+from gridquorum.config.toml_files import read_toml
+from gridquorum.equipment.factory import create_drivers
+from gridquorum.meter.config import MeterConfig
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.equipment import service as simulator
 from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.equipment import gateway
+from gridquorum.site.live.equipment.drivers import SiteEquipment
 from gridquorum.site.live.site import LiveSite
 from tests.deployment import founders, processes
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
@@ -27,6 +31,7 @@ from tests.deployment.test_live_site import START, START_MS, ManualClock, send, 
 from tests.network.support import wait_until
 
 LINK = 'host = "127.0.0.1"\nport = {port}\nperiod_s = 0.1\ntimeout_s = 30\n'
+FILES_TABLE = '[files]\ndirectory = "files"\n'
 TABLES = f"""
 settling_time_s = 1
 
@@ -68,16 +73,9 @@ def edit_simulator(root, lines=""):
     (root / "edit.tmp").rename(root / "equipment.toml")
 
 
-def probe_site(root):
-    """Return each table's values."""
-    tables = {}
-    for line in run_command("site", "probe", root / "cold-store/site.toml").splitlines():
-        if line.startswith("["):
-            values = tables[line[1 : line.index("]")].removeprefix("equipment.")] = {}
-        elif line[-1].isdigit():
-            name, text = line.strip().split(": ")
-            values[name] = float(text.replace(",", ""))
-    return tables
+async def read_power_kw(root, table):
+    with closing(driver := SiteEquipment.from_file(root / "cold-store/site.toml").create_drivers()[table]):
+        return float((await driver.read_snapshot()).values["power_w"]) / 1000
 
 
 class SteppedClock(ManualClock):
@@ -121,10 +119,8 @@ def plant(root, monkeypatch):
 
     async def wait_for_power(name, expected_kw):
         async with asyncio.timeout(60):
-            while (
-                abs((await asyncio.to_thread(probe_site, root))[name]["power_w"] / 1000 - expected_kw) > 0.1
-            ):
-                await asyncio.sleep(0.05)
+            while abs(await read_power_kw(root, f"equipment.{name}") - expected_kw) > 0.1:
+                await asyncio.sleep(0.02)
 
     async def advance_until(condition, step_s=20):
         """Return the seconds that it took. Each step leaves time for a poll."""
@@ -204,6 +200,52 @@ def test_lasting_fault_is_an_outage_that_survives_a_restart_and_ends_by_itself(r
                 end_ms = plant.clock.time_ms + 200_000
                 await plant.advance_until(lambda: plant.clock.time_ms > end_ms, step_s=70)
                 await plant.wait_for_power("battery", 0)
+
+    uvloop.run(check())
+
+
+def test_solar_inverter_may_sleep_only_while_its_plan_is_dark(root, plant):
+    solar = '[[devices]]\ntype = "pv"\nprofile = "base"\npeak_kw = 100\n'
+    founders.write_private_file(root / "cold-store/devices.toml", founders.STORE_DEVICES + solar)
+    with (root / "cold-store/site.toml").open("a") as file:
+        file.write(f'[equipment.pv]\ntype = "sunspec"\nunit_id = 5\n{LINK.format(port=plant.port)}')
+    edit_simulator(root, 'unreachable = ["cold-store/pv"]')
+
+    async def check():
+        async with plant.run_devices(), plant.run_agent() as site:
+            send_forecast(site, 0.0)
+            await plant.advance_until(lambda: plant.clock.time_ms > START_MS + 500_000, step_s=100)
+            assert "pv" not in get_problem(site, "device_unreachable")
+            send_forecast(site, 0.5)
+            await plant.advance_until(lambda: site.is_outage_detected("pv"), step_s=100)
+            assert plant.clock.time_ms >= START_MS + INTERVAL_MS + 300_000
+            edit_simulator(root)
+            # The plan curtails nothing, so the forecast of 50 kW is no limit.
+            await plant.advance_until(lambda: site.set_points.present_kw["pv"] == 100, step_s=100)
+            await plant.wait_for_power("pv", 50)
+
+    uvloop.run(check())
+
+
+def test_simulator_serves_a_meter_services_map_and_continues_its_registers(root, plant):
+    points = 'points.drawn_wh = { address = 0, data_type = "uint64" }\npoints.absent = ["supplied_wh"]\n'
+    with (path := root / "M-check/meter.toml").open("a") as file:
+        file.write(f'[electricity]\ntype = "modbus"\nunit_id = 9\n{LINK.format(port=plant.port)}{points}')
+    edit_simulator(root, 'extra_load_kw.cold-store = 240\nmeters."M-check/meter.toml" = ["cold-store"]')
+
+    async def read_energy_wh():
+        (driver,) = create_drivers("test", read_toml(path, MeterConfig).get_devices()).values()
+        with closing(driver):
+            return (await driver.read_snapshot()).values["drawn_wh"]
+
+    async def check():
+        async with plant.run_devices(), asyncio.timeout(60):
+            plant.clock.time_ms += 10_000
+            while await read_energy_wh() == 1000:
+                await asyncio.sleep(0.02)
+        async with plant.run_devices():
+            # The lights, the freezer's thermostat and the extra load.
+            assert await read_energy_wh() == 1000 + round((120 + 300 + 240) * 10 / 3.6)
 
     uvloop.run(check())
 
@@ -289,9 +331,9 @@ def test_mqtt_has_each_present_set_point_and_its_discovery_message(root):
         processes.wait_until(lambda: equipment.outputs["present-kw/battery"] is None)
 
 
-@pytest.mark.district
-def test_site_keeps_its_row_while_the_quorum_is_paused(root):
-    port = write_configs(root, '[files]\ndirectory = "files"\n')
+@contextmanager
+def run_district(root):
+    """Run the simulator, both agents and the validators. Yield once a schedule binds the present."""
     validators = [OffsetService(root / f"validator-{index}", "validator") for index in range(4)]
     grid, store = OffsetService(root / "grid", "site"), OffsetService(root / "cold-store", "site")
     devices = OffsetService(root, "equipment", ["simulate-equipment", root / "equipment.toml"])
@@ -304,7 +346,7 @@ def test_site_keeps_its_row_while_the_quorum_is_paused(root):
     def wait_for_excess(expected_kw):
         def is_reached():
             row_kw = read_set_points()["schedule"][0]["electricity_kw"]
-            return abs(probe_site(root)["local_meter"]["power_w"] / 1000 - row_kw - expected_kw) < 6
+            return abs(asyncio.run(read_power_kw(root, "local_meter")) - row_kw - expected_kw) < 6
 
         processes.wait_until(is_reached)
 
@@ -312,6 +354,10 @@ def test_site_keeps_its_row_while_the_quorum_is_paused(root):
         step_ms = round(1000 * time_s) - store.get_time_ms()
         for service in services:
             service.step_clock(step_ms)
+
+    def signal_half(signal_number):
+        for validator in validators[:2]:
+            validator.process.send_signal(signal_number)
 
     with ExitStack() as stack:
         for service in services:
@@ -325,19 +371,29 @@ def test_site_keeps_its_row_while_the_quorum_is_paused(root):
         row = processes.wait_until(lambda: read_set_points()["schedule"])[0]
         set_clocks(datetime.datetime.fromisoformat(row["start"]).timestamp())
         processes.wait_until(lambda: read_set_points()["devices"]["lights"][0]["source"] == "schedule")
+        processes.wait_until(lambda: "no_quorum" not in store.get_status()["problems"])
+        yield SimpleNamespace(
+            store=store, devices=devices, wait_for_excess=wait_for_excess, signal_half=signal_half
+        )
+
+
+@pytest.mark.district
+def test_site_keeps_its_row_while_the_quorum_is_paused(root):
+    port = write_configs(root, FILES_TABLE)
+    with run_district(root) as district:
         edit_simulator(root, "extra_load_kw.cold-store = 150")
-        wait_for_excess(150)
-        for validator in validators[:2]:
-            validator.process.send_signal(signal.SIGSTOP)
-        wait_for_excess(0)
+        district.wait_for_excess(150)
+        district.signal_half(signal.SIGSTOP)
+        district.wait_for_excess(0)
+        assert "soc_percent: " in run_command("site", "probe", district.store.config)
         # Neither a restart of the agent nor one of the devices ends that.
-        for service in (store, devices):
+        for service in (district.store, district.devices):
             service.kill()
-            service.start()
         edit_simulator(root, "extra_load_kw.cold-store = 80")
+        for service in (district.store, district.devices):
+            service.start()
         processes.wait_until(lambda: processes.is_listening(port))
-        wait_for_excess(0)
-        for validator in validators[:2]:
-            validator.process.send_signal(signal.SIGCONT)
-        wait_for_excess(80)
-    assert [line for line in store.read_log() if line["level"] == "error"] == []
+        district.wait_for_excess(0)
+        district.signal_half(signal.SIGCONT)
+        district.wait_for_excess(80)
+    assert [line for line in district.store.read_log() if line["level"] == "error"] == []

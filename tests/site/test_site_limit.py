@@ -1,5 +1,6 @@
 """A site keeps its row or its fallback limit, in a closed loop with devices that follow their set-points."""
 
+import datetime
 import random
 
 import msgspec
@@ -128,6 +129,16 @@ def test_on_off_unit_is_neither_started_nor_stopped(price, extra_kw, expected_kw
     for _ in range(80):
         loop.run_steps(seconds=15)
         assert loop.powers_kw["generator"] == pytest.approx(expected_kw, abs=0.1)
+
+
+def test_fleet_gives_up_charging_power_and_its_chargers_follow():
+    arrival = datetime.datetime.fromtimestamp(START * INTERVAL_MS / 1000, datetime.UTC)
+    vehicle = spec.Vehicle(arrival, arrival + datetime.timedelta(hours=2), 200, charger="bay-1")
+    loop = Loop(LOAD, spec.EvFleet(100, 100, vehicles=(vehicle,)))
+    loop.extra_kw = 60
+    loop.run_steps(2)
+    assert loop.metered_kw == pytest.approx(400, abs=0.1)
+    assert loop.compute_set_points().chargers["ev_fleet"] == {"bay-1": pytest.approx(40, abs=0.1)}
 
 
 def test_zone_pauses_only_inside_its_comfort_band():

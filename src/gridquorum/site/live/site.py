@@ -195,7 +195,7 @@ class LiveSite:
                 measurement,
                 time_ms,
                 self._controller.planner if self._controller else None,
-                self.saved_set_points,
+                self.set_points,
             )
 
     def record_bill(self, bill: Bill) -> None:

@@ -125,6 +125,8 @@ class EquipmentGateway:
             is_sunspec = isinstance(self._site.setup.config.equipment[item.name], SunSpecEquipmentConfig)
             if power_w is not None and is_sunspec and drivers.get_role_name(item.device) == "meter":
                 power_w = abs(power_w)  # A meter's sign depends on its manufacturer.
+            if power_w is None and self._is_dark(item):
+                power_w = 0.0
             power_kw = None if power_w is None else power_w / 1000
             item.power_kw = power_kw if self._report_value(item, "power_kw", power_kw) else None
 
@@ -197,8 +199,11 @@ class EquipmentGateway:
         return False
 
     def _may_sleep(self, item: _PolledDevice, problem: Problem) -> bool:
-        """Many solar inverters do not answer at night."""
-        if not isinstance(item.device, spec.Pv) or problem.code is not ProblemCode.DEVICE_UNREACHABLE:
+        return problem.code is ProblemCode.DEVICE_UNREACHABLE and self._is_dark(item)
+
+    def _is_dark(self, item: _PolledDevice) -> bool:
+        """At night, many solar inverters do not answer, or report no power."""
+        if not isinstance(item.device, spec.Pv):
             return False
         items = self._site.saved_set_points.devices.get(item.name)
         planned_kw = compute_net_kw(items[0].controls_kw.values()) if items else 0.0
