@@ -39,17 +39,19 @@ from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 
 # A stage's prices are accurate enough at this `Search.gap_percent`: in the relaxed stage, and in a later one.
 RELAXED_GAP_PERCENT: Final = 800
-WAVE_GAP_PERCENT: Final = 800
+WAVE_GAP_PERCENT: Final = 3000
 MIN_STEP_COUNT: Final = 2
 # Each wave's threshold is the district's mean draw, shifted by this.
-WAVE_SHIFTS: Final = (7, 10, 13)
+WAVE_SHIFTS: Final = (9, 9, 11, 11)
 # The rounds that must be left for a firm stage, and for a wave before it.
 FIRM_ROUND_COUNT: Final = 12
 WAVE_ROUND_COUNT: Final = 24
-MAX_REPAIR_COUNT: Final = 8
-# What a repair of infeasible decisions may take beyond the turns of a first one.
-EXTRA_TURN_COUNT: Final = 64
-# Such a repair probes at this fraction of the maximum price. A stage that passes it counts as infeasible.
+# The turns of a repair, and of one of kept decisions.
+MAX_TURN_COUNT: Final = 256
+MAX_KEPT_TURN_COUNT: Final = 32
+# A stage ends before its scarce price has settled, so a repair reckons with this multiple.
+SCARCE_PRICE_FACTOR: Final = 1
+# The extreme price is this fraction of the maximum. A stage that passes it counts as infeasible.
 EXTREME_PRICE_DIVISOR: Final = 4
 # A price beyond the cap may be an overshoot until the stage has had this many steps.
 OVERSHOOT_STEP_COUNT: Final = 6
@@ -66,53 +68,57 @@ def plan_next_stage(topology: Topology, solve: Solve) -> Task | None:
 
 def plan_repair(topology: Topology, solve: Solve) -> Task | None:
     """Apply rules 3 and 4. Return None unless the decisions in `solve` are scarce."""
-    staging, zones, max_price = solve.task.staging, solve.exchange.zones, solve.exchange.max_price
+    staging, nodes = solve.task.staging, _list_nodes(solve.exchange.zones)
     if (band := solve.expected_band) is None or (prices := solve.search.prices) is None:
         return None
-    is_kept, nodes = staging.relaxed_search is None, _list_nodes(zones)
     # By side and zone.
     is_scarce: Mask = SIDE_SIGNS * (prices - band[::-1, nodes]) > 0
-    scarce_price, (_, cap) = (
-        int(np.abs(prices[is_scarce.any(0)]).max(initial=0)),
-        compute_price_thresholds(topology),
-    )
-    is_optional = is_kept or not staging.repair_count
-    is_severe = scarce_price > (cap if is_optional else max_price // EXTREME_PRICE_DIVISOR)
-    is_severe = solve.failure_cause is not None or (
-        is_severe and solve.search.step_count >= OVERSHOOT_STEP_COUNT
-    )
-    is_known = solve.has_ended or _is_accurate(solve, WAVE_GAP_PERCENT)
-    if (
-        not (is_severe or (is_optional and is_known and scarce_price))
-        or staging.repair_count >= MAX_REPAIR_COUNT
-    ):
+    scarce_price = int(np.abs(prices[is_scarce.any(0)]).max(initial=0))
+    is_kept, ended = staging.relaxed_search is None, staging.ended_repair
+    if not _is_repair_due(topology, solve, scarce_price, is_optional=is_kept or ended is None):
         return None
     if solve.bids.is_relaxed.any():
         return replace(solve.task, staging=_record_relaxation(solve).move_on(StageKind.FIRM))
-    if is_kept and staging.repair_count:
-        return replace(solve.task, staging=replace(staging.move_on(StageKind.RELAX), repair_count=0))
+    if is_kept and ended is not None:
+        return replace(solve.task, staging=staging.move_on(StageKind.RELAX))
     full, scarce_w = solve.include_all_rows(), np.zeros_like(band)
     tolerance_w = topology.members.parameters.balance_tolerance_w
     scarce_w[:, nodes] = ((SIDE_SIGNS * full.find_excesses(0)).clip(0) + tolerance_w) * is_scarce
-    probe_prices, extra_turn_count = np.abs(band).max(0), 0
-    if staging.repair_count:
-        probe_prices[:], extra_turn_count = max_price // EXTREME_PRICE_DIVISOR, EXTRA_TURN_COUNT
-    sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
-    prices_and_turns = (
-        probe_prices.clip(max=max_price // EXTREME_PRICE_DIVISOR),
-        max_price if is_severe else scarce_price,
-        extra_turn_count,
+    if ended is None:
+        repair = start_repair(
+            tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist()),
+            full.bids.answers.power_w,
+            scarce_w,
+            np.abs(band).max(0),
+            SCARCE_PRICE_FACTOR * scarce_price,
+            solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
+            MAX_KEPT_TURN_COUNT if is_kept else MAX_TURN_COUNT,
+        )
+    elif ended.turn_count < ended.max_turn_count:
+        # The stage counts as some turns, which limits the stages.
+        repair = replace(ended.probe_extremes(scarce_w), turn_count=ended.turn_count + FIRM_ROUND_COUNT)
+    else:
+        return None
+    return replace(solve.task, staging=replace(staging.move_on(StageKind.FIRM), repair=repair))
+
+
+def _is_repair_due(topology: Topology, solve: Solve, scarce_price: int, is_optional: bool) -> bool:
+    """`scarce_price` is the largest beyond the band, or 0. Only an optional repair takes feasible decisions."""
+    (_, cap), extreme_price = (
+        compute_price_thresholds(topology),
+        solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
     )
-    repair = start_repair(sites, full.bids.answers.power_w, scarce_w, *prices_and_turns)
-    staging = replace(staging.move_on(StageKind.FIRM), repair_count=staging.repair_count + 1, repair=repair)
-    return replace(solve.task, staging=staging)
+    is_severe = scarce_price > (cap if is_optional else extreme_price)
+    if solve.failure_cause is not None or (is_severe and solve.search.step_count >= OVERSHOOT_STEP_COUNT):
+        return True
+    return is_optional and scarce_price > 0 and (solve.has_ended or _is_accurate(solve, WAVE_GAP_PERCENT))
 
 
 def list_staged_sites(old: Solve, staging: Staging) -> list[int]:
     """Return the sites whose local problems may change as `old` moves on to `staging`."""
     if staging.number == old.task.staging.number:
         return []
-    if staging.repair is not None and staging.repair.turn_count:
+    if staging.repair is not None and staging.repair.limits_w:
         return list(staging.repair.limits_w)
     # A site without a bid may have read the last stage.
     sites = np.flatnonzero(old.bids.is_relaxed | (old.bids.accepted_rounds == 0)).tolist()
@@ -126,16 +132,17 @@ def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
         return None
     has_answered = (solve.bids.answered_rounds >= solve.revision_round) | solve.is_at_offer
     is_missing = ~has_answered & ~find_held_sites(solve)
-    # Only the first repair may have begun with feasible decisions.
-    if staging.repair_count == 1 and not _has_time(solve, FIRM_ROUND_COUNT):
-        return replace(solve.task, staging=replace(staging, repair=None))
     if is_missing[list(repair.limits_w) or slice(None)].any():
         return None
     limits_w = np.full((2, tree.node_count, *VECTOR_SHAPE), UNLIMITED_W)
     limits_w[:, _list_nodes(zones)] = zones.upper_w, -zones.lower_w
     limits_w[:, ROOT] = SIDE_SIGNS[:, 0] * solve.task.shift_w
+    if not _has_time(solve, FIRM_ROUND_COUNT):
+        repair = replace(repair, band_turn_count=0)
     advanced = advance_repair(repair, tree, limits_w, solve.bids.answers.power_w, has_answered)
-    is_new_turn = advanced is not None and advanced.turn_count > repair.turn_count
+    if advanced is None:
+        return replace(solve.task, staging=replace(staging, repair=None, ended_repair=repair))
+    is_new_turn = advanced.turn_count > repair.turn_count
     return replace(solve.task, staging=replace(staging, number=staging.number + is_new_turn, repair=advanced))
 
 

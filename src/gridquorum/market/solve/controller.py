@@ -234,7 +234,7 @@ def _open_solve(
     staging = create_staging(state.schedule, task.trigger, task.first_interval, task.is_repeat)
     if task.staging.number:
         # Under a retry's number, the sites know none of their decisions.
-        staging = replace(task.staging.move_on(StageKind.RELAX), repair_count=0)
+        staging = task.staging.move_on(StageKind.RELAX)
     solve = create_solve(state, block, replace(task, staging=staging))
     if lagging_sites:
         solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))

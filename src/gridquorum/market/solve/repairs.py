@@ -8,9 +8,10 @@ Prices do not tell a site how much the others can take over, and with few large 
    It chooses its patterns again, and is probed.
 3. Those prices start low, so that the cheapest change comes first. Each turn raises them where an excess
    remains, so they soon force a site to move the excess to where another one can remove it.
-4. The repair ends without an excess, or after its turns.
+4. A repair ends without an excess. Its first probes are at the edge of the price band. Once the excess prices
+   could have reached the scarce ones, no cheaper plan is in sight, and the probes move to an extreme price.
 5. The probes treat markets and intervals as independent, and so can miss an excess. If they show none after a
-   scarce stage, that stage's own excess counts, in each interval until a site switches there.
+   scarce stage, that stage's own excess counts from then on, wherever the same decisions return.
 
 Arrays by *side* have the draw, and then the supply.
 """
@@ -30,43 +31,58 @@ from gridquorum.protocol.units import MARKET_COUNT, PRICE_SCALE, VECTOR_SHAPE, I
 
 SIDE_SIGNS: Final = np.array([1, -1])[:, None, None, None]
 FIRST_EXCESS_PRICE: Final = PRICE_SCALE // 10
-GROWTH_EIGHTHS: Final = 12
+# What a turn multiplies a price by: while the probes are within the band, and afterwards.
+GROWTH_HALVES: Final = (3, 4)
+# Beyond this, all excess prices are scaled down.
+MAX_EXCESS_PRICE: Final = 1024 * PRICE_SCALE
 # With more switching sites than this, several share a turn.
 MAX_GROUP_COUNT: Final = 8
 # A probe's price is up to this fraction higher where the excess price is, so that stores help there.
 PROBE_SLOPE_DIVISOR: Final = 4
 
 
+class MissedExcess(Struct, frozen=True):
+    # By side: the sum of the switching sites' answers to the probes, which identifies their decisions.
+    total_w: Int64Array
+    # By side and node: what to add to the probes' excess.
+    added_w: Int64Array
+
+
 class Repair(Struct, frozen=True):
+    """It resumes if the stage after it is infeasible."""
+
     # From the widest down.
     sites: tuple[int, ...]
-    # By node, and not negative.
-    probe_prices: Int64Array
-    max_excess_price: int
+    # By node, and positive: the edge of the band.
+    band_prices: Int64Array
+    extreme_price: int
+    # The turns within the band, and in all.
+    band_turn_count: int
     max_turn_count: int
     # By side and site: its latest answer to that probe, signed like the side.
     least_w: Int64Array
-    # By side and node: the excess of the scarce stage where its price was scarce, and otherwise 0.
-    scarce_w: Int64Array
     # By side.
     excess_prices: Int64Array
+    # By side and node: the scarce stage's excess where its price was scarce. None after the first probes.
+    scarce_w: Int64Array | None
+    missed_excesses: tuple[MissedExcess, ...] = ()
     # The turns that have begun, and the side that is being probed.
     turn_count: int = 0
     side: int = 0
-    # For rule 5: by side and node, what the first probes have missed; and by side, the switching sites' sum.
-    missed_w: Int64Array | None = None
-    first_total_w: Int64Array | None = None
-    # By site whose turn it is: the limits of its `RepairTerms`.
+    # By site whose turn it is: the limits of its `RepairTerms`. Empty while the probes are for all sites.
     limits_w: dict[int, Int64Array] = {}
+    is_extreme: bool = False
+
+    def probe_extremes(self, scarce_w: Int64Array | None = None) -> "Repair":
+        return replace(self, scarce_w=scarce_w, side=0, limits_w={}, is_extreme=True)
 
     def compute_probe_prices(self) -> Int64Array:
         """Return those of the present side, by node."""
+        prices = np.full_like(self.band_prices, self.extreme_price) if self.is_extreme else self.band_prices
         slopes = (
-            PRICE_SCALE * self.excess_prices[self.side] // (PROBE_SLOPE_DIVISOR * self.excess_prices.max())
+            PRICE_SCALE * self.excess_prices[self.side] // self.excess_prices.max() // PROBE_SLOPE_DIVISOR
         )
-        return np.asarray(
-            (1 - 2 * self.side) * (self.probe_prices + self.probe_prices * slopes // PRICE_SCALE)
-        )
+        return np.asarray((1 - 2 * self.side) * (prices + prices * slopes // PRICE_SCALE))
 
     def create_terms(self, site: int, prices: Int64Array) -> RepairTerms:
         limits_w, excess_prices = (
@@ -80,16 +96,18 @@ def start_repair(
     sites: tuple[int, ...],
     power_w: Int64Array,
     scarce_w: Int64Array,
-    probe_prices: Int64Array,
-    max_excess_price: int,
-    extra_turn_count: int,
+    band_prices: Int64Array,
+    scarce_price: int,
+    extreme_price: int,
+    max_turn_count: int,
 ) -> Repair:
-    """Its turns raise a price to `max_excess_price`. Then each site has one, and the extra ones follow."""
-    turn_count, price = min(len(sites), MAX_GROUP_COUNT) + extra_turn_count, FIRST_EXCESS_PRICE
-    while price < max_excess_price:
-        turn_count, price = turn_count + 1, price * GROWTH_EIGHTHS // 8
+    """`power_w`, `scarce_w` and the highest `scarce_price` are of the scarce stage."""
+    turn_count, price = min(len(sites), MAX_GROUP_COUNT), FIRST_EXCESS_PRICE
+    while price < scarce_price:
+        turn_count, price = turn_count + 1, price * GROWTH_HALVES[0] // 2
+    prices = band_prices.clip(max=extreme_price), extreme_price
     excess_prices = np.full((2, *VECTOR_SHAPE), FIRST_EXCESS_PRICE)
-    return Repair(sites, probe_prices, price, turn_count, SIDE_SIGNS * power_w, scarce_w, excess_prices)
+    return Repair(sites, *prices, turn_count, max_turn_count, SIDE_SIGNS * power_w, excess_prices, scarce_w)
 
 
 def advance_repair(
@@ -103,17 +121,22 @@ def advance_repair(
     least_w[repair.side, has_answered] = SIDE_SIGNS[repair.side] * power_w[has_answered]
     has_switched = (np.abs(least_w[0, movers] - repair.least_w[0, movers]) > MIN_TOLERANCE_W).any()
     repair = replace(repair, least_w=least_w)
-    if repair.side == 0 and (has_switched or not repair.turn_count):
+    if repair.side == 0 and (has_switched or not movers):
         return replace(repair, side=1)
     excess_w = _sum_flows(tree, least_w, limits_w) - limits_w
-    total_w = least_w[:, list(repair.sites)].sum(1)
-    if not repair.turn_count and excess_w.max() <= MIN_TOLERANCE_W:
-        missed_w = (repair.scarce_w - excess_w) * (repair.scarce_w > 0)
-        repair = replace(repair, missed_w=missed_w, first_total_w=total_w)
-    if repair.missed_w is not None and repair.first_total_w is not None:
-        excess_w += repair.missed_w * (np.abs(total_w - repair.first_total_w) <= MIN_TOLERANCE_W).all((0, 1))
+    total_w, missed = least_w[:, list(repair.sites)].sum(1), repair.missed_excesses
+    if (scarce_w := repair.scarce_w) is not None and excess_w.max() <= MIN_TOLERANCE_W:
+        missed += (MissedExcess(total_w, (scarce_w - excess_w) * (scarce_w > 0)),)
+    added_w = (
+        item.added_w * (np.abs(total_w - item.total_w) <= MIN_TOLERANCE_W).all((0, 1)) for item in missed
+    )
+    excess_w += np.max([np.zeros_like(excess_w), *added_w], 0)
+    repair = replace(repair, scarce_w=None, missed_excesses=missed)
     if excess_w.max() <= MIN_TOLERANCE_W or repair.turn_count >= repair.max_turn_count:
         return None
+    if repair.turn_count >= repair.band_turn_count and not repair.is_extreme:
+        # Those excesses may only have been expensive.
+        return replace(repair.probe_extremes(), missed_excesses=())
     return _begin_turn(repair, tree, excess_w)
 
 
@@ -131,10 +154,10 @@ def _sum_flows(tree: FeederTree, least_w: Int64Array, limits_w: Int64Array) -> I
 
 
 def _begin_turn(repair: Repair, tree: FeederTree, excess_w: Int64Array) -> Repair:
-    prices = repair.excess_prices
-    prices = np.where(excess_w.max(1) > MIN_TOLERANCE_W, prices * GROWTH_EIGHTHS // 8, prices)
-    if prices.max() > repair.max_excess_price:
-        prices = (prices * 8 // GROWTH_EIGHTHS).clip(FIRST_EXCESS_PRICE)
+    prices, halves = repair.excess_prices, GROWTH_HALVES[repair.is_extreme]
+    prices = np.where(excess_w.max(1) > MIN_TOLERANCE_W, prices * halves // 2, prices)
+    if prices.max() > MAX_EXCESS_PRICE:
+        prices = (prices * 2 // halves).clip(FIRST_EXCESS_PRICE)
     path_excess_w = np.stack([tree.reduce_paths(np.maximum, item) for item in excess_w])
     group_count = min(len(repair.sites), MAX_GROUP_COUNT)
     limits_w = {

@@ -27,17 +27,16 @@ class Staging(Struct, frozen=True):
     kind: StageKind | None = StageKind.RELAX
     # As in `CommitmentStage`.
     number: int = 0
-    # Both since the relaxed stage, if any.
     wave_count: int = 0
-    repair_count: int = 0
     # By site that the wave may commit.
     thresholds_w: dict[int, int] = field(default_factory=dict)
     # Of this solve or else the last plan, from the solve's first interval. None if no site has been relaxed.
     relaxation: Relaxation | None = None
     # Where this solve's relaxed stage has ended; None until then.
     relaxed_search: WarmStart | None = None
-    # Set while the rounds are probes.
+    # The repair whose probes the rounds are, and the one that has ended since the relaxed stage, if any.
     repair: Repair | None = None
+    ended_repair: Repair | None = None
 
     @property
     def switching_sites(self) -> tuple[int, ...]:
@@ -48,7 +47,15 @@ class Staging(Struct, frozen=True):
         return None if self.kind == StageKind.RELAX else self.relaxation
 
     def move_on(self, kind: StageKind) -> "Staging":
-        return replace(self, kind=kind, number=self.number + 1, wave_count=0, thresholds_w={}, repair=None)
+        return replace(
+            self,
+            kind=kind,
+            number=self.number + 1,
+            wave_count=0,
+            thresholds_w={},
+            repair=None,
+            ended_repair=None,
+        )
 
 
 def create_staging(
