@@ -46,11 +46,10 @@ WAVE_SHIFTS: Final = (9, 9, 11, 11)
 # The rounds that must be left for a firm stage, and for a wave before it.
 FIRM_ROUND_COUNT: Final = 12
 WAVE_ROUND_COUNT: Final = 24
-# The turns of a repair, and of one of kept decisions.
+# The turns of a repair for each switching site and in all, and those of a repair of kept decisions.
+TURN_COUNT_PER_SITE: Final = 64
 MAX_TURN_COUNT: Final = 256
 MAX_KEPT_TURN_COUNT: Final = 32
-# A stage ends before its scarce price has settled, so a repair reckons with this multiple.
-SCARCE_PRICE_FACTOR: Final = 1
 # The extreme price is this fraction of the maximum. A stage that passes it counts as infeasible.
 EXTREME_PRICE_DIVISOR: Final = 4
 # A price beyond the cap may be an overshoot until the stage has had this many steps.
@@ -75,7 +74,7 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
     is_scarce: Mask = SIDE_SIGNS * (prices - band[::-1, nodes]) > 0
     scarce_price = int(np.abs(prices[is_scarce.any(0)]).max(initial=0))
     is_kept, ended = staging.relaxed_search is None, staging.ended_repair
-    if not _is_repair_due(topology, solve, scarce_price, is_optional=is_kept or ended is None):
+    if not _is_repair_due(topology, solve, scarce_price):
         return None
     if solve.bids.is_relaxed.any():
         return replace(solve.task, staging=_record_relaxation(solve).move_on(StageKind.FIRM))
@@ -85,25 +84,30 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
     tolerance_w = topology.members.parameters.balance_tolerance_w
     scarce_w[:, nodes] = ((SIDE_SIGNS * full.find_excesses(0)).clip(0) + tolerance_w) * is_scarce
     if ended is None:
+        sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
         repair = start_repair(
-            tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist()),
+            sites,
             full.bids.answers.power_w,
             scarce_w,
             np.abs(band).max(0),
-            SCARCE_PRICE_FACTOR * scarce_price,
+            scarce_price,
             solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
-            MAX_KEPT_TURN_COUNT if is_kept else MAX_TURN_COUNT,
+            MAX_KEPT_TURN_COUNT if is_kept else min(TURN_COUNT_PER_SITE * len(sites), MAX_TURN_COUNT),
         )
-    elif ended.turn_count < ended.max_turn_count:
+    elif ended.turn_count < ended.max_turn_count and solve.has_search_time():
         # The stage counts as some turns, which limits the stages.
         repair = replace(ended.probe_extremes(scarce_w), turn_count=ended.turn_count + FIRM_ROUND_COUNT)
     else:
         return None
-    return replace(solve.task, staging=replace(staging.move_on(StageKind.FIRM), repair=repair))
+    # The rest of the time is for a firm stage, and for giving up a constraint instead.
+    end_ms = (solve.time_ms + solve.task.budget.deadline_ms) // 2
+    staging = replace(staging.move_on(StageKind.FIRM), repair=repair, repair_end_ms=end_ms)
+    return replace(solve.task, staging=staging)
 
 
-def _is_repair_due(topology: Topology, solve: Solve, scarce_price: int, is_optional: bool) -> bool:
-    """`scarce_price` is the largest beyond the band, or 0. Only an optional repair takes feasible decisions."""
+def _is_repair_due(topology: Topology, solve: Solve, scarce_price: int) -> bool:
+    """`scarce_price` is the largest beyond the band, or 0."""
+    is_optional = solve.task.staging.is_repairable
     (_, cap), extreme_price = (
         compute_price_thresholds(topology),
         solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
@@ -132,15 +136,14 @@ def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
         return None
     has_answered = (solve.bids.answered_rounds >= solve.revision_round) | solve.is_at_offer
     is_missing = ~has_answered & ~find_held_sites(solve)
-    if is_missing[list(repair.limits_w) or slice(None)].any():
+    is_overdue = solve.time_ms >= staging.repair_end_ms
+    if is_missing[list(repair.limits_w) or slice(None)].any() and not is_overdue:
         return None
     limits_w = np.full((2, tree.node_count, *VECTOR_SHAPE), UNLIMITED_W)
     limits_w[:, _list_nodes(zones)] = zones.upper_w, -zones.lower_w
     limits_w[:, ROOT] = SIDE_SIGNS[:, 0] * solve.task.shift_w
-    if not _has_time(solve, FIRM_ROUND_COUNT):
-        repair = replace(repair, band_turn_count=0)
     advanced = advance_repair(repair, tree, limits_w, solve.bids.answers.power_w, has_answered)
-    if advanced is None:
+    if advanced is None or is_overdue:
         return replace(solve.task, staging=replace(staging, repair=None, ended_repair=repair))
     is_new_turn = advanced.turn_count > repair.turn_count
     return replace(solve.task, staging=replace(staging, number=staging.number + is_new_turn, repair=advanced))

@@ -164,7 +164,7 @@ def _drop_harmful_shifts(state: State, solve: Solve) -> Task | None:
 def _drop_scarce_shifts(state: State, solve: Solve) -> Task | None:
     """Once the bids prove scarcity, the rounds that would raise the price to its maximum add nothing."""
     is_scarce, signs = find_scarce_shifts(state.roster.topology, solve), -np.sign(solve.task.shift_w)
-    if not is_scarce.any():
+    if not is_scarce.any() or solve.task.staging.is_repairable:
         return None
     scarcity_price, cap = compute_price_thresholds(state.roster.topology)
     thresholds = np.where(solve.first_prices * signs <= scarcity_price, scarcity_price, cap)
@@ -194,14 +194,14 @@ def _count_covered_intervals(state: State, task: Task) -> int:
 RELEASES: Final = (
     Release(None, Result.INFEASIBLE, _contain_contradictions),
     Release(Revision.RANGES, Result.BALANCED | Result.INFEASIBLE, _extend_ranges, is_for_corrections=True),
-    Release(Revision.SHIFT, Result.BALANCED, _drop_harmful_shifts),
-    Release(Revision.SHIFT, Result.OPEN, _drop_scarce_shifts),
     Release(
         Revision.COMMITMENT,
         Result.BALANCED | Result.INFEASIBLE | Result.OPEN,
         _repair_decisions,
         is_for_corrections=True,
     ),
+    Release(Revision.SHIFT, Result.BALANCED, _drop_harmful_shifts),
+    Release(Revision.SHIFT, Result.OPEN, _drop_scarce_shifts),
     Release(Revision.MARGINS, Result.BALANCED | Result.INFEASIBLE, _cut_margins),
     Release(Revision.RAMPS, Result.INFEASIBLE, _relax_ramps),
     Release(None, Result.INFEASIBLE, _contain_excesses),

@@ -100,8 +100,9 @@ def _apply_verdict(solve: Solve, tolerance_w: int) -> Solve:
         return deferred
     if sites := _list_obstructing_sites(search, solve.bids.held_w):
         return _discard_bids(solve, sites)
-    # Other on/off decisions might be feasible.
-    is_proven &= solve.task.staging.kind == StageKind.RELAX
+    # Other on/off decisions might be feasible, also instead of those that a retry has contained.
+    staging, is_contained = solve.task.staging, solve.task.containment is not None
+    is_proven &= staging.kind == StageKind.RELAX and not (is_contained and staging.relaxed_search)
     return solve.fail(FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
 
 

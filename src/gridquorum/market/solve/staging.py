@@ -37,10 +37,17 @@ class Staging(Struct, frozen=True):
     # The repair whose probes the rounds are, and the one that has ended since the relaxed stage, if any.
     repair: Repair | None = None
     ended_repair: Repair | None = None
+    # When the probes end at the latest.
+    repair_end_ms: int = 0
 
     @property
     def switching_sites(self) -> tuple[int, ...]:
         return self.relaxation.sites if self.relaxation else ()
+
+    @property
+    def is_repairable(self) -> bool:
+        """Whether the sites' decisions may still change just to lower a price."""
+        return self.kind != StageKind.RELAX and (self.relaxed_search is None or self.ended_repair is None)
 
     def get_relaxation(self) -> Relaxation | None:
         """Return the one to publish. A relaxed stage that gives the plan has found no switchable device."""
