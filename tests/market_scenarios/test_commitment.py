@@ -17,6 +17,7 @@ from tests.market_scenarios.sites import (
     create_profile,
     create_site,
 )
+from tests.market_scenarios.test_bid_ranges import LOW_CREDIT
 
 PEAK = range(40, 48)
 
@@ -98,20 +99,19 @@ def test_standby_engine_starts_in_a_correction(start_district, kind):
     assert list_running_intervals(district, "standby") == [2, 3, 4]
 
 
-def test_engine_that_has_never_run_replaces_one_that_fails(start_district):
-    """Its meter's history gives it a range below its minimum load."""
+def test_standby_engine_starts_although_its_credit_is_below_its_minimum_load(start_district):
     district = start_district(
         create_grid(500),
         create_site("works", create_load(520)),
         create_engine("duty", 200, 100, 0.1),
         create_engine("standby", 600, 400),
+        parameters=LOW_CREDIT,
     )
     district.run_until(3)
-    district.finish_day()
     district.start_event(DeviceOutage, "duty", device_type="generator")
-    district.run_until(district.minute + 1)
+    district.run_until(4)
     assert district.list_failures() == []
-    assert district.schedule.power_kw["standby"][ELECTRICITY] == approx(-400, abs=1)
+    assert district.schedule.power_kw["standby"][ELECTRICITY].max() == approx(-400, abs=1)
 
 
 @pytest.mark.parametrize(

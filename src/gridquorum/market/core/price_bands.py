@@ -7,12 +7,16 @@ A plan beyond its band is repaired (see `solve/commitment.py`), and no price bey
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
-from gridquorum.market.core.schedule import Premiums
+from gridquorum.market.core.schedule import Premiums, Relaxation
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, Int64Array
 
 BAND_FACTOR: Final = 2
 BAND_MARGIN: Final = PRICE_SCALE // 10
+# A day moves a usual price by this fraction of the way to its relaxed one, which counts up to the maximum.
+USUAL_PRICE_DIVISOR: Final = 4
+MAX_USUAL_PRICE: Final = PRICE_SCALE
 
 
 def compute_band(*references: Int64Array) -> Int64Array:
@@ -26,3 +30,17 @@ def align_prices(prices: Int64Array, premiums: Premiums, elapsed_count: int) -> 
     """Move a plan's prices by `elapsed_count` intervals. One that it lacks gets those of the nearest."""
     columns = (np.arange(HORIZON) + elapsed_count).clip(0, HORIZON - 1)
     return prices.take(columns, -1), tuple((feeder, item.take(columns, -1)) for feeder, item in premiums)
+
+
+def align_relaxation(relaxation: Relaxation, elapsed_count: int) -> Relaxation:
+    """Move it by `elapsed_count` intervals, whose relaxed prices join the usual ones of the next day.
+
+    The billed prices do not, or a supplier that lies could double its cap again and again.
+    """
+    usual_prices = relaxation.usual_prices
+    if usual_prices is not None:
+        changes = relaxation.prices.clip(-MAX_USUAL_PRICE, MAX_USUAL_PRICE) - usual_prices
+        usual_prices = usual_prices + changes * (np.arange(HORIZON) < elapsed_count) // USUAL_PRICE_DIVISOR
+        usual_prices = np.roll(usual_prices, -elapsed_count, -1)
+    prices, premiums = align_prices(relaxation.prices, relaxation.premiums, elapsed_count)
+    return replace(relaxation, prices=prices, premiums=premiums, usual_prices=usual_prices)

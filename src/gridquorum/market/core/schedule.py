@@ -75,6 +75,8 @@ class Relaxation(Record, frozen=True):
     premiums: Premiums
     # Those with switchable devices.
     sites: tuple[int, ...]
+    # Like `prices`: the district's mean on earlier days. None until a plan with a relaxation is published.
+    usual_prices: Int64Array | None = None
 
 
 class Plan(Record, frozen=True):
@@ -191,7 +193,10 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
     relaxation = old.relaxation
     if relaxation is not None:
         merged = merge_prices(relaxation, new.relaxation or relaxation)
-        relaxation = structs.replace(merged, interval=relaxation.interval)
+        usual_prices = relaxation.usual_prices
+        if usual_prices is not None:
+            usual_prices = np.roll(usual_prices, old.first_interval - first_interval, -1)
+        relaxation = structs.replace(merged, interval=relaxation.interval, usual_prices=usual_prices)
     is_cut = merge_columns(expand_cuts(old), expand_cuts(new))
     return structs.replace(
         merge_prices(old, new),

@@ -28,12 +28,21 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
     """Return `plan` with the prices to publish. Without a relaxation, those are its own."""
     if (relaxation := plan.relaxation) is None:
         return plan
-    tree = topology.tree
+    tree, usual_prices = topology.tree, relaxation.usual_prices
+    if usual_prices is None:
+        intervals, parameters = (
+            range(plan.first_interval, plan.first_interval + HORIZON),
+            topology.members.parameters,
+        )
+        usual_micros = [get_usual_prices(parameters, settlement.price_history, item) for item in intervals]
+        usual_prices = _convert_micros(np.column_stack(usual_micros))
+        relaxation = replace(relaxation, usual_prices=usual_prices)
     prices = tree.get_node_prices(plan.prices, plan.premiums)
     relaxed_prices = tree.get_node_prices(relaxation.prices, relaxation.premiums)
-    if (prices.clip(*compute_band(relaxed_prices)) == prices).all():
-        return plan
-    capped = prices.clip(*_compute_limits(topology, settlement, plan.first_interval, relaxed_prices))
+    band = compute_band(relaxed_prices, usual_prices)
+    if (prices.clip(*band) == prices).all():
+        return replace(plan, relaxation=relaxation)
+    capped = prices.clip(*_include_traded_prices(tree, settlement, plan.first_interval, band))
     is_void = _find_void_caps(topology, settlement, plan, list(relaxation.sites), np.sign(prices - capped))
     capped = np.where(is_void, prices, capped)
     for nodes in tree.levels:
@@ -45,16 +54,14 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
     return replace(_replace_prices(tree, plan, capped), relaxation=relaxation)
 
 
-def _compute_limits(
-    topology: Topology, settlement: Settlement, first_interval: int, relaxed_prices: Int64Array
+def _include_traded_prices(
+    tree: FeederTree, settlement: Settlement, first_interval: int, band: Int64Array
 ) -> Int64Array:
-    """Apply rules 1 and 2. Return the lowest and the highest prices, each by node, market and interval."""
-    intervals, parameters = range(first_interval, first_interval + HORIZON), topology.members.parameters
-    usual_micros = [get_usual_prices(parameters, settlement.price_history, item) for item in intervals]
-    limits = compute_band(relaxed_prices, _convert_micros(np.array(usual_micros, np.int64).T))
-    for column, interval in enumerate(intervals):
-        if (position := settlement.positions.get(interval)) is not None:
-            _, lowest, highest = _convert_micros(position.get_node_prices(topology.tree))
+    """Apply rule 2. `band` has the lowest and the highest prices, each by node."""
+    limits = band.copy()
+    for column in range(HORIZON):
+        if (position := settlement.positions.get(first_interval + column)) is not None:
+            _, lowest, highest = _convert_micros(position.get_node_prices(tree))
             limits[0, ..., column] = np.minimum(limits[0, ..., column], lowest)
             limits[1, ..., column] = np.maximum(limits[1, ..., column], highest)
     return limits

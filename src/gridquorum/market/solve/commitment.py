@@ -60,7 +60,7 @@ def plan_next_stage(topology: Topology, solve: Solve) -> Task | None:
     """Return None unless a probe, or a stage with a relaxed bid, has ended."""
     if solve.task.staging.repair is not None:
         return _plan_probe(topology.tree, solve)
-    if not (solve.bids.is_relaxed.any() and _has_relaxed_stage_ended(solve)):
+    if not (solve.bids.is_relaxed.any() and _has_relaxed_stage_ended(topology, solve)):
         return None
     return replace(solve.task, staging=_open_wave(solve, _record_relaxation(solve)))
 
@@ -70,6 +70,8 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
     staging, nodes = solve.task.staging, _list_nodes(solve.exchange.zones)
     if (band := solve.expected_band) is None or (prices := solve.search.prices) is None:
         return None
+    extreme_price = solve.exchange.max_price // EXTREME_PRICE_DIVISOR
+    band = band if solve.failure_cause is None else band.clip(-extreme_price, extreme_price)
     # By side and zone.
     is_scarce: Mask = SIDE_SIGNS * (prices - band[::-1, nodes]) > 0
     scarce_price = int(np.abs(prices[is_scarce.any(0)]).max(initial=0))
@@ -91,7 +93,7 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
             scarce_w,
             np.abs(band).max(0),
             scarce_price,
-            solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
+            extreme_price,
             MAX_KEPT_TURN_COUNT if is_kept else min(TURN_COUNT_PER_SITE * len(sites), MAX_TURN_COUNT),
         )
     elif ended.turn_count < ended.max_turn_count and solve.has_search_time():
@@ -149,14 +151,19 @@ def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
     return replace(solve.task, staging=replace(staging, number=staging.number + is_new_turn, repair=advanced))
 
 
-def _has_relaxed_stage_ended(solve: Solve) -> bool:
+def _has_relaxed_stage_ended(topology: Topology, solve: Solve) -> bool:
     search = solve.search
     if solve.failure_cause is not None or search.prices is None:
         return False
-    if solve.is_published or search.phase != Phase.SEARCHING or not _has_time(solve, FIRM_ROUND_COUNT):
+    if solve.is_published or search.phase == Phase.BALANCING or not _has_time(solve, FIRM_ROUND_COUNT):
         return True
-    is_first = solve.task.staging.kind == StageKind.RELAX
-    return _is_accurate(solve, RELAXED_GAP_PERCENT if is_first else WAVE_GAP_PERCENT)
+    if solve.task.staging.kind != StageKind.RELAX:
+        return _is_accurate(solve, WAVE_GAP_PERCENT)
+    if not _is_accurate(solve, RELAXED_GAP_PERCENT):
+        return False
+    # Only a balanced search shows whether a release is due, on which the decisions would depend.
+    is_scarce = np.abs(search.prices).max() > compute_price_thresholds(topology)[0]
+    return not is_scarce and solve.include_all_rows().bids.find_cuts(None) is None
 
 
 def _is_accurate(solve: Solve, gap_percent: int) -> bool:
@@ -178,7 +185,10 @@ def _record_relaxation(solve: Solve) -> Staging:
     sites, first_interval = tuple(np.flatnonzero(is_switching).tolist()), solve.task.first_interval
     if staging.kind != StageKind.RELAX or prices is None:
         return replace(staging, relaxation=staging.relaxation and replace(staging.relaxation, sites=sites))
-    relaxation = Relaxation(first_interval, prices[0], solve.exchange.zones.list_premiums(prices), sites)
+    usual_prices = staging.relaxation.usual_prices if staging.relaxation else None
+    relaxation = Relaxation(
+        first_interval, prices[0], solve.exchange.zones.list_premiums(prices), sites, usual_prices
+    )
     search = replace(save_search(solve.search, first_interval), step_count=0)
     return replace(staging, relaxation=relaxation, relaxed_search=search)
 

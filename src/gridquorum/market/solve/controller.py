@@ -31,7 +31,7 @@ from gridquorum.market.solve.deniers import update_missing_sites
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
-from gridquorum.market.solve.releases import may_publish, plan_release
+from gridquorum.market.solve.releases import has_prior_release, may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
 from gridquorum.market.solve.revisions import (
     defer_late_task,
@@ -113,7 +113,7 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     if solve.pending_revisions:
         return take_in_pending(state, solve, block)
-    if task := plan_next_stage(state.roster.topology, solve):
+    if (task := plan_next_stage(state.roster.topology, solve)) and not has_prior_release(state, solve):
         task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, Revision.COMMITMENT))
         return revise_solve(state, solve, block, task, is_continued=True)
     tolerance_w = state.roster.parameters.balance_tolerance_w

@@ -41,11 +41,18 @@ def _plan_extension(
     share_ppm = (extension_w * PPM // bounds_w.clip(1)).max(-1, keepdims=True)[:, ::-1]
     share_ppm = (share_ppm * COUPLING_GROWTH_FACTOR**extension_count).clip(max=PPM)
     extension_w = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
+    return _limit_extension(solve, is_trusted, extension_w)
+
+
+def _limit_extension(solve: Solve, is_trusted: Mask, extension_w: Int64Array) -> Int64Array | None:
+    bids = solve.bids
     is_eligible = is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0)
     if (containment := solve.task.containment) is not None:
         # The containment would remove it again.
         extension_w *= ~containment.is_narrowed
-    added_w: Int64Array = np.minimum(extension_w, bounds_w - allowed_w) * is_eligible[:, None, None]
+    added_w: Int64Array = (
+        np.minimum(extension_w, bids.bounds_w - bids.limits.allowed_w) * is_eligible[:, None, None]
+    )
     return added_w if added_w.any() else None
 
 
@@ -57,6 +64,19 @@ def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> In
     # A shortage, which is an excess of draw, needs supply.
     needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
     return _plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
+
+
+def plan_switching_extension(solve: Solve, is_trusted: Mask, is_scarce: Mask) -> Int64Array | None:
+    """Return the extension for the switching sites that could help. `is_scarce` is by market and direction.
+
+    A unit whose minimum load is beyond its site's range stays off, so no bid shows how much more it needs.
+    """
+    bounds_w, sites = solve.bids.bounds_w, list(solve.task.staging.switching_sites)
+    is_helping = np.zeros(bounds_w.shape, np.bool_)
+    is_helping[sites] = is_scarce & (bounds_w[sites] > 0)
+    # A CHP or a heat pump also needs the other market.
+    is_helping |= is_helping[:, ::-1].any(-1, keepdims=True)
+    return _limit_extension(solve, is_trusted, bounds_w * is_helping)
 
 
 def plan_scarcity_extension(

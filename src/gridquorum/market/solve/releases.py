@@ -26,7 +26,11 @@ from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
 from gridquorum.market.solve.margin_releases import plan_margin_reduction, plan_margin_removal
 from gridquorum.market.solve.opening import find_creditworthy_sites
 from gridquorum.market.solve.ramp_releases import relax_ramps
-from gridquorum.market.solve.range_extensions import plan_range_extension, plan_scarcity_extension
+from gridquorum.market.solve.range_extensions import (
+    plan_range_extension,
+    plan_scarcity_extension,
+    plan_switching_extension,
+)
 from gridquorum.market.solve.repaired_ranges import find_repaired_sites
 from gridquorum.market.solve.shifts import (
     compute_price_thresholds,
@@ -38,6 +42,7 @@ from gridquorum.market.solve.shifts import (
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Revision
+from gridquorum.protocol.stages import StageKind
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 
@@ -67,6 +72,12 @@ def plan_release(state: State, solve: Solve) -> tuple[Revision | None, Task] | N
         if is_eligible and (task := release.plan_task(state, solve)):
             return release.revision, task
     return None
+
+
+def has_prior_release(state: State, solve: Solve) -> bool:
+    """Whether the relaxed stage of `solve` is to give up a constraint before any device commits."""
+    is_relaxed = solve.is_published and solve.task.staging.kind == StageKind.RELAX
+    return is_relaxed and solve.has_search_time() and plan_release(state, solve) is not None
 
 
 def may_publish(state: State, solve: Solve) -> bool:
@@ -125,11 +136,26 @@ def _extend_ranges(state: State, solve: Solve) -> Task | None:
 def _repair_decisions(state: State, solve: Solve) -> Task | None:
     """A site can make any decisions scarce, so repairs leave time for the rows after this one."""
     is_early = solve.task.budget.defer().is_early(solve.time_ms) and solve.has_search_time()
-    return plan_repair(state.roster.topology, solve) if is_early else None
+    return _repair_with_ranges(state, solve) if is_early else None
 
 
-def _repair_failure(state: State, solve: Solve) -> Task | None:
-    return plan_repair(state.roster.topology, solve)
+def _repair_with_ranges(state: State, solve: Solve) -> Task | None:
+    task = plan_repair(state.roster.topology, solve)
+    if task is None or (repair := task.staging.repair) is None or repair.scarce_w is None:
+        return task
+    is_failing = find_failing_ranges(state.credit.ranges).any((1, 2))
+    # An excess of draw, which is the first side, needs the first direction, which is supply.
+    is_scarce = np.asarray(repair.scarce_w.any((1, 3))).T
+    extension_w = plan_switching_extension(
+        solve, find_creditworthy_sites(state, solve.time_ms) & ~is_failing, is_scarce
+    )
+    if extension_w is None:
+        return task
+    return replace(
+        task,
+        range_extensions_w=(*task.range_extensions_w, extension_w),
+        revisions=(*task.revisions, Revision.RANGES),
+    )
 
 
 def _cut_margins(state: State, solve: Solve) -> Task | None:
@@ -212,5 +238,5 @@ RELEASES: Final = (
         Revision.HORIZON, Result.BALANCED | Result.INFEASIBLE, drop_later_intervals, is_for_corrections=True
     ),
     Release(Revision.RELIEF, Result.BALANCED | Result.INFEASIBLE, reduce_relief, is_for_corrections=True),
-    Release(Revision.COMMITMENT, Result.INFEASIBLE, _repair_failure, is_for_corrections=True),
+    Release(Revision.COMMITMENT, Result.INFEASIBLE, _repair_with_ranges, is_for_corrections=True),
 )

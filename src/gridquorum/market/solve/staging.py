@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from gridquorum.market.core.price_bands import align_prices, compute_band
+from gridquorum.market.core.price_bands import align_prices, align_relaxation, compute_band
 from gridquorum.market.core.schedule import Relaxation, Schedule
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.exchange.weights import WARM_WEIGHT_RANGE
@@ -71,11 +71,9 @@ def create_staging(
     """Return a solve's first stage. Without any switchable device, a relaxed stage is the whole solve."""
     if schedule is None or (relaxation := schedule.plan.relaxation) is None:
         return Staging()
-    elapsed_count = first_interval - schedule.plan.first_interval
-    prices, premiums = align_prices(relaxation.prices, relaxation.premiums, elapsed_count)
     is_due = first_interval >= relaxation.interval + KEPT_INTERVAL_COUNT and trigger != Trigger.CORRECTION
     is_relaxed = is_due or (trigger == Trigger.REQUEST and not is_repeat)
-    relaxation = replace(relaxation, prices=prices, premiums=premiums)
+    relaxation = align_relaxation(relaxation, first_interval - schedule.plan.first_interval)
     return Staging(StageKind.RELAX if is_relaxed else None, relaxation=relaxation)
 
 
