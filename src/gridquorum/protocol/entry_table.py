@@ -7,10 +7,10 @@ from typing import Annotated, Any, Final, NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.kernels import Indexes, Input, Output, Sum, call_function, get_address, kernel
+from gridquorum.kernels import Indexes, Input, Output, kernel
+from gridquorum.protocol.bulk_verification import NO_LANES, LaneFunction, verify_items
 from gridquorum.protocol.encoding import DIGEST_SIZE, VECTOR32_SIZE, Digest, decode_power_vector, encode
 from gridquorum.protocol.entries import (
-    MAX_ENTRY_SIZE,
     PAYLOAD_OFFSET,
     SIGNATURE_OFFSET,
     Entry,
@@ -36,7 +36,6 @@ from gridquorum.protocol.entry_scanner import (
     scan_entries,
 )
 from gridquorum.protocol.keys import Purpose
-from gridquorum.protocol.native_functions import get_sodium_address
 from gridquorum.protocol.payloads import Bid, Reading, get_offsets_wh, get_power_bounds_w
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -223,36 +222,12 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     row[FIELD_OFFSET : FIRST_NUMBER + len(numbers)] = entry.data.rindex(field), len(field), *numbers
 
 
-def check_signatures(table: EntryTable, indexes: Int64Array, district: Digest) -> BoolArray:
+def check_signatures(
+    table: EntryTable, indexes: Int64Array, district: Digest, lanes: LaneFunction = NO_LANES
+) -> BoolArray:
     """Return whether each of these entries has a valid signature. The checks release the GIL."""
-    prefix, is_valid = np.frombuffer(Purpose.ENTRY + district, np.uint8), np.empty(len(indexes), np.bool_)
-    message = np.zeros(len(prefix) + MAX_ENTRY_SIZE, np.uint8)
-    verify = get_sodium_address("crypto_sign_verify_detached")
-    _verify_signatures(0, len(indexes), table.data, table.rows[indexes], prefix, message, is_valid, verify)
-    return is_valid
-
-
-@kernel
-def _verify_signatures(
-    start: int,
-    stop: int,
-    data: EntryData,
-    rows: EntryRows,
-    prefix: Annotated[ByteArray, Input(np.uint8, "prefix")],
-    # Each range gets its own buffer.
-    message: Annotated[ByteArray, Sum(np.uint8, "message")],
-    is_valid: Annotated[BoolArray, Output(np.bool_, "row")],
-    verify: int,
-) -> None:
-    for offset in range(len(prefix)):
-        message[offset] = prefix[offset]
-    for index in range(start, stop):
-        entry_start, size = rows[index, START], rows[index, SIZE] - PAYLOAD_OFFSET
-        for offset in range(size):
-            message[len(prefix) + offset] = data[entry_start + PAYLOAD_OFFSET + offset]
-        key = get_address(data) + entry_start
-        status = call_function(verify, key + SIGNATURE_OFFSET, get_address(message), len(prefix) + size, key)
-        is_valid[index] = status == 0
+    starts, sizes = table.rows[indexes, START], table.rows[indexes, SIZE]
+    return verify_items(table.data, starts, sizes, Purpose.ENTRY + district, lanes)
 
 
 # Returns what `check_signatures` does, by any means.

@@ -1,7 +1,7 @@
 """Ed25519 keys and signatures.
 
 Libraries disagree on Ed25519's edge cases, and validators that disagree on a signature would split, so
-libsodium is the only verifier.
+libsodium defines which are valid. `bulk_verification.py` keeps a faster verifier to that definition.
 """
 
 import os

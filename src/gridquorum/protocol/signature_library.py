@@ -1,10 +1,11 @@
-"""Checks the installed libsodium where Ed25519 libraries disagree, which would split the validators.
+"""Checks the installed verifiers where Ed25519 libraries disagree, which would split the validators.
 
 Pinning PyNaCl is not enough: it can be built against the system's libsodium.
 """
 
 from typing import Final
 
+from gridquorum.protocol.bulk_verification import LANE_COUNT, LaneFunction, verify_item_list
 from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.keys import Purpose, is_key_valid, is_signature_valid
 
@@ -51,3 +52,14 @@ def check_signature_library() -> None:
             "this PyNaCl's libsodium accepts other Ed25519 signatures or keys than the ledger's rules; "
             "install PyNaCl's wheel, or build it with SODIUM_INSTALL=bundled"
         )
+
+
+def is_lane_function_agreeing(lanes: LaneFunction) -> bool:
+    """Whether each case, and a valid signature of another message, gets its verdict in every lane."""
+    cases = [
+        (is_valid, bytes.fromhex(key + r + s) + bytes([message])) for is_valid, key, r, s, message in _CASES
+    ]
+    # With an odd number of cases, each repetition moves a case to another lane.
+    cases = [*cases, (False, cases[0][1] + b"\0")] * LANE_COUNT
+    results = verify_item_list([item for _, item in cases], Purpose.ENTRY + _DISTRICT, lanes)
+    return results == [is_valid for is_valid, _ in cases]

@@ -12,6 +12,7 @@ from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Block
+from gridquorum.protocol.bulk_verification import NO_LANES, LaneFunction
 from gridquorum.protocol.client_messages import ClientMessage, Submit, WitnessAnswer
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import sign_entry
@@ -81,6 +82,7 @@ class Node:
         nonce: Digest,
         earlier: EarlierRelease | None = None,
         worker_count: int = 0,
+        lanes: LaneFunction = NO_LANES,
     ) -> None:
         """The nonce must be fresh at every boot. With workers, the input's signatures are checked in jobs."""
         self.genesis = genesis
@@ -88,7 +90,7 @@ class Node:
         self.store = store
         self._outbox = outbox = Outbox()
         self.stage_times = StageTimes(clock)
-        self._signatures = signatures = SignatureCache(genesis.fingerprint, len(genesis.sites))
+        self._signatures = signatures = SignatureCache(genesis.fingerprint, len(genesis.sites), lanes)
         self.chain = chain = Chain(genesis, store, signatures, earlier)
         self.limits = limits = Limits(len(chain.tip.state.roster.sites), len(genesis.validators))
         self.committee = committee = chain.epochs.committee

@@ -39,6 +39,7 @@ from gridquorum.validator.hosting.allocator import release_memory, tune_allocato
 from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
+from gridquorum.validator.hosting.lane_library import choose_lane_function
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
 from gridquorum.validator.hosting.stepper import Stepper
@@ -97,7 +98,10 @@ class ValidatorProcess:
         load_kernels(data_directory)
         set_thread_count(1 + worker_count)
         self.workers = Workers() if worker_count else None
-        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, worker_count)
+        lanes = choose_lane_function()
+        self.node = node = Node(
+            genesis, index, signing_key, store, clock, nonce, earlier, worker_count, lanes
+        )
         self._roster = node.chain.tip.state.roster
         self._scrubber = Scrubber(store)
         self._retired_keys: set[bytes] = set()

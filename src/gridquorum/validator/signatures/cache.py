@@ -5,6 +5,7 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.protocol.bulk_verification import NO_LANES, LaneFunction
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import BoolArray, EntryTable, check_signatures
@@ -18,8 +19,9 @@ _UNCHECKED: Final = -1
 class SignatureCache:
     """Safe on any thread. An entry that is not cached is checked again, so no result depends on the cache."""
 
-    def __init__(self, district: Digest, site_count: int) -> None:
+    def __init__(self, district: Digest, site_count: int, lanes: LaneFunction = NO_LANES) -> None:
         self._district = district
+        self._lanes = lanes
         self._new: dict[Digest, bool] = {}
         self._old: dict[Digest, bool] = {}
         self.set_site_count(site_count)
@@ -41,7 +43,7 @@ class SignatureCache:
         """A SignatureChecker for this cache's district."""
         results = self._get_results(table, indexes)
         if len(unchecked := indexes[is_unchecked := results == _UNCHECKED]):
-            results[is_unchecked] = is_valid = check_signatures(table, unchecked, self._district)
+            results[is_unchecked] = is_valid = check_signatures(table, unchecked, self._district, self._lanes)
             self.add_results(table.list_digests(unchecked), is_valid.tolist())
         return results > 0
 
