@@ -17,9 +17,9 @@ DISTRICT = bytes(32)
 def test_resent_entry_is_verified_once_and_does_not_vouch_for_a_garbled_copy(monkeypatch):
     site_key, checked_entries = SigningKey.generate(), []
 
-    def record_checks(table, indexes, district):
+    def record_checks(table, indexes, district, lanes):
         checked_entries.extend(table[index].data for index in indexes)
-        return check_signatures(table, indexes, district)
+        return check_signatures(table, indexes, district, lanes)
 
     monkeypatch.setattr(cache, "check_signatures", record_checks)
     sites = [SimpleNamespace(bidding_key=site_key.public_key)]
