@@ -33,6 +33,7 @@ from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, SCARCITY_CAP, TARIFF, run_district, sum_lines
 from tests.market.final_days import finalize_days
 from tests.market.metered_district import START, START_INTERVAL
+from tests.market.test_error_bounds import set_cards
 
 HOSPITAL, STORE, OFFICE, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
 NORTH, FIRM_KW = 0, 300
@@ -227,6 +228,15 @@ def test_grid_limit_varies_by_interval_and_its_rent_follows():
     import_kw = [-bills[GRID].scheduled_w[ELECTRICITY] / 1000 for _, bills in district.bills]
     assert import_kw == pytest.approx([1800, 1800, 1600, 1600, 1800], abs=10)
     assert sum_lines(district, GRID, LineKind.RENT) == pytest.approx(2 * 400 * (0.5 - TARIFF), rel=0.05)
+
+
+def test_silent_site_gains_nothing_when_a_correction_trades_its_attributed_flow_back(monkeypatch):
+    """Samples of varying age start a further correction once the site's readings have returned."""
+    set_cards(monkeypatch, (1,) * 4, (1000,) * 4)
+    attacks = Attack(), ATTACKS["limit meter, silent site"]
+    honest, attacked = (run_attack("feeder", attack, 70) for attack in attacks)
+    assert attacked.correction_count > 2
+    assert (honest.costs - attacked.costs)[:2].sum() < 6 * ASKED_PRICE
 
 
 @pytest.mark.parametrize("name", ["site meter", "both meters", "real step", "limit meter, silent site"])

@@ -192,7 +192,8 @@ def _settle_feeder_rents(
     """Return the shortfalls, and the sum of the positive rents: what each feeder adds to its parent's prices.
 
     A rent is negative if a feeder's sites sell back, or leave unused, more than they paid for, as when its
-    limit falls. Those whose positions gained by the price then cover it, so other feeders do not.
+    limit falls. Missed rows' premiums cover it, then those of the projected draws that corrections have
+    traded back, and then the positions that gained by the price. So other feeders do not.
     The deepest feeders go first, and no premium or gain covers two shortfalls.
     """
     position, tree = terms.position, network.tree
@@ -208,13 +209,20 @@ def _settle_feeder_rents(
         tree.sum_subtrees(missed_micros).sum(1),
         np.zeros(network.site_count, np.int64),
     )
+    adder = terms.plan.parameters.deviation_adder_micros_per_kwh
+    premiums = compute_premiums(site_terms.prices, terms.reference_prices, adder)
+    resold_w = read_rows(terms.resold_deviations_w, np.arange(network.site_count))
+    resales_micros = compute_values(resold_w * (np.arange(MARKET_COUNT) == ELECTRICITY), premiums).clip(0)
     deficit_nodes = (node for node, rent_micros in rents_micros.items() if rent_micros < 0)
     for node in sorted(deficit_nodes, key=lambda node: -len(tree.get_ancestors(node))):
         covered_micros = min(-rents_micros[node], max(int(covers_micros[node]), 0))
         covers_micros[tree.get_ancestors(node)] -= covered_micros
-        if shortfall_micros := -rents_micros[node] - covered_micros:
-            bases_micros = ((gains_micros * tree.find_subtree_sites(node)).sum(1) - charges_micros).clip(0)
-            charges_micros += scale_amounts(bases_micros, shortfall_micros, sum_amounts(bases_micros))
+        shortfall_micros = -rents_micros[node] - covered_micros
+        for limits_micros in (resales_micros, resales_micros + gains_micros):
+            bases_micros = ((limits_micros * tree.find_subtree_sites(node)).sum(1) - charges_micros).clip(0)
+            parts_micros = scale_amounts(bases_micros, shortfall_micros, sum_amounts(bases_micros))
+            charges_micros += parts_micros
+            shortfall_micros -= sum_amounts(parts_micros)
     total_micros, surplus_micros = (
         sum(max(item, 0) for item in rents_micros.values()),
         sum(rents_micros.values()),

@@ -70,6 +70,8 @@ class IntervalTerms(Record, frozen=True):
     projected_deviations: tuple[ProjectedDeviation, ...]
     # By site: the electricity that corrections have added to its row for its projected draw.
     traded_deviations_w: PackedTable
+    # By site: what they had added beyond that, and have traded back.
+    resold_deviations_w: PackedTable
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
     claims: tuple[FrozenClaim, ...]
@@ -143,6 +145,7 @@ def freeze_terms(
         else ()
     )
     traded_w = position.power_w - (redispatch.row_w + redispatch.change_w if redispatch else position.power_w)
+    resold_w = redispatch.compute_resold_w(position.power_w) if redispatch else 0
     terms = IntervalTerms(
         PlannedInterval(
             pack_table(position.power_w),
@@ -165,6 +168,7 @@ def freeze_terms(
         approved_peak_micros_per_kw,
         projected_deviations,
         pack_table(traded_w[:, [ELECTRICITY]].clip(0) * network.is_member[:, None]),
+        pack_table((resold_w * network.is_member)[:, None]),
         tuple(denials),
         tuple(rulings),
         tuple(claims),

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.cases import Cases, Resolution, list_flags
 from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.credit.ranges import Credit
+from gridquorum.market.credit.ranges import Credit, Redispatch
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.reconciliation.findings import RULE_DISTRICT_GAP, RULE_FALSE_METER, RULE_FEEDER_GAP
@@ -14,8 +14,17 @@ from gridquorum.protocol.outcome import Flag
 
 def migrate_credit(old: layout_3.State) -> CreditState:
     accounts = old.accounts
+    redispatches = {
+        interval: copy_record(item, Redispatch, largest_traded_w={})
+        for interval, item in accounts.credit.redispatches.items()
+    }
     # Existing losses count in both directions.
-    ranges = copy_record(accounts.credit, Credit, buyback_losses_micros=0 * accounts.credit.available_micros)
+    ranges = copy_record(
+        accounts.credit,
+        Credit,
+        buyback_losses_micros=0 * accounts.credit.available_micros,
+        redispatches=redispatches,
+    )
     return copy_record(
         accounts, CreditState, ranges=ranges, cases=_migrate_cases(accounts), charged_solves=()
     )
