@@ -107,6 +107,18 @@ def test_readings_by_http_and_mqtt_survive_a_crash_and_reach_the_ledger(root):
     assert last.registers_wh[0] == 1500
 
 
+def test_reading_of_the_command_ends_the_correction_of_earlier_times(root, service):
+    service, clock = service
+    clock.time_ms = round(1000 * time.time()) - 5 * MINUTE_MS
+    service.add_sample(None, (1000, 0, 0, 0))
+    founders.sign_reading(root, "M-cold-store", 1001)
+    paths, clock.time_ms = set((root / "M-cold-store/readings").iterdir()), clock.time_ms + 9 * MINUTE_MS
+    card = read_meter_card(root / "M-cold-store/M-cold-store.meter.card")
+    credentials = load_credentials(root / "M-cold-store/meter.toml")
+    MeterService(credentials, root / "M-cold-store/meter.key", clock, card).confirm_clock()
+    assert set((root / "M-cold-store/readings").iterdir()) == paths != set()
+
+
 class LaggingClock(BootClock):
     def get_time_ms(self):
         return super().get_time_ms() - 5 * MINUTE_MS

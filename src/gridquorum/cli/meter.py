@@ -90,6 +90,7 @@ def run_sign(
     from gridquorum.config.toml_files import read_toml
     from gridquorum.local_io.disk_thread import DiskThread
     from gridquorum.local_io.proof_store import ProofStore
+    from gridquorum.meter.clock_history import ClockHistory
     from gridquorum.meter.config import MeterConfig
     from gridquorum.meter.offsets import OffsetTracker
     from gridquorum.protocol.entries import Entry
@@ -105,6 +106,9 @@ def run_sign(
     card = config.load_card(config_path, credentials)
     with open_chain(credentials, base_path) as chain:
         chain.check_order(time_ms)
+        # With later times, the service's queued readings would follow this one, and look like a rollback.
+        if not (history := ClockHistory(base_path.parent)).has_correction:
+            history.clear_history()
         last_sample = chain.get_last_sample()
         offsets_wh = OffsetTracker.from_card(card, last_sample).add_sample(time_ms, registers_wh)
         entry = chain.sign_reading(time_ms, registers_wh, offsets_wh)
