@@ -38,6 +38,15 @@ def test_device_follows_only_what_its_interlocks_allow(device, set_points_kw, ex
     assert [rule for _, rule in sorted(simulated.plant.broken_set_points)] == expected_rules
 
 
+@pytest.mark.parametrize(("device", "expected_kw"), [(ENGINE, [60, 40, 40, 40]), (BATCH, [50, 50, 50, 0])])
+def test_device_without_set_points_finishes_its_run(device, expected_kw):
+    simulated = SimulatedDevice(device, Forecast(START, {}, UTC), START * INTERVAL_MS)
+    simulated.set_controls({START: {"power_kw": expected_kw[0]}})
+    assert abs(simulated.compute_draw_kw(range(START, START + 4))[0]).tolist() == expected_kw
+    simulated.advance((START + 4) * INTERVAL_MS)
+    assert not simulated.plant.broken_set_points
+
+
 def test_district_meters_what_its_plant_does_and_counts_the_broken_set_points(monkeypatch):
     monkeypatch.setattr(UnitModel, "limit_controls", lambda *_: [10.0])
     district = start_district("grid", (replace(ENGINE, cost_per_kwh=0.9),))

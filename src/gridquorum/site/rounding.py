@@ -1,6 +1,6 @@
-"""Commits a problem's relaxed devices, one at a time, each to the pattern that best replaces its output.
+"""Commits a problem's relaxed devices, a few at a time, each to the pattern that best replaces its output.
 
-After each device the problem is solved again, so that the site's other devices make up for it. If a pattern
+After each step the problem is solved again, so that the site's other devices make up for it. If a pattern
 breaks a limit of the site, a mixed-integer search replaces all patterns.
 """
 
@@ -24,6 +24,8 @@ PUBLISHED_DECREASE_WEIGHT: Final = 1.0
 INCREASE_WEIGHT: Final = 1 / 8
 # In units of account per kWh: the least that the energy counts as being worth.
 MIN_ENERGY_VALUE: Final = 0.02
+# One step commits this part of the remaining devices, since the time of a solution grows with their cube.
+GROUP_DIVISOR: Final = 3
 # In the search, the largest cost of one interval. Any violation of a limit outweighs it.
 MAX_SEARCH_COST: Final = 0.01
 
@@ -81,9 +83,11 @@ def commit_devices(
 
     `plan` is the result of `solve` for the problem to start from.
     """
-    for index in measure_distances_kw(plan) if indexes is None else indexes:
-        problem, pattern = plan.problem, _choose_pattern(plan, index, goal)
-        committed = solve(problem.fix_patterns({**problem.patterns, index: pattern}))
+    remaining = list(measure_distances_kw(plan) if indexes is None else indexes)
+    while remaining:
+        problem, count = plan.problem, max(len(remaining) // GROUP_DIVISOR, 1)
+        chosen = {index: _choose_pattern(plan, index, goal) for index in remaining[:count]}
+        committed, remaining = solve(problem.fix_patterns({**problem.patterns, **chosen})), remaining[count:]
         if committed.problem.has_new_violation(problem) and (patterns := _search_patterns(plan, goal)):
             return solve(problem.fix_patterns(patterns))
         plan = committed

@@ -65,7 +65,7 @@ class SimulatedPlant:
         self._set_points_kw: dict[int, float] = {}
 
     def set_set_points(self, set_points_kw: Mapping[int, float]) -> None:
-        """Replace those of the intervals that are its keys. An interval without one has 0."""
+        """Replace those of the intervals that are its keys. Without one, the device stays as it is."""
         interval = self._time_ms // INTERVAL_MS
         self._set_points_kw = {key: kw for key, kw in self._set_points_kw.items() if key >= interval}
         self._set_points_kw |= set_points_kw
@@ -92,13 +92,14 @@ class SimulatedPlant:
     ) -> tuple[PlantState, float, PlantRule | None]:
         """Return the next state, the power, and the rule that the set-point breaks."""
         model, interval = self._model, time_ms // INTERVAL_MS
-        set_point_kw, min_kw, rule = self._set_points_kw.get(interval, 0.0), model.min_on_kw, None
+        min_kw, rule = model.min_on_kw, None
         elapsed_count = (time_ms - state.switch_ms + self._tolerance_ms) / INTERVAL_MS
+        if isinstance(model, BatchLoadModel) and state.is_on and elapsed_count >= model.device.interval_count:
+            state = PlantState(False, time_ms)
+        set_point_kw = self._set_points_kw.get(interval, min_kw * state.is_on)
         is_on, is_available = set_point_kw > 0, self.is_in_service
         if isinstance(model, BatchLoadModel):
-            if state.is_on and elapsed_count >= model.device.interval_count:
-                state = PlantState(False, time_ms)
-            elif state.is_on and not is_on:
+            if state.is_on and not is_on:
                 is_on, rule = True, PlantRule.BATCH_RUN
         elif (switching := getattr(model.device, "switching", None)) is not None:
             rating = getattr(model.device, "max_kw", 0.0)
