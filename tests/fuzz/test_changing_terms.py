@@ -236,9 +236,30 @@ class ReplicatedDistrict(District):
         )
 
 
-def run_district(seed):
+class NestingDistrict(ReplicatedDistrict):
+    """Many of its changes insert a feeder, and many of its sites have another feeder for heat."""
+
+    def _create_site_card(self, site, feeders, is_grid_connection):
+        card, heat_feeder = (
+            super()._create_site_card(site, feeders, is_grid_connection),
+            self._random.choice(feeders).feeder,
+        )
+        if is_grid_connection or heat_feeder == card.feeder:
+            return card
+        return sign_card(replace(card, feeder=(card.feeder, heat_feeder)), create_key("owner", site))
+
+    def _draw_change(self, feeder):
+        random, parents = self._random, self.members.feeder_parents
+        if random.random() < 0.6:
+            return super()._draw_change(feeder)
+        siblings = [item for item, parent in enumerate(parents) if parent == parents[feeder]]
+        children = tuple(item for item in siblings if item == feeder or random.random() < 0.5)
+        return changes.FeederInsertion(self._create_feeder_card(len(parents)), parents[feeder], children)
+
+
+def run_district(seed, district_type=ReplicatedDistrict):
     with use_stub_signer(), np.errstate(all="raise"):
-        district = ReplicatedDistrict(Random(seed))
+        district = district_type(Random(seed))
         for _ in range(STEP_COUNT):
             district.run_step()
     return district.coverage + Counter(type(item.change).__name__ for item in district.members.changes)
@@ -248,3 +269,9 @@ def run_district(seed):
 def test_replicas_agree_on_every_block_while_the_terms_change(first_seed):
     coverage = sum(map(run_district, range(first_seed, first_seed + 4)), Counter())
     assert {"SCHEDULE", "BILLS", "FeederLimits", "SiteJoin", "premiums", "active round"} <= set(coverage)
+
+
+@pytest.mark.parametrize("seed", range(count_examples(1)))
+def test_replicas_agree_on_every_block_while_feeders_are_inserted(seed):
+    coverage = run_district(seed, NestingDistrict)
+    assert {"SCHEDULE", "BILLS", "FeederInsertion"} <= set(coverage)

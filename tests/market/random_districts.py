@@ -80,9 +80,21 @@ def create_random_scenario(seed):
     )
 
 
-def list_violations(seed):
+def nest_feeders(scenario, seed):
+    """Put a ring above the feeders, and a busbar above that. Some of their limits equal those below."""
+    generator, total_kw = random.Random(f"nested {seed}"), len(scenario.feeders) * LIMIT_KW
+    ring_kw, busbar_kw = (total_kw * generator.choice([0.95, 0.97, 1]) for _ in range(2))
+    parents = (
+        FeederSpecification("ring", FlowLimits(ring_kw, ring_kw), parent="busbar"),
+        FeederSpecification("busbar", FlowLimits(busbar_kw, busbar_kw)),
+    )
+    return replace(scenario, feeders=(*(replace(item, parent="ring") for item in scenario.feeders), *parents))
+
+
+def list_violations(seed, is_nested=False):
     """Run the district, and describe each failed roll, scarcity price and metered mean beyond a limit."""
     (scenario, parameters), violations = create_random_scenario(seed), []
+    scenario = nest_feeders(scenario, seed) if is_nested else scenario
 
     silent_ids = [event.sites[0] for event in scenario.events if isinstance(event, SiteSilent)]
     # No retry raises its fallback: see `test_silent_generator_on_a_congested_feeder_fails_no_roll`.
@@ -99,7 +111,7 @@ def list_violations(seed):
         location = f"{end.trigger.name} solve {end.solve} at minute {minute:.1f}"
         if end.failure is None:
             plan = transition.state.schedule.plan
-            prices = np.array([plan.prices, *(plan.prices + item for _, item in plan.premiums)])
+            prices = transition.state.roster.topology.tree.get_node_prices(plan.prices, plan.premiums)
             if (price := np.abs(prices).max() / PRICE_SCALE) > MAX_PRICE:
                 violations.append(f"{location} published a price of {price:.1f}")
         elif end.trigger != Trigger.CORRECTION and silent_generators.isdisjoint(end.failure.sites):
@@ -110,10 +122,11 @@ def list_violations(seed):
         if isinstance(event, LoadStep):
             run_until(run_until(district, event.at_minute, spacing_s=20), event.at_minute + 0.5)
     run_until(district, END_MINUTE, spacing_s=20)
-    limits_kw = dict.fromkeys(FEEDERS, LIMIT_KW) | {None: scenario.sites[-1].devices[0].max_import_kw}
+    limits_kw = {item.id: item.electricity.max_draw_kw for item in scenario.feeders}
+    limits_kw[None], paths = scenario.sites[-1].devices[0].max_import_kw, scenario.list_feeder_paths()[:-1]
     for index, (_, bills) in enumerate(district.bills):
         for feeder, limit_kw in limits_kw.items():
-            sites = [site for site, item in enumerate(scenario.sites[:-1]) if feeder in (None, item.feeder)]
+            sites = [site for site, item in enumerate(paths) if feeder in (None, *item[ELECTRICITY])]
             flow_kw = sum(4 * bills[site].metered_wh[ELECTRICITY] for site in sites) / 1000
             # A step in the last seconds adds up to 1.3% of its size.
             if flow_kw > limit_kw + 3:

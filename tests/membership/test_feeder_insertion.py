@@ -1,15 +1,24 @@
 """A running district puts a parent above its feeders, and takes in a site with a separate heat feeder."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.settlement.charges import GapValues
+from gridquorum.market.settlement.interval_terms import GapRuling
+from gridquorum.market.settlement.suspense import SuspenseAccounts, settle_gaps
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import FeederInsertion, FeederLimits, SiteJoin
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import Bounds, SiteCard, sign_card
+from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import INTERVAL_MS
+from tests.audit.statements import shorten_days
 from tests.market.district import create_key
 from tests.market.final_days import finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_site_card, start_district
@@ -35,6 +44,38 @@ def test_inserted_parent_leaves_no_gap_in_the_open_day(tmp_path):
     # The ring's first register is rounded to a watt-hour.
     assert all(abs(final.sum_lines(site, LineKind.FEEDER_LOSS)) < 200 for site in range(3))
     assert_statements_match(district, tmp_path, [1])
+
+
+@pytest.mark.parametrize("interval_count", range(5, 9))
+def test_final_days_before_and_after_an_insertion_have_no_gap(monkeypatch, interval_count):
+    shorten_days(monkeypatch, 4)
+    district = start_district()
+    for index in range(interval_count + 10):
+        insert_ring(district) if index == interval_count else district.run_intervals(1)
+        district.finish_due_work()
+    history = district.state.settlement.days.history
+    assert len(history.meters.monitors.levels) == 3
+    assert district.state.credit.cases.case_count == 0
+    assert not history.suspense.balances_micros.any()
+
+
+def test_dismissed_gap_keeps_its_weights_across_an_insertion():
+    """The district's gap is in doubt throughout, and only site 0 draws before the insertion."""
+    accounts, gap_micros = SuspenseAccounts(), np.array([[1000, 0], [0, 0], [0, 0]])
+    for parents, gross_wh, rulings in (
+        ([0, 0], [[30, 0], [0, 0]], []),
+        ([0, 2, 0], [[0, 0], [10, 0]], [GapRuling(ROOT, Verdict.DISMISSED)]),
+    ):
+        network = MeterNetwork(np.array(parents), np.ones((2, 2), int), None, (), MeteringParameters())
+        gaps_micros = gap_micros[: len(parents)]
+        values, is_in_doubt = (
+            GapValues(gaps_micros, 0 * gaps_micros, 0 * gaps_micros),
+            np.arange(len(parents)) == ROOT,
+        )
+        accounts, _, postings = settle_gaps(
+            network, accounts, values, is_in_doubt, np.array(gross_wh), rulings
+        )
+    assert postings[0].amounts_micros.tolist() == [1500, 500]
 
 
 def test_inserted_parent_limits_the_sites_of_its_child():
