@@ -41,4 +41,4 @@ The layouts of the genesis and the cards are permanent. Parents are named parame
 so the pair is a tuple of any length that the card checks.
 
 Two proposals, one to add a feeder and one to move children below it, would leave a check meter with a flow and no sites in between, which is a gap. One proposal therefore inserts it. Every other feeder then keeps its sites,
-so no limit, position or margin changes its meaning. Final runs use the tree of their own time, so the new meter is installed from the first open day on, as one without readings.
+so no limit, position or margin changes its meaning. A day's final run uses the tree of that day's end, so the new meter is installed from the day's start, as one without readings.

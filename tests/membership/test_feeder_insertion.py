@@ -50,7 +50,7 @@ def test_inserted_parent_leaves_no_gap_in_the_open_day(tmp_path):
 def test_final_days_before_and_after_an_insertion_have_no_gap(monkeypatch, interval_count):
     shorten_days(monkeypatch, 4)
     district = start_district()
-    for index in range(interval_count + 10):
+    for index in range(interval_count + 18):
         insert_ring(district) if index == interval_count else district.run_intervals(1)
         district.finish_due_work()
     history = district.state.settlement.days.history

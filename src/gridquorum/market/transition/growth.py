@@ -9,6 +9,7 @@ from gridquorum.market.settlement.clearing import post_opening_collateral
 from gridquorum.market.state import State
 from gridquorum.market.transition.installations import install_meter
 from gridquorum.protocol.changes import GridReplacement, MeteredJoin, SiteJoin
+from gridquorum.protocol.units import INTERVAL_MS
 
 
 def add_site(state: State, change: SiteJoin | GridReplacement, height: int) -> State:
@@ -30,9 +31,8 @@ def add_feeder(state: State, metering_start_ms: int, height: int) -> State:
     """`state.roster` has the feeder already."""
     index, topology, state = len(state.metering.meters), state.roster.topology, add_rows(state, Axis.FEEDER)
     metering = insert_meter(topology, state.metering, index, metering_start_ms, height, None)
-    # The open days' final runs will put it between its children and its parent. As a meter without readings,
-    # it passes their energy on.
-    has_children = topology.tree.list_children(topology.tree.node_count - 1)
-    return install_meter(
-        replace(state, metering=metering), index, 0 if has_children else metering_start_ms, None
-    )
+    start_ms = metering_start_ms
+    if topology.tree.list_children(topology.tree.node_count - 1):
+        # A day has the tree of its end. Until this meter has readings, it passes its children's energy on.
+        start_ms = min(state.settlement.days.days[-1].first_interval * INTERVAL_MS, start_ms)
+    return install_meter(replace(state, metering=metering), index, start_ms, None)
