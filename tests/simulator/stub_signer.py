@@ -6,9 +6,11 @@ from unittest import mock
 
 from nacl.exceptions import BadSignatureError
 
-from gridquorum.protocol import entry_table, keys
+from gridquorum.protocol import bulk_verification, keys
 from gridquorum.protocol.entries import PAYLOAD_OFFSET, SIGNATURE_OFFSET
-from gridquorum.protocol.entry_scanner import SIZE, START
+
+# The stub replaces the kernel that would call this address.
+STUB_LANES = bulk_verification.LaneFunction(1)
 
 
 def _sign(message, secret_key):
@@ -22,9 +24,10 @@ def _verify(signed_message, public_key):
         raise BadSignatureError
 
 
-def _verify_rows(start, stop, data, rows, prefix, message, is_valid, verify):
+def _verify_items(start, stop, data, starts, sizes, prefix, *arguments):
+    *_, is_valid, _lanes, _verify_one = arguments
     for index in range(start, stop):
-        entry = data[rows[index, START] :][: rows[index, SIZE]].tobytes()
+        entry = data[starts[index] :][: sizes[index]].tobytes()
         signature = blake2b(prefix.tobytes() + entry[PAYLOAD_OFFSET:], key=entry[:SIGNATURE_OFFSET]).digest()
         is_valid[index] = signature == entry[SIGNATURE_OFFSET:PAYLOAD_OFFSET]
 
@@ -33,6 +36,6 @@ def _verify_rows(start, stop, data, rows, prefix, message, is_valid, verify):
 def use_stub_signer():
     with (
         mock.patch.multiple(keys, crypto_sign=_sign, crypto_sign_open=_verify),
-        mock.patch.object(entry_table, "_verify_signatures", _verify_rows),
+        mock.patch.object(bulk_verification, "_verify_items", _verify_items),
     ):
         yield
