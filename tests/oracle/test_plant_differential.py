@@ -56,6 +56,10 @@ def change_plan(driver, **values):
     driver.state = replace(driver.state, schedule=replace(schedule, plan=replace(schedule.plan, **values)))
 
 
+def test_batch_whose_cheap_intervals_are_fewer_than_its_run_covers_them(tmp_path):
+    assert list_violations(run_solves(build_district(tmp_path, batch=BATCH))) == set()
+
+
 def test_rolls_and_an_outage_pass(tmp_path):
     driver = run_solves(build_district(tmp_path))
     assert list_violations(driver) == set()
