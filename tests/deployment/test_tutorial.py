@@ -1,75 +1,29 @@
 """Runs the shell blocks of docs/tutorial.md, and checks what the page says about their results."""
 
-import contextlib
-import csv
 import json
-import os
-import random
 import re
 import shutil
-import signal
-import subprocess
-import sys
-import tomllib
-from pathlib import Path
 
 import pytest
 
-from tests.deployment.processes import is_listening
+from tests.deployment import tutorials
+from tests.deployment.tutorials import read_rows, run_script
 
-ROOT = Path(__file__).parents[2]
-EXAMPLE = ROOT / "examples" / "business-park"
-PAGE_PATH = ROOT / "docs" / "tutorial.md"
+PAGE_PATH = tutorials.DOCS_DIRECTORY / "tutorial.md"
 PAGE_PORTS = ("7401", "7402", "7403", "7404", "7411")
-# Below the ephemeral range, from which an outgoing connection could take a port before its service starts.
-# No other test uses it.
-FREE_PORT_RANGE = range(23_500, 27_000)
-TIMEOUT_S = 300
 
 
 def create_script():
-    """The page's ports are replaced by free ones, since other districts may run on this machine."""
-    script = "".join(re.findall(r"```sh\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL))
-    free_ports = (str(port) for port in random.sample(FREE_PORT_RANGE, 100) if not is_listening(port))
-    ports = {port: next(free_ports) for port in PAGE_PORTS}
+    ports = tutorials.assign_free_ports(PAGE_PORTS)
     meter_port_line = f"echo 'port = {ports['7411']}' >> meters/bakery/meter.toml\n"
-    script = re.sub(rf"\b({'|'.join(ports)})\b", lambda match: ports[match[0]], script)
+    script = tutorials.replace_ports(tutorials.read_script(PAGE_PATH), ports)
     return script.replace("gridquorum meter run", f"{meter_port_line}gridquorum meter run")
-
-
-def run_script(script, directory):
-    environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
-    log_path = directory / "script.log"
-    with log_path.open("w") as log:
-        command = ["bash", "-e", "-o", "pipefail", "-c", script]
-        shell = subprocess.Popen(
-            command, cwd=directory, env=environment, stdout=log, stderr=log, start_new_session=True
-        )
-    try:
-        exit_code = shell.wait(TIMEOUT_S)
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(shell.pid, signal.SIGKILL)
-    assert exit_code == 0, log_path.read_text()
-    return log_path.read_text()
-
-
-def read_rows(path):
-    return list(csv.DictReader(path.read_text().splitlines()))
-
-
-def test_device_files_equal_the_scenario():
-    sites = tomllib.loads((EXAMPLE / "scenario.toml").read_text())["sites"]
-    for site in sites:
-        path = EXAMPLE / "sites" / site["id"] / "devices.toml"
-        assert tomllib.loads(path.read_text()) == {"sites": [site]}
 
 
 @pytest.mark.district
 @pytest.mark.skipif(shutil.which("curl") is None, reason="needs `curl`")
 def test_commands_lead_from_a_simulation_to_live_set_points(tmp_path):
-    shutil.copytree(EXAMPLE, tmp_path / EXAMPLE.relative_to(ROOT))
-    output, park = run_script(create_script(), tmp_path), tmp_path / "output" / "park"
+    output, park = run_script(create_script(), tmp_path), tmp_path / "park"
     assert "warning" not in output
 
     report = json.loads((park / "run" / "report.json").read_text())

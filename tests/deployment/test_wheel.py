@@ -20,6 +20,8 @@ def test_wheel_has_the_package_the_command_and_the_deployment_files(tmp_path):
     with zipfile.ZipFile(path) as wheel:
         names, entry_points = set(wheel.namelist()), wheel.read(f"{prefix}.dist-info/entry_points.txt")
     assert b"gridquorum = gridquorum.cli.main:app" in entry_points
+    for name in ("business-park", "energy-hub"):
+        assert f"gridquorum/examples/{name}/scenario.toml" in names
     for source, destination in (
         ("src/gridquorum", "gridquorum"),
         ("deploy", f"{prefix}.data/data/share/gridquorum"),

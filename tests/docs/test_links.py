@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
-DIRECTORY_NAMES = ("benchmarks", "deploy", "docs", "examples", "journal", "src", "tests")
+DIRECTORY_NAMES = ("benchmarks", "deploy", "docs", "journal", "src", "tests")
 TEXT_SUFFIXES = (".js", ".md", ".py", ".service", ".toml", ".yml")
 FENCED_CODE = re.compile(r"^ *```.*?^ *```", re.DOTALL | re.MULTILINE)
 RELATIVE_LINK = re.compile(r"\]\((?!https?:)([^)\s]+)\)")

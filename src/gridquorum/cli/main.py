@@ -14,6 +14,7 @@ from gridquorum.cli import (
     card,
     cases,
     demo,
+    example,
     genesis,
     market_audit,
     member,
@@ -104,6 +105,7 @@ app.add_typer(member.app, name="member")
 app.add_typer(meter.app, name="meter")
 app.add_typer(scenario.app, name="scenario")
 app.add_typer(trial.app, name="trial")
+app.command("example")(example.run_example)
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("simulate-equipment")(simulate_equipment.run_simulate_equipment)
