@@ -95,6 +95,7 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
             scarce_price,
             extreme_price,
             MAX_KEPT_TURN_COUNT if is_kept else min(TURN_COUNT_PER_SITE * len(sites), MAX_TURN_COUNT),
+            is_feasible=solve.failure_cause is None and scarce_price <= compute_price_thresholds(topology)[1],
         )
     elif ended.turn_count < ended.max_turn_count and solve.has_search_time():
         # The stage counts as some turns, which limits the stages.

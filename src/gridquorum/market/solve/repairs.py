@@ -10,6 +10,7 @@ Prices do not tell a site how much the others can take over, and with few large 
    remains, so they soon force a site to move the excess to where another one can remove it.
 4. A repair ends without an excess. Its first probes are at the edge of the price band. Once the excess prices
    could have reached the scarce ones, no cheaper plan is in sight, and the probes move to an extreme price.
+   A repair of feasible decisions ends there instead.
 5. The probes treat markets and intervals as independent, and so can miss an excess. If they show none after a
    scarce stage, that stage's own excess counts from then on, wherever the same decisions return.
 
@@ -72,6 +73,8 @@ class Repair(Struct, frozen=True):
     # By site whose turn it is: the limits of its `RepairTerms`. Empty while the probes are for all sites.
     limits_w: dict[int, Int64Array] = {}
     is_extreme: bool = False
+    # Whether the scarce stage had not failed, and had no price beyond the cap.
+    was_feasible: bool = False
 
     def probe_extremes(self, scarce_w: Int64Array | None = None) -> "Repair":
         return replace(self, scarce_w=scarce_w, side=0, limits_w={}, is_extreme=True)
@@ -100,6 +103,7 @@ def start_repair(
     scarce_price: int,
     extreme_price: int,
     max_turn_count: int,
+    is_feasible: bool,
 ) -> Repair:
     """`power_w`, `scarce_w` and the highest `scarce_price` are of the scarce stage."""
     turn_count, price = min(len(sites), MAX_GROUP_COUNT), FIRST_EXCESS_PRICE
@@ -107,7 +111,8 @@ def start_repair(
         turn_count, price = turn_count + 1, price * GROWTH_HALVES[0] // 2
     prices = band_prices.clip(max=extreme_price), extreme_price
     excess_prices = np.full((2, *VECTOR_SHAPE), FIRST_EXCESS_PRICE)
-    return Repair(sites, *prices, turn_count, max_turn_count, SIDE_SIGNS * power_w, excess_prices, scarce_w)
+    repair = Repair(sites, *prices, turn_count, max_turn_count, SIDE_SIGNS * power_w, excess_prices, scarce_w)
+    return replace(repair, was_feasible=is_feasible)
 
 
 def advance_repair(
@@ -135,8 +140,8 @@ def advance_repair(
     if excess_w.max() <= MIN_TOLERANCE_W or repair.turn_count >= repair.max_turn_count:
         return None
     if repair.turn_count >= repair.band_turn_count and not repair.is_extreme:
-        # Those excesses may only have been expensive.
-        return replace(repair.probe_extremes(), missed_excesses=())
+        # Those excesses may only have been expensive. Turns at the extreme price would undo the cheaper plan.
+        return None if repair.was_feasible else replace(repair.probe_extremes(), missed_excesses=())
     return _begin_turn(repair, tree, excess_w)
 
 
