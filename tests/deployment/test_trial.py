@@ -30,7 +30,14 @@ from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.planner import SitePlanner
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
-from tests.scenario.builders import NIGHT_LOAD, build_document, build_rows, build_scenario, format_rows
+from tests.scenario.builders import (
+    BATTERY,
+    NIGHT_LOAD,
+    build_document,
+    build_rows,
+    build_scenario,
+    format_rows,
+)
 
 SITE_COUNT = 5
 # The first interval imports about 1,140 kW, since the CHP already runs under local control.
@@ -43,6 +50,21 @@ OUTAGES = (
     DeviceOutage(sites=("factory-000",), device_type="storage", at_minute=8.5),
     DeviceOutage(sites=("hospital-002",), device_type="storage", at_minute=11.5),
 )
+MONDAY_BATCH = {
+    "type": "batch_load",
+    "market": "electricity",
+    "power_kw": 40,
+    "duration_minutes": 60,
+    "window_start": datetime.time(2),
+    "window_end": datetime.time(3),
+    "weekdays": ["mon"],
+}
+MONDAY_ARRIVAL = {
+    "arrival": datetime.time(12),
+    "departure": datetime.time(15),
+    "energy_kwh": 20,
+    "weekdays": ["mon"],
+}
 CLOCK_MODULE = """
 import os, pathlib, time
 
@@ -58,8 +80,17 @@ def find_port_range(count):
     return next(start for start in starts if not any(map(is_listening, range(start, start + count))))
 
 
-def test_moved_scenario_has_the_same_plans(tmp_path):
-    scenario = build_scenario(tmp_path, build_document([NIGHT_LOAD]))
+@pytest.mark.parametrize(
+    "device",
+    [
+        NIGHT_LOAD,
+        NIGHT_LOAD | {"weekdays": ["mon"]},
+        MONDAY_BATCH,
+        {"type": "ev_fleet", "max_kw": 50, "charger_kw": 11, "expected": [MONDAY_ARRIVAL]},
+    ],
+)
+def test_moved_scenario_has_the_same_plans(tmp_path, device):
+    scenario = build_scenario(tmp_path, build_document([device]))
     # In summer time, and at another time of day.
     start_ms = round(datetime.datetime(2031, 7, 2, 13, 7, tzinfo=datetime.UTC).timestamp() * 1000)
     found_trial(scenario, tmp_path / "trial", ["a", "b"], 4, 7400, start_ms)
@@ -88,6 +119,15 @@ def test_agent_does_not_convert_the_units_of_a_column_again(tmp_path):
     )
     setup = load_site_setup(prepare_site(trial, 0, tmp_path / "trial"))
     assert CONVERSIONS[setup.config.forecast.get_unit(name)].is_identity
+
+
+def test_agent_reads_a_reserve_column_as_kwh(tmp_path):
+    scenario = build_scenario(tmp_path, build_document([BATTERY | {"min_kwh": "base_load"}]))
+    trial = found_trial(
+        scenario, tmp_path / "trial", ["127.0.0.1"], 4, 7400, scenario.start_interval * INTERVAL_MS
+    )
+    setup = load_site_setup(prepare_site(trial, 1, tmp_path / "trial"))
+    assert setup.config.forecast.get_unit("base_load") == "kwh"
 
 
 def test_invalid_arguments_are_explained(tmp_path):

@@ -23,7 +23,13 @@ from gridquorum.simulation.events import DeviceOutage, Event, LoadStep
 from gridquorum.simulation.founding import District, found_district
 from gridquorum.simulation.scenario import Scenario, ScenarioFile
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.specification import (
+    WEEKDAY_NAMES,
+    BatchLoad,
+    ExpectedArrival,
+    ShiftableLoad,
+    SiteSpecification,
+)
 
 TRIAL_FILE_NAME: Final = "trial.json"
 AUDITOR_CONFIG_NAME: Final = "auditor.toml"
@@ -108,14 +114,22 @@ def _create_trial(stored: _StoredTrial) -> Trial:
 
 
 def _move_scenario(scenario: Scenario, start_interval: int) -> ScenarioFile:
-    """Local times, such as a daily window, move with the profiles, so that the plans stay the same."""
+    """Local times and weekdays, as of a window, move with the profiles, so that the plans stay the same."""
     timezone = scenario.forecast.timezone
     start = datetime.datetime.fromtimestamp(start_interval * INTERVAL_SECONDS, datetime.UTC)
     shift = start - scenario.start
     # Python subtracts two times of one time zone by their wall-clock values.
     local_shift = start.astimezone(timezone) - scenario.start.astimezone(timezone)
 
+    def move_weekdays(weekdays: frozenset[int], start_time: datetime.time) -> tuple[str, ...]:
+        day_count = ((datetime.datetime.combine(start, start_time) + local_shift).date() - start.date()).days
+        return tuple(WEEKDAY_NAMES[(day + day_count) % len(WEEKDAY_NAMES)] for day in sorted(weekdays))
+
     def move_times(value: Any) -> Any:
+        if isinstance(value, ShiftableLoad | BatchLoad) and value.weekdays:
+            value = structs.replace(value, weekdays=move_weekdays(value.window.weekdays, value.window_start))
+        if isinstance(value, ExpectedArrival) and value.weekdays:
+            value = structs.replace(value, weekdays=move_weekdays(value.weekday_indexes, value.arrival))
         if isinstance(value, datetime.datetime):
             return value + (shift if value.tzinfo else local_shift)
         if isinstance(value, datetime.time):

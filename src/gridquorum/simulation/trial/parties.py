@@ -13,9 +13,11 @@ from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.simulation.trial.founding import Trial
-from gridquorum.site.inputs.input_checks import list_column_names
+from gridquorum.site.inputs.input_checks import LEVEL_KEYS, list_column_names
+from gridquorum.site.inputs.profile_units import Unit
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.service import initialize_site
+from gridquorum.site.specification import SiteSpecification
 from gridquorum.validator.hosting.config import load_validator_setup
 from gridquorum.validator.hosting.service import initialize_validator
 
@@ -51,14 +53,17 @@ def prepare_site(trial: Trial, index: int, data_directory: Path) -> Path:
             "timezone": trial.scenario.timezone,
             "state_directory": "state",
             "http": {"port": trial.get_agent_port(index)},
-            # The buildings send converted values, so every column has the factor 1, whatever its name says.
-            "forecast": {
-                "units": dict.fromkeys(sorted(list_column_names([trial.scenario.sites[index]])), "kw")
-            },
+            "forecast": {"units": _declare_units(trial.scenario.sites[index])},
         }
         _write_config(trial, path, config)
         initialize_site(load_site_setup(path, Members(trial.district.genesis)))
     return path
+
+
+def _declare_units(site: SiteSpecification) -> dict[str, Unit]:
+    """The buildings send converted values, so every column has the factor 1, whatever its name says."""
+    level_names = list_column_names([site], LEVEL_KEYS)
+    return {name: "kwh" if name in level_names else "kw" for name in sorted(list_column_names([site]))}
 
 
 def _write_keys(directory: Path, keys: dict[KeyRole, SigningKey]) -> None:
