@@ -71,6 +71,24 @@ def test_decisions_are_kept_for_an_hour(start_district):
     check_small_engine_covers_the_peak(district)
 
 
+def test_outage_renews_the_decisions_and_a_new_forecast_does_not(start_district):
+    """No price is scarce, but with the duty engine out, the spare one is cheaper than the grid."""
+    district = start_district(
+        create_grid(1000),
+        create_site("works", create_load(1, "load"), electricity=(1000, 0)),
+        create_site("duty", create_generator(400, 0.1)),
+        create_engine("spare", 400, 200, 0.15),
+        profiles={"load": [300]},
+    )
+    district.run_until(2)
+    district.change_forecast("works", "load", 350, range(4, 8))
+    assert [solve.attempts[0].revisions for solve in district.run_until(3)] == [()]
+    assert list_running_intervals(district, "spare") == []
+    district.start_event(DeviceOutage, "duty", device_type="generator")
+    district.run_until(4)
+    assert list_running_intervals(district, "spare") == list(range(1, 97))
+
+
 def test_identical_engines_do_not_all_start(start_district):
     engines = [create_engine(f"engine-{index}", 400, 200, running_cost_per_hour=5) for index in range(4)]
     district = start_district(create_grid(500), create_site("works", create_load(1100)), *engines)

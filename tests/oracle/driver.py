@@ -120,8 +120,10 @@ class Driver:
         readings = self.meters.sign_readings(self.state, self.time_ms)
         self._commit([*map(self._sign_fallback, faulty_sites), *restrictions, *readings], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
-        parent = structs.replace(self.state, solve=None, is_repeat_due=is_repeat)
-        trigger = Trigger.REQUEST if is_repeat or step == "o" else Trigger.DRIFT
+        parent = structs.replace(
+            self.state, solve=None, is_repeat_due=is_repeat, is_outage_reported=step == "o"
+        )
+        trigger = Trigger.REQUEST if is_repeat else Trigger.DRIFT
         self.state = start_solve(
             parent, block, SolveTask(trigger, block.time_ms // INTERVAL_MS + 1, self.shift_w)
         )

@@ -94,6 +94,8 @@ class State(Record, frozen=True):
     range_extensions_w: dict[int, Annotated[Int64Array, BY_SITE]] = msgspec.field(default_factory=dict)
     round_views: RoundViews = RoundViews()
     deferred_requests: DeferredRequests = DeferredRequests()
+    # Whether a site has lost a device, so that the next solve makes all on/off decisions anew.
+    is_outage_reported: bool = False
 
     @property
     def balancing_input(self) -> BalancingInput:

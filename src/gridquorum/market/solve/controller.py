@@ -59,16 +59,19 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         (request.trigger, request.first_interval, request.shift_w),
         state.roster.parameters.solve_timeout_ms,
     )
+    staging = create_staging(state.schedule, request, state.is_outage_reported)
     if request.correction is not None:
         timeout_ms = min(timeout_ms, INTERVAL_MS - block.time_ms % INTERVAL_MS)
         budget = Budget.create(block.time_ms, timeout_ms, trigger_ms, is_urgent=True)
         # Margins that the plan in force could not keep would only cost a release.
-        return _open_solve(state, block, Task(*terms, budget, None, state.margin_cuts, request.correction))
+        return _open_solve(
+            state, block, Task(*terms, budget, None, state.margin_cuts, request.correction, staging=staging)
+        )
     if is_cold := state.warm_start is None:
         timeout_ms *= 1 + len(state.roster.sites) // SITES_PER_COLD_TIMEOUT
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
-    task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat))
+    task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat), staging=staging)
     if is_repeat:
         task = _resume_task(state, block, task)
     if state.is_solve_requested or state.deferred_requests.priority is not None:
@@ -81,6 +84,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
         rolled_interval=task.first_interval,
         is_solve_requested=False,
         is_repeat_due=False,
+        is_outage_reported=False,
         deferred_requests=state.deferred_requests.record_solve_start(),
     )
     # The grace period would end before the slow sites' first bids.
@@ -234,11 +238,10 @@ def _open_solve(
     lagging_sites: tuple[int, ...] = (),
     paced_stage: Stage = Stage.BALANCE,
 ) -> State:
-    staging = create_staging(state.schedule, task.trigger, task.first_interval, task.is_repeat)
     if task.staging.number:
         # Under a retry's number, the sites know none of their decisions.
-        staging = task.staging.move_on(StageKind.RELAX)
-    solve = create_solve(state, block, replace(task, staging=staging))
+        task = replace(task, staging=task.staging.move_on(StageKind.RELAX))
+    solve = create_solve(state, block, task)
     if lagging_sites:
         solve = replace(solve, tracker=solve.tracker.await_sites(lagging_sites, paced_stage))
     return replace(state, solve=solve, solve_count=solve.number)

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.price_bands import align_prices, align_relaxation, compute_band
 from gridquorum.market.core.schedule import Relaxation, Schedule
+from gridquorum.market.core.solve_task import SolveTask
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.exchange.weights import WARM_WEIGHT_RANGE
 from gridquorum.market.solve.repairs import Repair
 from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
 from gridquorum.protocol.column_encoding import Encoded
 from gridquorum.protocol.encoding import MAX_COUNTER
-from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.stages import CommitmentStage, StageKind
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -65,16 +65,13 @@ class Staging(Struct, frozen=True):
         )
 
 
-def create_staging(
-    schedule: Schedule | None, trigger: Trigger, first_interval: int, is_repeat: bool
-) -> Staging:
+def create_staging(schedule: Schedule | None, request: SolveTask, is_outage_reported: bool) -> Staging:
     """Return a solve's first stage. Without any switchable device, a relaxed stage is the whole solve."""
     if schedule is None or (relaxation := schedule.plan.relaxation) is None:
         return Staging()
-    is_due = first_interval >= relaxation.interval + KEPT_INTERVAL_COUNT and trigger != Trigger.CORRECTION
-    is_relaxed = is_due or (trigger == Trigger.REQUEST and not is_repeat)
-    relaxation = align_relaxation(relaxation, first_interval - schedule.plan.first_interval)
-    return Staging(StageKind.RELAX if is_relaxed else None, relaxation=relaxation)
+    is_due = is_outage_reported or request.first_interval >= relaxation.interval + KEPT_INTERVAL_COUNT
+    relaxation = align_relaxation(relaxation, request.first_interval - schedule.plan.first_interval)
+    return Staging(StageKind.RELAX if is_due and request.correction is None else None, relaxation=relaxation)
 
 
 def compute_expected_band(

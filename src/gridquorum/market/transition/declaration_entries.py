@@ -67,6 +67,7 @@ def _request_solve(
     """A request costs nothing if a solve is due anyway. The open solve takes in a limit at no cost either."""
     site, standing = request.site, structs.replace(standing, request_time_ms=time_ms)
     state, is_grid = _expect_site(state, site), site in state.roster.topology.grid_sites
+    state = structs.replace(state, is_outage_reported=state.is_outage_reported or request.is_urgent)
     is_withdrawal = state.solve is not None and state.solve.number == request.withdrawn_solve
     if is_grid and not is_withdrawal and (revised := take_in_request(state, site, Revision.LIMIT, time_ms)):
         return revised, standing

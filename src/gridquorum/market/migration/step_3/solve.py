@@ -26,4 +26,5 @@ def migrate_state_fields(old: layout_3.State) -> Fields:
         "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
         "deferred_requests": DeferredRequests(),
         "round_views": RoundViews(),
+        "is_outage_reported": False,
     }
