@@ -179,3 +179,14 @@ def test_local_control_after_an_exit_does_not_undo_a_start():
     site = start_site(ENGINE, step=HIGH_PRICE)
     site.controller.set_exit_interval(site.interval)
     assert site.list_set_points()[:2] == [40, 40]
+
+
+def test_batch_runs_in_a_window_that_the_last_schedule_covers_only_in_part():
+    batch = replace(BATCH, window_start=datetime.time(22), window_end=datetime.time(0, 30))
+    site = start_site(batch, step=HIGH_PRICE)
+    site.wait(21 * 60)
+    power_kw = []
+    for _ in range(16):
+        power_kw.append(site.list_set_points()[0])
+        site.wait(15)
+    assert power_kw == [0] * 10 + [50] * 4 + [0] * 2 and not site.broken_set_points

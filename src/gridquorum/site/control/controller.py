@@ -33,7 +33,7 @@ from gridquorum.site.devices.model import Pattern, RunState, State, convert_stat
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
-from gridquorum.site.specification import Device, EvCharger, SiteSpecification, ThermalZone
+from gridquorum.site.specification import BatchLoad, Device, EvCharger, SiteSpecification, ThermalZone
 from gridquorum.site.tariff import (
     MAX_CONTROL_CHANGE_KW,
     compute_mean_offset_kw,
@@ -513,7 +513,10 @@ class Controller:
             self._exceptions.record_window_end(index, previous_interval)
             self._exceptions.record_exceptions(index, previous_interval, interval * INTERVAL_MS)
             _end_expired_outage(record, interval)
-        self._plan_commitments(previous_interval + HORIZON + 1)
+        # A plan has no run for a window that its end cuts, so the end of the last row is planned again.
+        run_counts = [item.interval_count for item in self._site.devices if isinstance(item, BatchLoad)]
+        is_run_due = 0 < self._get_schedule_end() - interval <= max(run_counts, default=0)
+        self._plan_commitments(0 if is_run_due else previous_interval + HORIZON + 1)
         if not self.has_schedule:
             self.planner.discard_plan(interval)
 
