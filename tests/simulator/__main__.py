@@ -59,6 +59,7 @@ def main():
         help="roll back a quorum, and restart one, beside hostile witnesses",
     )
     parser.add_argument("--byzantine", action="store_true", help="with --witnesses: also beside adversaries")
+    parser.add_argument("--lanes", action="store_true", help="odd validators check votes in groups")
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
     parser.add_argument(
         "--adversary", choices=ADVERSARIES_BY_NAME, help="of the last f validators in every seed"
@@ -71,6 +72,8 @@ def main():
         if not arguments.witnesses:
             parser.error("--byzantine needs --witnesses")
         run = partial(run, has_adversaries=True)
+    if arguments.lanes:
+        run = partial(run, has_lanes=True)
     if arguments.adversary:
         indexes = range(arguments.validators - (arguments.validators - 1) // 3, arguments.validators)
         run = partial(run, adversaries=dict.fromkeys(indexes, ADVERSARIES_BY_NAME[arguments.adversary]))
@@ -86,6 +89,7 @@ def main():
                 command += " --handover" if arguments.handover else ""
                 command += " --witnesses" if arguments.witnesses else ""
                 command += " --byzantine" if arguments.byzantine else ""
+                command += " --lanes" if arguments.lanes else ""
                 command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
                 command += f" --adversary {arguments.adversary}" if arguments.adversary else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)

@@ -47,6 +47,8 @@ class Settings:
     step_delay_ms: float = 0.5
     # The mean time that a job takes on a worker. With 0, jobs run inline.
     worker_delay_ms: float = 0.0
+    # Whether validators with an odd index queue votes for a lane function, as with the extra `simd`.
+    has_lanes: bool = False
     # By validator index, the Host class of each machine that runs its key.
     adversaries: dict = field(default_factory=dict)
     min_round_count: int = 0

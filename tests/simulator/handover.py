@@ -96,9 +96,9 @@ def replace_seat(cluster, faults):
     replacement.start_successor()
 
 
-def run_handover_seed(seed, validator_count):
+def run_handover_seed(seed, validator_count, has_lanes=False):
     random = Random(f"handover {validator_count} {seed}")
-    settings = draw_settings(random, validator_count)
+    settings = replace(draw_settings(random, validator_count), has_lanes=has_lanes)
     if random.random() < 0.5:
         settings = replace(settings, adversaries={})
     with start_cluster(settings, random) as cluster:

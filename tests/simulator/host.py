@@ -1,5 +1,6 @@
 """One validator's machine. It drives a Node as ValidatorProcess does, in virtual time."""
 
+from gridquorum.protocol.bulk_verification import NO_LANES
 from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -11,6 +12,7 @@ from tests.simulator.checkers.memory import MemoryChecker
 from tests.simulator.district import get_key
 from tests.simulator.machine_disk import MachineDisk
 from tests.simulator.scheduler import VirtualClock
+from tests.simulator.stub_signer import STUB_LANES
 from tests.storage.simulated_disk import SimulatedCrash
 
 MAX_RESTART_DELAY_MS = 1500.0
@@ -259,8 +261,9 @@ class Host:
         cluster.votes.watch_store(self, store)
         worker_count = 2 if cluster.settings.worker_delay_ms else 0
         nonce = cluster.random.randbytes(DIGEST_SIZE)
+        lanes = STUB_LANES if cluster.settings.has_lanes and self.index % 2 else NO_LANES
         self.node = Node(
-            cluster.genesis, self.index, self.key, store, self.clock, nonce, worker_count=worker_count
+            cluster.genesis, self.index, self.key, store, self.clock, nonce, None, worker_count, lanes
         )
         self.node.loss_recovery.accepted_height = self.accepted_height
         for record in store.recovered_records:

@@ -163,10 +163,10 @@ def _run_faults(cluster, faults, duration_ms):
     cluster.network.reset_damaged_links()
 
 
-def run_witness_seed(seed, validator_count, has_adversaries=False):
+def run_witness_seed(seed, validator_count, has_adversaries=False, has_lanes=False):
     """With `has_adversaries`, there is a rollback in every seed, and Byzantine validators beside it."""
     random = Random(f"witnesses {validator_count} {seed}")
-    settings = draw_settings(random, validator_count)
+    settings = replace(draw_settings(random, validator_count), has_lanes=has_lanes)
     if has_rollback := has_adversaries or random.random() < 0.7:
         adversaries = {
             index: [random.choice([GateOpener, GateOpener if kinds[0] in IRREPARABLE_KINDS else kinds[0]])]

@@ -122,9 +122,14 @@ class Simplex:
 
     def add_vote(self, vote: Vote) -> None:
         """Count a vote that came from its signer's own connection, or from this validator's synced log."""
-        if not self._is_needed(vote.statement) or self.tally.contains(vote):
-            return
-        if vote.signer != self._index and not self.committee.is_vote_valid(vote):
+        if self.is_vote_needed(vote) and (vote.signer == self._index or self.committee.is_vote_valid(vote)):
+            self.add_verified_vote(vote)
+
+    def is_vote_needed(self, vote: Vote) -> bool:
+        return self._is_needed(vote.statement) and not self.tally.contains(vote)
+
+    def add_verified_vote(self, vote: Vote) -> None:
+        if not self.is_vote_needed(vote):
             return
         if earlier_vote := self.tally.find_conflict(vote):
             self._output.conflicts.append((earlier_vote, vote))

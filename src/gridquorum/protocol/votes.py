@@ -105,9 +105,10 @@ class Committee:
         return Vote(statement, signer, key.sign(self.district, Purpose.VOTE, encode(statement)))
 
     def is_vote_valid(self, vote: Vote) -> bool:
-        if vote.statement.epoch != self.epoch or vote.signer >= self.size:
-            return False
-        return self.is_signed_by(vote, self.cards[vote.signer].signing_key)
+        return self.has_signer(vote) and self.is_signed_by(vote, self.cards[vote.signer].signing_key)
+
+    def has_signer(self, vote: Vote) -> bool:
+        return vote.statement.epoch == self.epoch and vote.signer < self.size
 
     def is_signed_by(self, vote: Vote, public_key: PublicKey) -> bool:
         return is_signature_valid(

@@ -132,7 +132,7 @@ class Node:
         self._heartbeat = Heartbeat(
             index, nonce, simplex, chain, store, peers, joint, loss, witnesses, pacemaker, self.clock, outbox
         )
-        self._vote_queue = VoteQueue(simplex)
+        self._vote_queue = VoteQueue(simplex, lanes)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._prechecker = Prechecker(signatures, self.stage_times, clock, outbox)
@@ -241,14 +241,17 @@ class Node:
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         queue, collection = self._vote_queue, self.dissemination.collection
-        is_own_vote_due = queue and collection and not collection.missing_sites and self.voter.is_undecided
-        if not is_own_vote_due or len(queue) >= self.committee.quorum:
-            queue.count_votes()
+        is_own_vote_due = bool(
+            queue and collection and not collection.missing_sites and self.voter.is_undecided
+        )
+        queue.count_due_votes(is_own_vote_due)
         if self.offloader:
             self.offloader.start_jobs()
         timer = Timer(self.clock)
         kind = self._deferral.choose_step(timer)
         if kind is StepKind.FULL:
+            if not is_own_vote_due:
+                queue.count_all_votes()
             self._take_full_step(timer)
             self._deferral.record_step(kind, timer)
         elif kind is StepKind.ADVANCE or self._intake.publish_batch(timer):
@@ -261,10 +264,11 @@ class Node:
             self._deferral.record_step(kind, timer)
         if not (self.executor.is_busy or self.vote_log.is_syncing or self.voter.has_proposal):
             self._prechecker.start_job(self.dissemination.collection)
-        if not queue or self.executor.is_busy or self.vote_log.is_syncing:
+        is_awaited = queue and (is_own_vote_due or self.voter.is_undecided)
+        if not is_awaited or self.executor.is_busy or self.vote_log.is_syncing:
             return timer.wake_ms
         # No job leads to the own vote, which may depend on the others'.
-        queue.count_votes()
+        queue.count_all_votes()
         return timer.now_ms
 
     def take_effects(self) -> Effects | None:
