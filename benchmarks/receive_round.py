@@ -81,7 +81,7 @@ def measure_rounds(site_count, repeat_count, directory):
         dissemination.open_round(market.OpenRound(1, number, frozenset(range(site_count))), 0)
         for relay, data in chunks:
             decoders[relay].buffer += data
-            message = decode_union(decoders[relay].take_frame(1 << 21, True), PeerMessage)
+            message = decode_union(decoders[relay].take_frame(1 << 21, True, True), PeerMessage)
             dissemination.receive(relay, message, 0, 100 * number)
         batches = tuple(pooled.batch for pooled in dissemination.predict_batches())
         received_s = time.thread_time()

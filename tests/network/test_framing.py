@@ -31,9 +31,9 @@ def create_delta_compressor():
     return DeltaCompressor(split_content)
 
 
-def decode_frame(decoder, data, max_size=MAX_FRAME_SIZE, accepts_compression=True):
+def decode_frame(decoder, data, max_size=MAX_FRAME_SIZE, accepts_compression=True, accepts_deltas=True):
     decoder.buffer += data
-    return decoder.take_frame(max_size, accepts_compression)
+    return decoder.take_frame(max_size, accepts_compression, accepts_deltas)
 
 
 def compress_with_window(content, window_log):
@@ -114,10 +114,24 @@ def test_sender_cannot_grow_the_history_of_deltas_without_bound():
         (wrap_chunk(zstandard.compress(bytes(100_000)) * 10_000), {}, "expands to more than"),
         (wrap_chunk(zstandard.compress(bytes(2000))), {"max_size": 1000}, "expands to 2000"),
         (wrap_chunk(zstandard.compress(b"x")), {"accepts_compression": False}, "accepts_compression"),
+        (
+            FrameEncoder().encode(b"x", create_delta_compressor(), 1),
+            {"accepts_deltas": False},
+            "accepts_deltas",
+        ),
         (struct.pack(">I", 1 | 1 << 31) + b"x", {}, "no chunk header"),
         (2 * FILLER, {}, "no chunk header"),
     ],
-    ids=["size", "window", "many streams", "frame size", "not accepted", "truncated", "two fillers"],
+    ids=[
+        "size",
+        "window",
+        "many streams",
+        "frame size",
+        "not accepted",
+        "deltas",
+        "truncated",
+        "two fillers",
+    ],
 )
 def test_invalid_compressed_frame_is_refused(data, options, expected_message):
     with pytest.raises(DecodeError, match=expected_message):

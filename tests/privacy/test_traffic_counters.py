@@ -25,7 +25,7 @@ async def test_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_path, is_f
     initialize_data_directory(genesis, tmp_path)
     keys = get_key("validator", 0), get_key("tls", 0)
     process = ValidatorProcess(genesis, 0, *keys, tmp_path, SystemClock(), "127.0.0.1")
-    listener, card = await start_server(peer, LIMITS._replace(accepts_compression=True))
+    listener, card = await start_server(peer, LIMITS._replace(accepts_compression=True, accepts_deltas=True))
     connection = await connect_member(card)
     process.peer_links.add_connection(1, connection)
 

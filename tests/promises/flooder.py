@@ -28,7 +28,9 @@ from gridquorum.validator import messages
 from gridquorum.validator.limits import Limits
 
 # The flooder must have no cause to close a connection itself.
-UNLIMITED = network.ConnectionLimits(1 << 30, 1 << 40, 1 << 30, 1 << 30, accepts_compression=True)
+UNLIMITED = network.ConnectionLimits(
+    1 << 30, 1 << 40, 1 << 30, 1 << 30, accepts_compression=True, accepts_deltas=True
+)
 # With f validators down every other one is needed, so one process does most harm by flooding few of them.
 TARGET_COUNT = 2
 SITE_CONNECTION_COUNT = 4

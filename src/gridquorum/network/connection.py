@@ -296,7 +296,8 @@ class TlsConnection(asyncio.Protocol):
         while (buffered_size := len(decoder.buffer)) and self._deferred_frame is None:
             if pause_s or self._is_closed:
                 break
-            frame = decoder.take_frame(self.max_frame_size, self._budget.limits.accepts_compression)
+            limits = self._budget.limits
+            frame = decoder.take_frame(self.max_frame_size, limits.accepts_compression, limits.accepts_deltas)
             if frame is None:
                 break
             self.traffic.received_frame_bytes += len(frame)

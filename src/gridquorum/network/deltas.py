@@ -8,14 +8,16 @@ nonzero groups of 8 bytes, and a bit for each group.
 """
 
 from collections.abc import Callable, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec import Meta
+from numpy.typing import NDArray
 
+from gridquorum.kernels import Input, Output, kernel
 from gridquorum.network.compression import MAX_CONTENT_SIZE, StreamCompressor
-from gridquorum.protocol.encoding import Index, Record, decode, encode
+from gridquorum.protocol.encoding import Index, Record, encode, get_decoder
 from gridquorum.protocol.errors import DecodeError
 
 MAX_SEGMENT_COUNT: Final = 512
@@ -40,9 +42,13 @@ class _Delta(Record, frozen=True):
     values: bytes
 
 
-def _pad_size(size: int) -> int:
+_decode_delta: Final[Callable[[bytes], _Delta]] = get_decoder(_Delta)
+
+
+def _join_groups(segments: Sequence[bytes]) -> NDArray[np.uint64]:
     """No group has bytes of two segments."""
-    return size + -size % _GROUP_SIZE
+    padded = [segment.ljust(len(segment) + -len(segment) % _GROUP_SIZE, b"\0") for segment in segments]
+    return np.frombuffer(b"".join(padded), np.uint64)
 
 
 class _History:
@@ -52,11 +58,10 @@ class _History:
         self.size = 0
         self.segments: dict[int | None, bytes] = {}
 
-    def join_predecessors(self, slots: Sequence[int | None], sizes: Sequence[int]) -> bytes:
+    def list_predecessors(self, slots: Sequence[int | None], sizes: Sequence[int]) -> list[bytes]:
+        """Each is cut or padded to its successor's size."""
         pairs = zip(slots, sizes, strict=True)
-        return b"".join(
-            [self.segments.get(slot, b"")[:size].ljust(_pad_size(size), b"\0") for slot, size in pairs]
-        )
+        return [self.segments.get(slot, b"")[:size].ljust(size, b"\0") for slot, size in pairs]
 
     def store(self, slots: Sequence[int | None], segments: Sequence[bytes]) -> None:
         for slot, segment in zip(slots, segments, strict=True):
@@ -90,10 +95,8 @@ class DeltaCompressor(StreamCompressor):
             None if owner is None else self._slots.setdefault(owner, len(self._slots)) for owner in owners
         )
         sizes = tuple(map(len, segments))
-        padded = b"".join([segment.ljust(_pad_size(len(segment)), b"\0") for segment in segments])
-        predecessors = self._history.join_predecessors(slots, sizes)
+        groups = _join_groups(segments) ^ _join_groups(self._history.list_predecessors(slots, sizes))
         self._history.store(slots, segments)
-        groups = np.frombuffer(padded, np.uint64) ^ np.frombuffer(predecessors, np.uint64)
         values = groups[is_group_set := groups != 0].view(np.uint8)
         group_bits, byte_bits = np.packbits(is_group_set).tobytes(), np.packbits(values).tobytes()
         return encode(_Delta(slots, sizes, group_bits, byte_bits, values[values != 0].tobytes()))
@@ -108,26 +111,58 @@ class DeltaDecompressor:
 
     def decompress(self, data: bytes, suffix: bytes) -> bytes:
         """Return the chunk's content, followed by `suffix`."""
-        delta, history = decode(data, _Delta), self._history
+        delta, history = _decode_delta(data), self._history
         if len(delta.slots) != len(delta.sizes) or sum(delta.sizes) > MAX_CONTENT_SIZE:
             raise DecodeError(f"a delta lacks a slot, or expands to more than {MAX_CONTENT_SIZE} bytes")
-        groups = np.frombuffer(history.join_predecessors(delta.slots, delta.sizes), np.uint64).copy()
-        is_group_set = _unpack_bits(delta.group_bits, len(groups))
-        is_byte_set = _unpack_bits(delta.byte_bits, _GROUP_SIZE * int(np.count_nonzero(is_group_set)))
-        if np.count_nonzero(is_byte_set) != len(delta.values):
-            raise DecodeError(f"a delta's bits do not match its {len(delta.values)} values")
-        values = np.zeros(len(is_byte_set), np.uint8)
-        values[is_byte_set] = np.frombuffer(delta.values, np.uint8)
-        groups[is_group_set] ^= values.view(np.uint64)
-        padded, starts = groups.tobytes(), accumulate(map(_pad_size, delta.sizes), initial=0)
-        segments = [padded[start : start + size] for start, size in zip(starts, delta.sizes, strict=False)]
-        history.store(delta.slots, segments)
+        buffer = bytearray().join([*history.list_predecessors(delta.slots, delta.sizes), suffix])
+        bits = np.frombuffer(b"".join((delta.group_bits, delta.byte_bits, delta.values)), np.uint8)
+        byte_bits_start, values_start = len(delta.group_bits), len(bits) - len(delta.values)
+        sizes, content = np.array(delta.sizes, np.int64), np.frombuffer(buffer, np.uint8)
+        is_complete = np.zeros(1, np.bool_)
+        _apply_delta(0, 1, sizes, bits, byte_bits_start, values_start, content, is_complete)
+        if not is_complete.item():
+            raise DecodeError(f"a delta's bits do not match its sizes and its {len(delta.values)} values")
+        frame, ends = bytes(buffer), accumulate(delta.sizes, initial=0)
+        history.store(delta.slots, [frame[start:end] for start, end in pairwise(ends)])
         if history.size > MAX_HISTORY_BYTES or len(history.segments) > MAX_SLOT_COUNT:
             raise DecodeError(f"a stream of deltas has {history.size} bytes in {len(history.segments)} slots")
-        return b"".join([*segments, suffix])
+        return frame
 
 
-def _unpack_bits(data: bytes, count: int) -> np.typing.NDArray[np.bool_]:
-    if len(data) != -(-count // 8):
-        raise DecodeError(f"a delta has {len(data)} bytes for {count} bits")
-    return np.unpackbits(np.frombuffer(data, np.uint8), count=count).view(np.bool_)
+@kernel
+def _apply_delta(
+    start: int,
+    stop: int,
+    sizes: Annotated[NDArray[np.int64], Input(np.int64, "segment")],
+    bits: Annotated[NDArray[np.uint8], Input(np.uint8, "delta byte")],
+    byte_bits_start: int,
+    values_start: int,
+    content: Annotated[NDArray[np.uint8], Output(np.uint8, "content byte")],
+    is_complete: Annotated[NDArray[np.bool_], Output(np.bool_, "row")],
+) -> None:
+    """XOR the values into the segments at the start of `content`. The range has one row, for the result.
+
+    `bits` has the group bits, the byte bits and the values, each of which must be used up exactly.
+    """
+    group, mask_index, value_index, segment_start = 0, byte_bits_start, values_start, 0
+    for size in sizes:
+        segment = content[segment_start : segment_start + size]
+        segment_start += size
+        for group_start in range(0, len(segment), _GROUP_SIZE):
+            if group >> 3 >= byte_bits_start:
+                return
+            if bits[group >> 3] & (0x80 >> (group & 7)):
+                if mask_index >= values_start:
+                    return
+                for offset in range(_GROUP_SIZE):
+                    if bits[mask_index] & (0x80 >> offset):
+                        if value_index >= len(bits):
+                            return
+                        if group_start + offset < len(segment):
+                            segment[group_start + offset] ^= bits[value_index]
+                        value_index += 1
+                mask_index += 1
+            group += 1
+    is_complete[0] = (
+        (group + 7) >> 3 == byte_bits_start and mask_index == values_start and value_index == len(bits)
+    )

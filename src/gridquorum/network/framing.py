@@ -41,7 +41,9 @@ class FrameDecoder:
         self.buffer = bytearray()
         self._decompressor: Decompressor | DeltaDecompressor | None = None
 
-    def take_frame(self, max_size: int, accepts_compression: bool) -> bytes | None:
+    def take_frame(
+        self, max_size: int, accepts_compression: bool, accepts_deltas: bool = False
+    ) -> bytes | None:
         """Remove the first frame from `buffer`, if it is complete. Raises DecodeError."""
         buffer = self.buffer
         if buffer.startswith(FILLER):
@@ -57,14 +59,16 @@ class FrameDecoder:
             return None
         frame = bytes(buffer[_SIZE.size : end])
         del buffer[:end]
-        if is_compressed and len(frame := self._decompress(frame)) > max_size:
+        if is_compressed and len(frame := self._decompress(frame, accepts_deltas)) > max_size:
             raise DecodeError(f"a frame expands to {len(frame)} bytes; `max_frame_size` is {max_size}")
         return frame
 
-    def _decompress(self, body: bytes) -> bytes:
+    def _decompress(self, body: bytes, accepts_deltas: bool) -> bytes:
         if len(body) < _CHUNK_HEADER.size:
             raise DecodeError(f"a compressed frame of {len(body)} bytes has no chunk header")
         flags, chunk_size = _CHUNK_HEADER.unpack_from(body)
+        if flags & _DELTA_FLAG and not accepts_deltas:
+            raise DecodeError("a frame has deltas, and `accepts_deltas` is not set")
         decompressor_type = DeltaDecompressor if flags & _DELTA_FLAG else Decompressor
         if self._decompressor is None or not isinstance(self._decompressor, decompressor_type):
             self._decompressor = decompressor_type()

@@ -21,6 +21,8 @@ class ConnectionLimits(NamedTuple):
     keepalive_s: int = 1
     # After an attempt or a connection has ended, a dialer waits a random part of this time at least.
     redial_window_s: float = 0.0
+    # With `accepts_compression`. Expanding deltas needs a kernel, which only a validator has loaded.
+    accepts_deltas: bool = False
 
 
 @dataclass(slots=True)

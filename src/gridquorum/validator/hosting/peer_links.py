@@ -85,6 +85,7 @@ class PeerLinks:
             PEER_FRAMES_PER_SECOND,
             node.limits.max_peer_frame_bytes,
             accepts_compression=True,
+            accepts_deltas=True,
         )
 
     def find_peer(self, key: PublicKey) -> int | None:
