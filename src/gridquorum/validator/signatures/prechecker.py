@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.network.clock import Clock
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.effects import JobKind, Outbox
@@ -36,21 +37,25 @@ class Prechecker:
         batches, check_count = [], 0
         while collection.unchecked_batches and check_count <= JOB_ENTRY_SHARE * len(collection.awaited_sites):
             pooled, new_site_count = collection.unchecked_batches.popleft()
-            table = pooled.batch.table
-            unchecked_count = self._cache.count_unchecked(table, np.arange(len(table)))
-            if unchecked_count <= MAX_CHECKS_PER_NEW_SITE * new_site_count:
+            table, max_count = pooled.batch.table, MAX_CHECKS_PER_NEW_SITE * new_site_count
+            if (count := len(table)) > max_count:
+                count = self._cache.count_unchecked(table, np.arange(count))
+            if count <= max_count:
                 batches.append(pooled)
-                check_count += unchecked_count
+                check_count += count
         self._is_busy = True
         finish = partial(self._finish_job, collection, batches, self._clock.get_monotonic_ms())
         self._outbox.start_job(JobKind.SIGNATURES, partial(self._check_batches, batches), finish)
 
     def _check_batches(self, batches: list[PooledBatch]) -> list[bool]:
-        results = []
-        for batch in (pooled.batch for pooled in batches):
-            is_valid = self._cache.check_signatures(batch.table, np.arange(len(batch.table)))
-            results.append(tuple(np.flatnonzero(~is_valid).tolist()) == batch.forged_indexes)
-        return results
+        """As one table, whose entries fill the lanes better."""
+        tables = [pooled.batch.table for pooled in batches]
+        table = EntryTable.concatenate(tables)
+        results = iter(self._cache.check_signatures(table, np.arange(len(table))).tolist())
+        return [
+            tuple(index for index in range(len(table)) if not next(results)) == pooled.batch.forged_indexes
+            for pooled, table in zip(batches, tables, strict=True)
+        ]
 
     def _finish_job(
         self, collection: Collection, batches: list[PooledBatch], start_ms: float, results: list[bool]
