@@ -42,3 +42,28 @@ so the pair is a tuple of any length that the card checks.
 
 Two proposals, one to add a feeder and one to move children below it, would leave a check meter with a flow and no sites in between, which is a gap. One proposal therefore inserts it. Every other feeder then keeps its sites,
 so no limit, position or margin changes its meaning. A day's final run uses the tree of that day's end, so the new meter is installed from the day's start, as one without readings.
+
+## Results
+`python -m tests.oracle.differential --nested --first-seed 5000 --districts 80 --solves 6 --max-sites 100` ran on seeds that nothing was tuned on.
+
+| | |
+| --- | --- |
+| Solves; infeasible for the oracle too; false failures | 480; 61; 0 |
+| Published; certified; overloads | 419; 419; 0 |
+| With limits that bind on 2 and on 3 levels of one path at once | 228 and 71 |
+| Warm rounds, p50 / p99 | 22 / 122 |
+| Largest lost opportunity and price error | 0.026% and 4.3% |
+| Cost gaps above 0.1%; the largest; the largest less the slack's value | 97; 0.74%; 0.007% |
+
+**The slack.** The first run showed cost gaps of up to 1% beside lost opportunities of 0.01%, which looked like a weak certificate. It is the 0.1 kW below each binding limit, times premiums of up to 100 per kWh.
+One level pays the same for each limit. A smaller slack would have changed flat districts, so it stays, and the differential subtracts its value. The 0.1% target is missed in those districts.
+
+**False schedules that were none.** In 17 solves the oracle called a published plan infeasible. Its rows for unlimited sides, at 1e9 kW, made Clarabel diverge. It now omits them.
+
+With late, missing and restarting sites (60 solves each) there was no violation. With a tenth of the sites silent, 16 of 60 solves failed, and the oracle found each infeasible with those sites' held rows. Tight nested limits
+leave little room for [a silent site](bug-silent-member-fills-feeder.md). In 120 random districts with load steps below a ring and a busbar, every metered mean kept every limit.
+
+At 400 sites the generated tree needs as many rounds as one level: 7 to 37 against 8 to 41 in 24 warm solves each. Summing the pools with one numpy call for each parent cost 2.8 ms per round, and a kernel costs 1.1 ms.
+Clearing the tree takes 3.1 ms per round, against 0.9 ms for one level. [Performance](../docs/performance.md) has the wall times.
+
+All sites below a congested feeder are in every [active set](active-sets.md), so a congested transformer makes every round full. Nothing above 400 sites has been measured with a tree.

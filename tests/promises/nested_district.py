@@ -21,8 +21,8 @@ def create_site(site_id, feeder, cost_per_kwh, *devices, **fields):
     return {"id": site_id, "feeder": feeder, **terms, **fields}
 
 
-def build_scenario(directory, events=(), **keys):
-    """The limit of `ring` falls from 520 to 470 kW in the fourth interval."""
+def build_scenario(directory, events=(), first_limit_kw=520, **keys):
+    """The limit of `ring` falls from `first_limit_kw` to 470 kW in the fourth interval."""
     document = builders.build_document()
     boiler = builders.GENERATOR | {"market": "heat"}
     document["sites"][1:] = [
@@ -40,5 +40,8 @@ def build_scenario(directory, events=(), **keys):
         {"id": "ring", "electricity": {"max_draw_kw": "ring_limit"}},
     ]
     header, *rows = builders.build_rows(row_count=2 * 96)
-    rows = [[*header, "ring_limit"], *([*row, "520" if i < 3 else "470"] for i, row in enumerate(rows))]
+    rows = [
+        [*header, "ring_limit"],
+        *([*row, str(first_limit_kw) if i < 3 else "470"] for i, row in enumerate(rows)),
+    ]
     return builders.build_scenario(directory, document | {"events": list(events)} | keys, rows)

@@ -6,8 +6,12 @@ import pytest
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.data_directory import audit_data_directory
 from gridquorum.client import Verifier
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters
+from gridquorum.protocol.payloads import FeederRestriction
+from gridquorum.protocol.units import MAX_POWER_W
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.audit.ledgers import seal_run, write_copy
 from tests.audit.statements import read_site_statement, shorten_days
@@ -21,9 +25,11 @@ PARAMETERS = MarketParameters(billing=BillingParameters(final_run_delay_day_coun
 
 
 class NestedDistrict(RecordedDistrict):
-    def __init__(self, directory, *events):
+    def __init__(self, directory, *events, **keys):
         self.inputs, self.triggers = [], set()
-        super().__init__(nested.build_scenario(directory, events, feeder_loss_fraction=0.02), PARAMETERS)
+        super().__init__(
+            nested.build_scenario(directory, events, feeder_loss_fraction=0.02, **keys), PARAMETERS
+        )
 
     def _record_block(self, block, transition):
         super()._record_block(block, transition)
@@ -96,6 +102,26 @@ def test_statements_and_the_audit_recompute_every_line(district, tmp_path):
         assert (statement.inconsistencies, statement.differing_row_count) == ([], 0)
     result = audit_data_directory(ledger.genesis, directory, [], 1, lambda _: None)
     assert result.findings.gain_fits.list_attributions() == []
+
+
+def test_sites_below_a_restricted_parent_pay_for_the_energy_that_it_buys_back(tmp_path):
+    """Only the depot sells, and its own feeder is never congested."""
+    district = NestedDistrict(tmp_path, first_limit_kw=900)
+    district.run_until(5)
+    genesis, keys = district.district.genesis, district.district.keys
+    restriction = FeederRestriction(RING, 1, 0, genesis.first_interval + 1, (Bounds(500_000, MAX_POWER_W),))
+    district.submit(sign_entry(restriction, keys.feeders[RING].owner, genesis.fingerprint))
+    district.run_until(200)
+    shortfalls = {
+        bill.site: line.amount_micros
+        for bill in district.final_bills
+        for line in bill.lines
+        if line.kind == lines.FEEDER_SHORTFALL
+    }
+    # From 600 kW to the limit less 2% of losses: 110 kW for a quarter of an hour, at a premium of 0.31.
+    assert shortfalls.pop(nested.DEPOT) == pytest.approx(8_525_000, rel=0.01)
+    assert sum(shortfalls.values()) < 20_000
+    assert district.judge_accounts().violations == {}
 
 
 def test_false_site_meter_opens_a_case_on_its_own_feeder_only(tmp_path):
