@@ -50,11 +50,34 @@ def test_strided_input_of_a_narrower_type_is_converted():
         {"sums": np.zeros((4, *VECTOR_SHAPE), np.int64)[::2]},
         {"sums": np.frombuffer(bytes(3072), np.int64).reshape(2, *VECTOR_SHAPE)},
         {"surplus": 1},
+        {"start": 3, "stop": 2},
+        {"is_selected": np.ones((3, 1), bool)},
+        {"is_selected": np.array(True)},
+        {"sums": np.frombuffer(bytearray(3073), np.int64, offset=1).reshape(2, *VECTOR_SHAPE)},
     ],
 )
-def test_arguments_that_could_be_indexed_out_of_bounds_are_refused(changes):
+@pytest.mark.parametrize("thread_count", [1, 2])
+def test_arguments_that_could_be_indexed_out_of_bounds_are_refused(
+    changes, thread_count, monkeypatch, request
+):
+    monkeypatch.setattr(calls, "MIN_ROW_COUNT_PER_THREAD", 1)
+    kernels.set_thread_count(thread_count)
+    request.addfinalizer(lambda: kernels.set_thread_count(1))
     with pytest.raises((ValueError, TypeError)):
-        zones._sum_rows(*create_arguments(**changes).values())
+        zones._sum_rows(*(arguments := create_arguments(**changes)).values())
+    assert not arguments["sums"].any()
+
+
+def test_error_names_the_wrong_argument():
+    with pytest.raises(ValueError, match=r"`zones` of _sum_rows .* has shape \(3, 2\)"):
+        zones._sum_rows(*create_arguments(zones=np.full((3, 2), 2)).values())
+
+
+def test_equal_type_with_another_address_is_accepted():
+    arguments = create_arguments(sums=np.zeros((2, *VECTOR_SHAPE), np.longlong))
+    arguments["rows"] = arguments["rows"].astype(">i8")
+    zones._sum_rows(*arguments.values())
+    assert arguments["sums"][:, 1, 95].tolist() == [1, 2]
 
 
 def test_call_does_not_wait_for_threads_that_are_busy(monkeypatch):

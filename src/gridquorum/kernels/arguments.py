@@ -1,6 +1,8 @@
 """The declarations of a kernel's arrays, which keep its unchecked indexing within them."""
 
 import inspect
+import operator
+import struct
 from collections.abc import Callable, Sequence
 from typing import Any, Final, get_args
 
@@ -21,9 +23,9 @@ class Input:
         return f"{type(self).__name__}({self.dtype}, {self.axis}, {self.row_shape})"
 
     def convert(self, array: NDArray[Any]) -> NDArray[Any]:
-        if array.dtype is self.dtype and array.flags.c_contiguous:
-            return array
-        return array.astype(self.dtype, "C", "safe", copy=False)
+        array = array.astype(self.dtype, "C", "safe", copy=not array.flags.aligned)
+        # The entry point compares types by their addresses.
+        return array.view(self.dtype, np.ndarray)
 
 
 class Indexes(Input):
@@ -33,6 +35,9 @@ class Indexes(Input):
         super().__init__(np.int64, axis, *lengths)
         self.target_axis = target_axis
 
+    def __repr__(self) -> str:
+        return f"{super().__repr__()} into {self.target_axis}"
+
 
 class Output(Input):
     """An array that overlaps no other argument, and of which different ranges write different parts."""
@@ -40,7 +45,7 @@ class Output(Input):
     def convert(self, array: NDArray[Any]) -> NDArray[Any]:
         if array.dtype != self.dtype or not array.flags.carray:
             raise ValueError(f"an array for {self} has dtype {array.dtype}, or is read-only or strided")
-        return array
+        return super().convert(array)
 
 
 class Sum(Output):
@@ -54,31 +59,41 @@ def list_declarations(function: Callable[..., None]) -> list[Input | None]:
 
 
 class Signature:
-    """The declarations of one kernel, arranged so that checking a call takes little time."""
+    """The declarations of one kernel, and the words in which its entry point takes the arguments."""
 
     def __init__(self, function: Callable[..., None]) -> None:
         self.declarations = list_declarations(function)
         self.arrays = [(index, item) for index, item in enumerate(self.declarations) if item]
-        self._indexes = [(index, item) for index, item in self.arrays if isinstance(item, Indexes)]
-        axes = [item.axis for _, item in self.arrays] + [item.target_axis for _, item in self._indexes]
-        self._fixed_lengths = {axis: axis for axis in axes if isinstance(axis, int)}
+        # They follow a word that says whether to run the kernel after the checks.
+        addresses = [id(np.ndarray), *(id(item.dtype) for _, item in self.arrays)]
+        self.prefix_count = 1 + len(addresses)
+        self._function = function
+        self._prefixes = [struct.pack(f"{self.prefix_count}q", is_run, *addresses) for is_run in (0, 1)]
+        self._pack = struct.Struct(f"{2 + len(self.declarations)}q").pack
+        self._converters: list[Callable[[Any], int]] = [
+            id if item else operator.index for item in self.declarations
+        ]
 
-    def check_arguments(self, start: int, stop: int, arguments: Sequence[Any]) -> list[Any]:
-        """Return the arguments with contiguous arrays. Raises ValueError if they contradict a declaration."""
-        if len(checked := list(arguments)) != len(self.declarations):
-            raise ValueError(f"a kernel got {len(checked)} arguments, not {len(self.declarations)}")
-        lengths: dict[Any, int] = {**self._fixed_lengths}
-        for index, item in self.arrays:
-            shape = (value := item.convert(checked[index])).shape
-            if lengths.setdefault(item.axis, shape[0]) != shape[0] or shape[1:] != item.row_shape:
-                expected_shape = (lengths[item.axis], *item.row_shape)
-                raise ValueError(f"an array for {item} has shape {shape}, not {expected_shape}")
-            checked[index] = value
-        if not 0 <= start <= stop <= lengths[RANGE_AXIS]:
-            raise ValueError(f"the range from {start} to {stop} is not within {lengths[RANGE_AXIS]} rows")
-        for index, item in self._indexes:
-            # A negative index becomes the largest.
-            if len(value := checked[index]) and value.view(np.uint64).max() >= lengths[item.target_axis]:
-                length = lengths[item.target_axis]
-                raise ValueError(f"an index is not within the {length} items of {item.target_axis}")
-        return checked
+    def pack_words(self, is_run: bool, start: int, stop: int, arguments: Sequence[Any]) -> bytes:
+        """The result refers to `arguments`, which must outlive it."""
+        if len(arguments) != len(self._converters):
+            raise ValueError(f"a kernel got {len(arguments)} arguments, not {len(self._converters)}")
+        return self._prefixes[is_run] + self._pack(
+            start, stop, *map(operator.call, self._converters, arguments)
+        )
+
+    def convert_arguments(self, arguments: Sequence[Any]) -> list[Any]:
+        """Return them with contiguous inputs of the declared types."""
+        pairs = zip(self.declarations, arguments, strict=True)
+        return [item.convert(value) if item else value for item, value in pairs]
+
+    def describe_error(self, position: int, start: int, stop: int, arguments: Sequence[Any]) -> str:
+        """`position` is what the entry point has returned."""
+        names = list(inspect.signature(self._function).parameters)
+        arrays = [
+            f"`{names[2 + index]}`: {item} has shape {arguments[index].shape}" for index, item in self.arrays
+        ]
+        return (
+            f"`{names[position - 1]}` of {self._function.__name__} has a wrong shape or value; "
+            f"the range is from {start} to {stop}; {'; '.join(arrays)}"
+        )

@@ -2,7 +2,6 @@
 
 import ctypes
 import functools
-import struct
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -12,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.kernels.arguments import Signature, Sum
-from gridquorum.kernels.loading import get_entry_point, register_kernel
+from gridquorum.kernels.loading import EntryPoint, get_entry_point, register_kernel
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., None])
 
@@ -36,12 +35,12 @@ def kernel(function: FunctionT) -> FunctionT:
 
     @functools.wraps(function)
     def call_kernel(start: int, stop: int, *arguments: Any) -> None:
-        checked = signature.check_arguments(start, stop, arguments)
         entry_point = get_entry_point(function)
         range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
         if _threads is None or range_count < 2:
-            _run_range(entry_point, signature, start, stop, checked)
+            _run_range(entry_point, signature, start, stop, arguments)
         else:
+            checked = _run_range(entry_point, signature, start, stop, arguments, is_run=False)
             limits = [start + (stop - start) * index // range_count for index in range(range_count + 1)]
             _run_ranges(_threads, entry_point, list(pairwise(limits)), signature, checked)
 
@@ -59,22 +58,24 @@ def call_function(address: int, *arguments: int) -> int:
 
 
 def _run_range(
-    entry_point: Callable[[bytes], None],
+    entry_point: EntryPoint,
     signature: Signature,
     start: int,
     stop: int,
     arguments: Sequence[Any],
-) -> None:
-    """The entry point takes one int64 per argument. For an array that is the address of its object."""
-    words = list(arguments)
-    for index, _ in signature.arrays:
-        words[index] = id(words[index])
-    entry_point(struct.pack(f"{len(words) + 2}q", start, stop, *words))
+    is_run: bool = True,
+) -> Sequence[Any]:
+    """Return the arguments that the entry point has accepted. Raises ValueError."""
+    if entry_point(signature.pack_words(is_run, start, stop, arguments)):
+        arguments = signature.convert_arguments(arguments)
+        if position := entry_point(signature.pack_words(is_run, start, stop, arguments)):
+            raise ValueError(signature.describe_error(position, start, stop, arguments))
+    return arguments
 
 
 def _run_ranges(
     threads: ThreadPoolExecutor,
-    entry_point: Callable[[bytes], None],
+    entry_point: EntryPoint,
     ranges: Sequence[tuple[int, int]],
     signature: Signature,
     arguments: Sequence[Any],

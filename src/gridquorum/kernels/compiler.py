@@ -23,14 +23,14 @@ from llvmlite import ir
 from numba.core.registry import cpu_target
 from numba.extending import intrinsic
 
-from gridquorum.kernels.arguments import Input, list_declarations
+from gridquorum.kernels.arguments import Input, Signature, list_declarations
 from gridquorum.kernels.calls import call_function, get_address
+from gridquorum.kernels.guards import DATA, LENGTHS, WORD, create_entry_point, load_field, load_word
 from gridquorum.kernels.loading import KERNELS, create_target_machine, get_file_name, get_symbol
 from gridquorum.kernels.worker_pool import map_in_workers
 
 # Without reference counts, and without an exception for a division by zero.
 _OPTIONS: Final = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True}
-_WORD: Final = ir.IntType(64)
 _C_LIBRARY_FUNCTIONS: Final = {"memcpy", "memmove", "memset", "memcmp", "bcmp", "sqrt"}
 
 
@@ -66,28 +66,24 @@ def _wrap_function(function: Any) -> Any:
 
 
 def _create_unpacker(declarations: list[Input | None]) -> Any:
-    """Return the function that turns the words which `calls.py` packs into a kernel's arguments."""
+    """Return the function that turns the words which `Signature` packs into a kernel's arguments."""
     types = [
         numba.types.Array(numba.from_dtype(item.dtype), 1 + len(item.row_shape), "C") if item else numba.int64
         for item in declarations
     ]
 
     def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        words = (builder.load(builder.gep(values[0], [_WORD(index)])) for index in count())
+        words = (builder.load(builder.gep(values[0], [WORD(index)])) for index in count())
         arguments = []
         for item, value_type in zip(declarations, types, strict=True):
             if item is None:
                 arguments.append(next(words))
                 continue
             array = context.make_array(value_type)(context, builder)
-            fields = builder.inttoptr(
-                builder.add(next(words), _WORD(object.__basicsize__)), _WORD.as_pointer()
-            )
-            # numpy's ABI: the data's address, the number of axes, and the address of their lengths.
-            data = builder.inttoptr(builder.load(fields), array.data.type)
-            lengths = builder.inttoptr(builder.load(builder.gep(fields, [_WORD(2)])), _WORD.as_pointer())
-            shape = [builder.load(lengths), *map(_WORD, item.row_shape)]
-            strides = [_WORD(item.dtype.itemsize * prod(item.row_shape[axis:])) for axis in range(len(shape))]
+            address = next(words)
+            data = builder.inttoptr(load_field(builder, address, DATA), array.data.type)
+            shape = [load_word(builder, load_field(builder, address, LENGTHS), 0), *map(WORD, item.row_shape)]
+            strides = [WORD(item.dtype.itemsize * prod(item.row_shape[axis:])) for axis in range(len(shape))]
             context.populate_array(
                 array, data=data, shape=shape, strides=strides, itemsize=item.dtype.itemsize, meminfo=None
             )
@@ -101,12 +97,11 @@ def _lower_kernel(function: Callable[..., None]) -> Any:
     """Return a module whose only external function is the kernel's entry point."""
     compiled, unpack = _wrap_function(function), _create_unpacker([None, None, *list_declarations(function)])
     signature = numba.void(numba.types.CPointer(numba.int64))
-    entry_point = numba.cfunc(signature, **_OPTIONS)(lambda words: compiled(*unpack(words)))
-    module = llvm.parse_assembly(entry_point.inspect_llvm())
+    body = numba.cfunc(signature, **_OPTIONS)(lambda words: compiled(*unpack(words)))
+    module, symbol = llvm.parse_assembly(body.inspect_llvm()), get_symbol(function)
+    module.link_in(llvm.parse_assembly(create_entry_point(Signature(function), symbol, body.native_name)))
     for value in (*module.functions, *module.global_variables):
-        if value.name == entry_point.native_name:
-            value.name = get_symbol(function)
-        elif not value.is_declaration:
+        if value.name != symbol and not value.is_declaration:
             value.linkage = "internal"
     return module
 

@@ -18,11 +18,15 @@ import numpy as np
 
 _DIGEST_SIZE: Final = 32
 _PACKAGE_DIRECTORY: Final = Path(__file__).parent
-_ENTRY_POINT_TYPE: Final = ctypes.CFUNCTYPE(None, ctypes.c_char_p)
+_ENTRY_POINT_TYPE: Final = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_char_p)
+_COMPILER_FILE_NAMES: Final = ("arguments.py", "compiler.py", "guards.py")
+
+# See guards.py.
+EntryPoint = Callable[[bytes], int]
 
 # By module.
 KERNELS: Final[dict[str, list[Callable[..., None]]]] = {}
-_entry_points: dict[Callable[..., None], Callable[[bytes], None]] = {}
+_entry_points: dict[Callable[..., None], EntryPoint] = {}
 # They own the loaded code.
 _engines: list[object] = []
 _lock: Final = threading.Lock()
@@ -32,7 +36,7 @@ def register_kernel(function: Callable[..., None]) -> None:
     KERNELS.setdefault(function.__module__, []).append(function)
 
 
-def get_entry_point(function: Callable[..., None]) -> Callable[[bytes], None]:
+def get_entry_point(function: Callable[..., None]) -> EntryPoint:
     if function not in _entry_points:
         load_kernels()
     return _entry_points[function]
@@ -72,7 +76,7 @@ def get_file_name(module: str) -> str:
 
     host = sys.version, llvm.llvm_version_info, llvm.get_host_cpu_name(), llvm.get_host_cpu_features()
     functions = [list(_describe_function(function)) for function in KERNELS[module]]
-    compiler = (_PACKAGE_DIRECTORY / "compiler.py").read_bytes()
+    compiler = b"".join((_PACKAGE_DIRECTORY / name).read_bytes() for name in _COMPILER_FILE_NAMES)
     return f"{module}-{sha256(repr((host, functions)).encode() + compiler).hexdigest()[:32]}.o"
 
 
