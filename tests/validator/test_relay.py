@@ -2,11 +2,14 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT
-from gridquorum.protocol.entries import MAX_DEFERRAL_MS, sign_entry
+from gridquorum.protocol.bulk_verification import NO_LANES
+from gridquorum.protocol.entries import MAX_DEFERRAL_MS, parse_entry, sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
@@ -15,6 +18,7 @@ from gridquorum.validator.limits import Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
+from tests.simulator.stub_signer import STUB_LANES, use_stub_signer
 
 SITE_COUNT = 8
 
@@ -84,3 +88,24 @@ def test_only_a_bid_for_an_ended_solve_is_obsolete():
     assert [is_obsolete(entry, district.state) for entry in entries] == [True, False, False]
     district.open_solve()
     assert [is_obsolete(entry, district.state) for entry in entries] == [True, False, False]
+
+
+@pytest.mark.parametrize("lanes", [NO_LANES, STUB_LANES])
+def test_batch_declares_its_forged_bids_whenever_they_are_checked(lanes):
+    with use_stub_signer():
+        district = District(SITE_COUNT)
+        district.open_solve()
+        bids, cache = (
+            list(district.create_bids()),
+            SignatureCache(district.genesis.fingerprint, SITE_COUNT, lanes),
+        )
+        bids[:2] = [parse_entry(bid.data[:32] + bytes(64) + bid.data[96:]) for bid in bids[:2]]
+        relay = Relay(0, cache, Limits(SITE_COUNT, 4))
+        # The first one is forwarded, which is checked at once.
+        for bid, sender in zip(bids, [bids[-1], *bids[1:]], strict=True):
+            assert relay.submit(bid, sender.public_key, district.state, 0, 0)
+        unchecked_count = cache.count_unchecked(EntryTable.from_entries(bids), np.arange(len(bids)))
+        batch = take_batch(relay, None, 100).batch
+    assert unchecked_count == (0 if lanes == NO_LANES else len(bids) - 1)
+    assert len(batch.entries) == len(bids)
+    assert {batch.entries[index] for index in batch.forged_indexes} == set(bids[:2])

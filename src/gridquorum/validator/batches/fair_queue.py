@@ -20,7 +20,6 @@ MIN_ENTRY_COST_BYTES: Final = 1024
 
 class QueuedEntry(NamedTuple):
     entry: Entry
-    is_forged: bool
     charged_key: PublicKey
     authenticator: bytes
     # Whether `charged_key` is the signer's, and another key has submitted the entry.

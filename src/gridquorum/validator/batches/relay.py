@@ -13,6 +13,9 @@ from itertools import accumulate
 from math import inf
 from typing import Final, NamedTuple
 
+import numpy as np
+from msgspec import structs
+
 from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
@@ -98,7 +101,9 @@ class Relay:
         queue = self._bids if isinstance(bid, Bid) else self._others
         if entry.digest in queue:
             return True
-        is_forged = not self._signatures.is_valid(entry)
+        # Nothing here depends on the signature of a sender's own bid, so those of a batch can share lanes.
+        is_deferred = self._signatures.has_lanes and isinstance(bid, Bid) and entry.public_key == sender_key
+        is_forged = not (is_deferred or self._signatures.is_valid(entry))
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
         if entry.public_key == sender_key and not isinstance(bid, Reading):
             entry_class = EntryClass.OTHER
@@ -111,7 +116,7 @@ class Relay:
         if is_forwarded and any(entry.digest in published.items for published in self._window.values()):
             return True
         is_own_bid = isinstance(bid, Bid) and state.roster.is_bidding_key(bid.site, key)
-        item = QueuedEntry(entry, is_forged, key, authenticator, is_forwarded, entry_class)
+        item = QueuedEntry(entry, key, authenticator, is_forwarded, entry_class)
         if entry_class is EntryClass.READING and self._reading_order.is_blocked(entry, state, now_ms):
             return False
         has_credit = self._quotas.has_credit(key, entry, entry_class, is_own_bid, now_ms)
@@ -197,8 +202,9 @@ class Relay:
             return None
         # Starting from the clock keeps a restarted relay from repeating a sequence number.
         self._sequence = max(self._sequence + 1, timer.time_ms)
-        forged_indexes = tuple(index for index, item in enumerate(items) if item.is_forged)
-        batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in items), forged_indexes)
+        batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in items))
+        if not (is_valid := self._signatures.check_signatures(batch.table, np.arange(len(items)))).all():
+            batch = structs.replace(batch, forged_indexes=tuple(np.flatnonzero(~is_valid).tolist()))
         by_digest = {item.entry.digest: item for item in items}
         self._window[batch.digest] = _PublishedBatch(
             by_digest, compute_charged_size(size, weight), other_size, other_weight

@@ -22,6 +22,7 @@ class SignatureCache:
     def __init__(self, district: Digest, site_count: int, lanes: LaneFunction = NO_LANES) -> None:
         self._district = district
         self._lanes = lanes
+        self.has_lanes = lanes != NO_LANES
         self._new: dict[Digest, bool] = {}
         self._old: dict[Digest, bool] = {}
         self.set_site_count(site_count)
