@@ -197,6 +197,8 @@ class SiteRecord(msgspec.Struct):
     bid_patterns: tuple[int, dict[str, str]] = (0, {})
     # By the name of an `ev_fleet` device.
     fleets: dict[str, FleetRecord] = {}
+    # The height of the latest correction, and the local meter less the set-points before it, in kW.
+    corrected_deviation: tuple[int, float] = (0, 0.0)
 
     @property
     def height(self) -> int:

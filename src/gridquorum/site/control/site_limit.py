@@ -111,9 +111,8 @@ class SiteLimiter:
     def __init__(self, controller: Controller, fallback_kw: tuple[float, float] | None) -> None:
         """`fallback_kw` is the range of the site's draw while no schedule applies."""
         self._controller, self._fallback_kw = controller, fallback_kw
-        # The meter less the set-points, and its value when the correction of that height was adopted.
-        self._deviation_kw = 0.0
-        self._correction: tuple[int, float] = 0, 0.0
+        # The meter less the set-points, at the latest step.
+        self._deviation_kw: float | None = None
         # Whether the latest step has left the site above its range, or exporting beyond it.
         self.is_exhausted = False
 
@@ -127,9 +126,8 @@ class SiteLimiter:
     ) -> None:
         """`powers_kw` has the measured powers, and None for each device that ignores its set-points."""
         controller, limits = self._controller, self._controller.planner.specification.electricity
-        range_kw = self._find_range_kw(is_ledger_failing)
-        self._deviation_kw = metered_kw - self._sum_set_points_kw(set_points)
-        if range_kw is None:
+        self._track_deviation(metered_kw - self._sum_set_points_kw(set_points))
+        if (range_kw := self._find_range_kw(is_ledger_failing)) is None:
             self.release_devices(time_ms)
             return
         devices = list(self._list_flexibilities(time_ms, set_points, powers_kw))
@@ -162,12 +160,20 @@ class SiteLimiter:
     def is_active(self, is_ledger_failing: bool) -> bool:
         return self._find_range_kw(is_ledger_failing) is not None
 
+    def _track_deviation(self, deviation_kw: float) -> None:
+        """A new correction has allowed for the deviation before it, or for the first one after a restart."""
+        record = self._controller.record
+        commitment = record.find_commitment(self._controller.interval)
+        if commitment and commitment.rest_power_w and commitment.height != record.corrected_deviation[0]:
+            allowed_kw = deviation_kw if self._deviation_kw is None else self._deviation_kw
+            record.corrected_deviation = commitment.height, allowed_kw
+            self._controller.on_change()
+        self._deviation_kw = deviation_kw
+
     def _find_range_kw(self, is_ledger_failing: bool) -> tuple[float, float] | None:
         """Return None while the ledger's corrections keep the district's limits."""
         planner, interval = self._controller.planner, self._controller.interval
         commitment = self._controller.record.find_commitment(interval)
-        if commitment is not None and commitment.height != self._correction[0]:
-            self._correction = commitment.height, self._deviation_kw
         if planner.has_left or (commitment is not None and not is_ledger_failing):
             return None
         if grids := [item for item in planner.specification.devices if isinstance(item, spec.Grid)]:
@@ -182,7 +188,7 @@ class SiteLimiter:
         row_kw = float(commitment.compute_power_w(interval)[ELECTRICITY, 0]) / 1000
         if commitment.rest_power_w is not None and commitment.binding_interval == interval:
             # That power is of the set-points alone, and the correction has allowed for the deviation.
-            row_kw += self._correction[1]
+            row_kw += self._controller.record.corrected_deviation[1]
         return row_kw, row_kw
 
     def _sum_set_points_kw(self, set_points: SetPoints) -> float:
