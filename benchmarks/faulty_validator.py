@@ -71,7 +71,7 @@ async def run_validator(setup, mode, faulty_count):
     seeds = setup.signing_key.seed, setup.tls_key.seed
     start = control.StartValidator(setup.index, 0, genesis, *seeds, control.Disk.INITIALIZED)
     host = SimpleNamespace(clock=SystemClock(), notify=lambda _: None)
-    validator = SimulatedValidator(host, start, setup.data_directory, setup.config.listen_host)
+    validator = SimulatedValidator(host, start, setup.data_directory, setup.listen_host)
     sites = tuple(range(len(genesis.sites) - 1, 0, -10))
     request = control.StartFault(0, mode, sites, tuple(range(faulty_count)))
     await asyncio.gather(validator.run(), run_faults(validator, request, start_s))

@@ -21,7 +21,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.storage import disk
 from gridquorum.storage.store import Store
 from gridquorum.validator.hosting import service
-from gridquorum.validator.hosting.config import load_validator_setup
+from gridquorum.validator.hosting.config import ValidatorSetup, load_validator_setup
 from gridquorum.validator.node import Node
 from tests.deployment.founders import VALIDATOR_CONFIG, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
@@ -164,6 +164,41 @@ def test_invalid_config_is_logged_as_json(config):
     [line] = validator.read_log()
     assert line["level"] == "error"
     assert "did you mean 'listen_host'" in line["message"]
+
+
+def test_validator_with_a_loopback_card_listens_only_there(config):
+    config.write_text(VALIDATOR_CONFIG.replace('listen_host = "127.0.0.1"', ""))
+    run_command("validator", "init", config)
+    port = load_validator_setup(config).card.port
+    validator = Service("validator", config.parent)
+    validator.start()
+    try:
+        wait_until(lambda: is_listening("127.0.0.1", port))
+        assert not is_listening("127.0.0.2", port)
+    finally:
+        validator.kill()
+
+
+def is_listening(host, port):
+    with socket.socket() as connection:
+        return connection.connect_ex((host, port)) == 0
+
+
+@pytest.mark.parametrize(
+    ("card_host", "listen_host", "expected_host"),
+    [
+        ("::1", None, "::1"),
+        ("validator.example", None, ""),
+        ("192.0.2.1", None, ""),
+        ("127.0.0.1", "", ""),
+        ("192.0.2.1", "127.0.0.1", "127.0.0.1"),
+    ],
+)
+def test_listen_host_follows_the_config_and_else_the_card(config, card_host, listen_host, expected_host):
+    line = "" if listen_host is None else f'listen_host = "{listen_host}"'
+    config.write_text(VALIDATOR_CONFIG.replace('listen_host = "127.0.0.1"', line))
+    with mock.patch.object(ValidatorSetup, "card", mock.Mock(host=card_host)):
+        assert load_validator_setup(config).listen_host == expected_host
 
 
 def test_segments_move_away_and_back(root, config):

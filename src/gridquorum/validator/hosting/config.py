@@ -8,6 +8,7 @@ from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
 from gridquorum.config.roster_file import read_roster, read_roster_file, read_stored_handovers
 from gridquorum.config.toml_files import read_toml
+from gridquorum.network.addresses import is_loopback
 from gridquorum.protocol.changes import SeatReplacement
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
@@ -21,8 +22,8 @@ class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fi
 
     tls_key: PathText
     data_directory: PathText
-    # By default every IPv4 and IPv6 address. "::" would be IPv6 alone.
-    listen_host: str = ""
+    # "" is every IPv4 and IPv6 address. "::" would be IPv6 alone.
+    listen_host: str | None = None
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,13 @@ class ValidatorSetup:
     @property
     def card(self) -> ValidatorCard:
         return self.members.validators[self.index]
+
+    @property
+    def listen_host(self) -> str:
+        """By default every address, since a router may forward the card's, unless that is loopback."""
+        if self.config.listen_host is not None:
+            return self.config.listen_host
+        return self.card.host if is_loopback(self.card.host) else ""
 
     @property
     def may_be_new(self) -> bool:

@@ -118,7 +118,7 @@ class _ServiceProcess(ValidatorProcess):
         directory, start_ms = setup.data_directory, setup.genesis.first_interval * INTERVAL_MS
         self.clock = GuardedClock(BootClock(), directory / CLOCK_FILE_NAME, start_ms)
         keys, members = (setup.signing_key, setup.tls_key), setup.members
-        host, earlier = setup.config.listen_host, open_earlier_release(directory, setup.genesis)
+        host, earlier = setup.listen_host, open_earlier_release(directory, setup.genesis)
         super().__init__(
             setup.genesis,
             setup.index,
@@ -186,7 +186,7 @@ class ValidatorService:
                 remedy = "this machine has no such address; correct `listen_host`"
             else:
                 raise
-            host, port = self.setup.config.listen_host or "*", self.setup.card.port
+            host, port = self.setup.listen_host or "*", self.setup.card.port
             raise ServiceError(f"cannot listen on {host} port {port}: {remedy}") from error
 
     def _read_consent(self) -> None:
