@@ -252,3 +252,15 @@ def test_unit_that_is_back_in_service_is_relaxed_instead_of_keeping_its_pattern(
     planner.adopt_plan(START, answer_stages(planner, START, step, [None]))
     set_outage(planner, "generator", START + 1, False)
     assert answer_stages(planner, START + 1, step, [None]).problem.is_relaxed
+
+
+@pytest.mark.parametrize(("usual_price", "expected_count"), [(0.1, 8), (0.6, 0)])
+def test_thin_output_becomes_one_run_of_that_energy_only_at_scarce_prices(usual_price, expected_count):
+    engine = replace(ENGINE, cost_per_kwh=0.6, min_up_minutes=120, start_cost=5)
+    supply_kw, prices = (
+        create_steps((4, 20), (6, 8), (4, 20)),
+        usual_price + create_steps((0.6 - usual_price, 48)),
+    )
+    step = create_supply_step(supply_kw)._replace(prices=create_step(prices).prices)
+    pattern = answer_stages(create_planner(engine), START, step).problem.patterns[0]
+    assert np.flatnonzero(pattern).tolist() == list(range(20, 20 + expected_count))

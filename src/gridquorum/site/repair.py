@@ -12,7 +12,7 @@ from gridquorum.site.agent_history import StepInput
 from gridquorum.site.devices.model import Pattern, PlanContext
 from gridquorum.site.devices.unit import UnitModel
 from gridquorum.site.problem import W_PER_KW, LocalProblem
-from gridquorum.site.rounding import compute_factors, get_switchable_model
+from gridquorum.site.rounding import compute_factors, find_scarcity, get_switchable_model
 from gridquorum.site.solver.program import create_durations
 from gridquorum.site.stage import Repair
 
@@ -79,8 +79,11 @@ def _compute_unit_costs(
 ) -> FloatArray:
     """Return by interval how much more it costs to be on than to be off.
 
-    The relaxed prices would fall if another unit started, so only a running one counts on a profit.
+    The relaxed prices would fall if another unit started, so only a running one counts on a profit. Scarce
+    ones would fall to their usual level.
     """
+    is_scarce, usual_value = find_scarcity(values, context.account_unit_value)
+    values = np.where(is_scarce & ~is_on, usual_value, values)
     max_kw, durations = context.get_series(model.device.max_kw), create_durations(context.first_fraction)
     powers_kw = np.vstack((np.zeros(HORIZON), max_kw, excess.list_breakpoints_kw()))
     powers_kw = np.minimum(powers_kw, max_kw).clip(model.min_on_kw)

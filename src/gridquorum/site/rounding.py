@@ -9,6 +9,7 @@ from types import MappingProxyType
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, FloatArray
 from gridquorum.site.devices.model import Pattern, PlanContext
@@ -24,6 +25,11 @@ PUBLISHED_DECREASE_WEIGHT: Final = 1.0
 INCREASE_WEIGHT: Final = 1 / 8
 # In units of account per kWh: the least that the energy counts as being worth.
 MIN_ENERGY_VALUE: Final = 0.02
+# A value is scarce above twice this quantile of the plan's values, plus this margin in units of account.
+USUAL_VALUE_QUANTILE: Final = 0.25
+SCARCITY_MARGIN: Final = 0.1
+# The energy at scarce values that a pattern may drop, as a share of the unit's shortest run at minimum load.
+MAX_DEFICIT_PER_RUN: Final = 0.25
 # One step commits this part of the remaining devices, since the time of a solution grows with their cube.
 GROUP_DIVISOR: Final = 3
 # In the search, the largest cost of one interval. Any violation of a limit outweighs it.
@@ -163,6 +169,12 @@ def compute_factors(model: SwitchableModel[Device], context: PlanContext) -> Flo
     return model.compute_draw_kw(context.forecast, context.first_interval, np.ones((1, HORIZON)))
 
 
+def find_scarcity(values: FloatArray, account_unit_value: float) -> tuple[NDArray[np.bool_], float]:
+    """Return where a device's output is worth far more than usual, and that usual value."""
+    usual_value = float(np.quantile(values, USUAL_VALUE_QUANTILE))
+    return values > 2 * max(usual_value, 0.0) + SCARCITY_MARGIN * account_unit_value, usual_value
+
+
 def _compute_pattern_costs(plan: LocalPlan, index: int, goal: RoundingGoal) -> tuple[FloatArray, float]:
     """Return the cost of being on by interval, and that of a start."""
     model, context = get_switchable_model(plan.problem, index), plan.problem.get_device_context(index)
@@ -175,9 +187,29 @@ def _compute_pattern_costs(plan: LocalPlan, index: int, goal: RoundingGoal) -> t
 
 
 def _choose_pattern(plan: LocalPlan, index: int, goal: RoundingGoal) -> Pattern:
-    problem, costs = plan.problem, _compute_pattern_costs(plan, index, goal)
+    """A unit keeps the energy of outputs below its minimum load at scarce prices: nothing cheaper is left.
+
+    Stores spread such a need thinly over many intervals, none of which would pay for the minimum load. So
+    shortest runs are added where most of it is, until they supply that energy.
+    """
+    problem, model = plan.problem, get_switchable_model(plan.problem, index)
     context, state = problem.get_device_context(index), problem.devices[index].state
-    return get_switchable_model(problem, index).choose_pattern(context, state, *costs)
+    on_costs, start_cost = _compute_pattern_costs(plan, index, goal)
+    pattern = model.choose_pattern(context, state, on_costs, start_cost)
+    if goal.is_nearest or not isinstance(model, UnitModel):
+        return pattern
+    terms, run_length = compute_rounding_terms(plan, index, goal), model.min_up_count
+    is_scarce, _ = find_scarcity(terms.values, context.account_unit_value)
+    scarce_kw = terms.power_kw * (is_scarce & (terms.power_kw < model.min_on_kw))
+    needed_count = scarce_kw.sum() / model.min_on_kw - MAX_DEFICIT_PER_RUN * run_length
+    is_forced, bonus = np.zeros(HORIZON, bool), 1 + np.abs(on_costs).sum() + 2 * start_cost
+    while np.count_nonzero(scarce_kw[pattern]) < needed_count:
+        if not (uncovered_kw := scarce_kw * ~(pattern | is_forced)).any():
+            break
+        start = int(np.convolve(uncovered_kw, np.ones(run_length), "valid").argmax())
+        is_forced[start : start + run_length] = True
+        pattern = model.choose_pattern(context, state, on_costs - bonus * is_forced, start_cost)
+    return pattern
 
 
 def _search_patterns(plan: LocalPlan, goal: RoundingGoal) -> Patterns | None:

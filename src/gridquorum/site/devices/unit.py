@@ -60,6 +60,10 @@ class UnitModel(SwitchableModel[Unit]):
         return self._switching.min_on_kw
 
     @property
+    def min_up_count(self) -> int:
+        return self._switching.min_up_count
+
+    @property
     def start_cost(self) -> float:
         return self._switching.start_cost / INTERVAL_HOURS
 
