@@ -52,7 +52,7 @@ def solve_mixed(program, limits, absolute_gap, tangent_point=None):
         np.r_[program.is_binary, np.zeros(len(widths))],
         (np.r_[lower, np.zeros(len(widths))], np.r_[upper, widths]),
         (matrix.tocsc(), np.r_[row_lower, lower[curved]], np.r_[row_upper, lower[curved]]),
-        {"time_limit": limits.timeout_seconds, "mip_abs_gap": absolute_gap, "mip_rel_gap": 0.0, "threads": 1},
+        {"time_limit": limits.timeout_seconds, "mip_abs_gap": absolute_gap, "mip_rel_gap": 0.0},
     )
     status, solution, lower_bound = _call_cached(limits.cache_directory, _run_highs, *problem)
     if status == INFEASIBLE_STATUS:
