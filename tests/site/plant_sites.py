@@ -89,7 +89,7 @@ class PlantSite:
 
     def __init__(self, specification, forecast):
         self.specification, self.forecast, self.time_ms = specification, forecast, START * INTERVAL_MS
-        self._start_controller(SiteRecord())
+        self.start_controller(SiteRecord())
         self.plants = {
             str(index): SimulatedPlant(item.model, forecast, self.time_ms, item.model.get_initial_state())
             for index, item in enumerate(self.planner.timelines)
@@ -130,7 +130,7 @@ class PlantSite:
         self.list_set_points()
         data = msgspec.json.encode(self.controller.update_record())
         self.wait(down_minutes, is_agent_down=True)
-        self._start_controller(msgspec.json.decode(data, type=SiteRecord))
+        self.start_controller(msgspec.json.decode(data, type=SiteRecord))
 
     def report(self, name="0", age_minutes=0, **values):
         time = datetime.datetime.fromtimestamp(self.time_ms / 1000 - 60 * age_minutes, datetime.UTC)
@@ -158,7 +158,7 @@ class PlantSite:
         self.adopt_row(plan.problem.first_interval, plan.power_w, plan)
         return plan
 
-    def _start_controller(self, record):
+    def start_controller(self, record):
         planner = SitePlanner(self.specification, self.forecast, self.interval)
         names = [str(index) for index in range(len(self.specification.devices))]
         self.controller = Controller(planner, names, record, self.interval, 0, self.time_ms % INTERVAL_MS)

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Override
+from gridquorum.site.control.records import SiteRecord
 from tests.site.builders import create_planner, create_steps, create_vector
 from tests.site.plant_sites import PlantSite, RandomPlantSite, create_step
 
@@ -190,3 +192,70 @@ def test_batch_runs_in_a_window_that_the_last_schedule_covers_only_in_part():
         power_kw.append(site.list_set_points()[0])
         site.wait(15)
     assert power_kw == [0] * 10 + [50] * 4 + [0] * 2 and not site.broken_set_points
+
+
+def lose_state(site):
+    """Replace the agent by one with an empty record, which then reads the row in force."""
+    row = site.controller.record.commitments[-1]
+    site.start_controller(SiteRecord())
+    withheld = site.controller.withhold_unknown_plant(site.controller.compute_set_points(site.time_ms))
+    assert not any(withheld.devices[name] or name in withheld.present_kw for name in site.plants)
+    site.controller.adopt_commitment(row)
+    set_points = site.controller.compute_set_points(site.time_ms)
+    assert site.controller.withhold_unknown_plant(set_points) == set_points
+
+
+@pytest.mark.parametrize("minutes", [20, 35, 50, 80, 95])
+@pytest.mark.parametrize("initial_on", [False, True])
+def test_agent_that_has_lost_its_state_deduces_the_plant_states_from_its_row(minutes, initial_on):
+    # A smaller batch could be hidden in the row by another output of the engine.
+    site = start_site(replace(ENGINE, initial_on=initial_on), replace(BATCH, power_kw=150))
+    prices = create_steps((-1, 1), (0.9, 1), (0.4, 4), (0.05, 2), (1, 88))
+    site.adopt_plan(site.bid(create_step(prices), is_correction=True))
+    site.wait(minutes)
+    expected = [site.list_set_points(name)[:12] for name in "01"]
+    lose_state(site)
+    assert [site.list_set_points(name)[:12] for name in "01"] == expected
+    # These prices switch the engine as early as its deduced state allows.
+    site.adopt_plan(site.bid(LOW_PRICE if expected[0][0] else HIGH_PRICE, is_correction=True))
+    site.wait(180)
+    assert not site.broken_set_points
+
+
+@pytest.mark.parametrize(("minutes", "remaining_count"), [(20, 3), (50, 1), (65, 0), (100, 0)])
+def test_batch_gets_no_second_run_after_its_agent_has_lost_its_state(minutes, remaining_count):
+    site = start_site(BATCH, spec.FixedLoad("electricity", 1.0, 7))
+    site.adopt_plan(site.bid(create_step(np.arange(HORIZON) / 100), is_correction=True))
+    site.wait(minutes)
+    lose_state(site)
+    site.adopt_plan(site.bid(LOW_PRICE))
+    assert site.list_set_points()[:12] == [50] * remaining_count + [0] * (12 - remaining_count)
+
+
+def test_first_start_within_an_interval_begins_no_run_that_its_window_cuts_short():
+    site = start_site(replace(BATCH, window_end=datetime.time(1)))
+    site.time_ms += 10 * 60_000
+    site.start_controller(SiteRecord())
+    assert not any(site.list_set_points())
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_step_back_of_the_clock_undoes_no_start(is_reported):
+    site = start_site(ENGINE)
+    site.adopt_plan(site.bid(create_step(create_steps((1, 1)))))
+    site.wait(16)
+    if is_reported:
+        site.report(is_on=True)
+    site.time_ms -= 2 * 60_000
+    site.controller.set_time(site.time_ms)
+    assert site.list_set_points()[:6] == [40, 100, 40, 40, 40, 0]
+
+
+def test_simulated_batch_begins_no_second_run_within_its_timer_tolerance():
+    planner = create_planner(BATCH)
+    start = planner.first_interval
+    device = SimulatedDevice(BATCH, planner.forecast, start * INTERVAL_MS)
+    device.set_controls({start + index: {"power_kw": 50} for index in range(4)})
+    for minutes in (59.5, 59.9, 70):
+        device.advance(start * INTERVAL_MS + round(minutes * 60_000))
+    assert not device.plant.broken_set_points and not device.plant.state.is_on

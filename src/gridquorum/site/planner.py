@@ -48,7 +48,7 @@ from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import Chp, Device, Generator, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
-__all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "rotate_profile"]
+__all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "get_max_price", "measure_row_error", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long past intervals stay accessible.
 # A shorter part of an interval would magnify the rounding of its mean.
@@ -225,6 +225,10 @@ class SitePlanner:
         self.adopt_plan(first_interval, plan)
         return plan
 
+    def follow_row_relaxed(self, first_interval: int, power_w: Int64Array, row_length: int) -> LocalPlan:
+        """Return the nearest plan to a row with fractional on/off decisions. It is not adopted."""
+        return self._build_problem(first_interval).follow_power(power_w, row_length)
+
     def adopt_corrected_row(
         self, interval: int, power_w: Int64Array, row_length: int, rest: RestPower
     ) -> LocalPlan:
@@ -255,16 +259,13 @@ class SitePlanner:
             return solve(problem)
         first_interval, row_length = problem.first_interval, power_w.shape[1]
         mean_w = power_w * create_durations(problem.first_fraction)[:row_length]
-
-        def measure_error(plan: LocalPlan) -> float:
-            errors_w = (np.abs(plan.power_w[:, :row_length] - mean_w) - MAX_TRACKING_ERROR_W).clip(0)
-            return float((errors_w * ERROR_WEIGHTS[:row_length]).sum())
-
         candidates = [self._list_patterns(first_interval)] + [
             {index: np.roll(pattern, interval - first_interval) for index, pattern in patterns.items()}
             for interval, patterns in (self.get_bid_patterns(), self._fallback_patterns)
         ]
-        return solve_nearest(problem, solve, measure_error, list(filter(None, candidates)))
+        return solve_nearest(
+            problem, solve, lambda plan: measure_row_error(plan, mean_w), list(filter(None, candidates))
+        )
 
     def follow_row(
         self,
@@ -545,6 +546,13 @@ class SitePlanner:
 def get_max_price(parameters: MarketParameters) -> float:
     """Return `infeasible_price` in currency per kWh."""
     return parameters.infeasible_price / PRICE_SCALE * parameters.account_unit.value
+
+
+def measure_row_error(plan: LocalPlan, row_w: FloatArray | Int64Array) -> float:
+    """Return the weighted distance of `plan` from `row_w`, which may end before it."""
+    row_length = row_w.shape[1]
+    errors_w = (np.abs(plan.power_w[:, :row_length] - row_w) - MAX_TRACKING_ERROR_W).clip(0)
+    return float((errors_w * ERROR_WEIGHTS[:row_length]).sum())
 
 
 def rotate_profile(power_w: Int64Array, interval_count: int) -> Int64Array:

@@ -95,7 +95,9 @@ class SimulatedPlant:
         min_kw, rule = model.min_on_kw, None
         elapsed_count = (time_ms - state.switch_ms + self._tolerance_ms) / INTERVAL_MS
         if isinstance(model, BatchLoadModel) and state.is_on and elapsed_count >= model.device.interval_count:
-            state = PlantState(False, time_ms)
+            # A set-point that stays on begins another run only with an interval.
+            is_continued = self._set_points_kw.get(interval, 0.0) > 0 and time_ms % INTERVAL_MS
+            state = state if is_continued else PlantState(False, time_ms)
         set_point_kw = self._set_points_kw.get(interval, min_kw * state.is_on)
         is_on, is_available = set_point_kw > 0, self.is_in_service
         if isinstance(model, BatchLoadModel):

@@ -161,7 +161,7 @@ class Building:
                 for item in reversed(by_name.get(str(device.model.device.name), []))
             }
             device.set_controls(controls_kw)
-            self._end_interval = max(controls_kw, default=-1) + 1
+            self._end_interval = max(controls_kw, default=self._end_interval - 1) + 1
         self._report_power()
 
     def _report_power(self) -> None:

@@ -17,8 +17,9 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
 from gridquorum.site.control.fleet_tracker import FleetTracker
+from gridquorum.site.control.lost_states import deduce_run_states
 from gridquorum.site.control.measurement_tracker import MeasurementTracker, compute_elapsed_fraction
-from gridquorum.site.control.messages import Measurement, Override, SetPoints
+from gridquorum.site.control.messages import Measurement, Override, SetPoints, Source
 from gridquorum.site.control.records import (
     FILE_NAME,
     Commitment,
@@ -79,6 +80,8 @@ class Controller:
         self._rewound_states: dict[int, tuple[State, float]] = {}
         self.fleets = FleetTracker(planner, record, self._follow_row_again)
         rewound, digest = record.rewound, record.devices_digest
+        if record.interval is None and elapsed_ms:
+            record.unknown_plant_interval = interval
         self._load_devices(device_names, interval)
         if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
             self._rewound_ms, self._rewound_states = rewound
@@ -181,6 +184,7 @@ class Controller:
     def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
         """`plan` is the one behind the site's bid. If the row is another, the nearest plan to it applies."""
         record, binding_interval = self.record, commitment.binding_interval
+        self._deduce_plant_states(commitment, is_own_bid=plan is not None)
         if plan is not None and plan.problem.remainder is not None and binding_interval == self.interval:
             # A correction records the states at its start.
             start_ms = round((self.interval + 1 - plan.problem.first_fraction) * INTERVAL_MS)
@@ -211,6 +215,8 @@ class Controller:
         for height in sorted(by_height):
             record.commitments = _append_commitment(record.commitments, by_height[height])
         if inserted := [item for item in record.commitments if item not in previous]:
+            if (current := record.find_commitment(self.interval)) in inserted and current is not None:
+                self._deduce_plant_states(current)
             with self._keep_present_states(inserted[0].binding_interval), self._record_late_offset(True):
                 self._plan_commitments(inserted[0].binding_interval, self._get_elapsed_fraction())
         self.on_change()
@@ -309,6 +315,17 @@ class Controller:
             set_points = self._list_set_points(end_interval, time_ms)
         return msgspec.structs.replace(set_points, chargers=self.fleets.list_charger_powers())
 
+    def withhold_unknown_plant(self, set_points: SetPoints) -> SetPoints:
+        """Plant whose state may have been lost keeps its own control, unless it has an override."""
+        if self.record.unknown_plant_interval != self.interval:
+            return set_points
+        devices, present_kw = dict(set_points.devices), dict(set_points.present_kw)
+        for (name, items), timeline in zip(set_points.devices.items(), self.planner.timelines, strict=True):
+            if isinstance(timeline.model, SwitchableModel) and items[0].source is not Source.OVERRIDE:
+                devices[name] = []
+                del present_kw[name]
+        return msgspec.structs.replace(set_points, devices=devices, present_kw=present_kw)
+
     def describe_shedding(self) -> list[str]:
         """Return a warning for each load of which the plan in force serves less than the forecast."""
         return describe_shedding(self.record, self.planner, self.interval)
@@ -383,6 +400,7 @@ class Controller:
         record.origin_interval = min(record.origin_interval or self.interval, self.interval)
         planner.reset(self.interval, record.origin_interval)
         self.fleets.restore_states(max(self._time_ms, interval * INTERVAL_MS))
+        elapsed_fraction = compute_elapsed_fraction(interval, self._time_ms)
         for timeline, device in zip(planner.timelines, record.devices.values(), strict=True):
             if device.sessions is not None and isinstance(timeline.model, EvChargerModel):
                 charger = device_inputs.replace_sessions(FILE_NAME, timeline.model.device, device.sessions)
@@ -393,6 +411,9 @@ class Controller:
                     planner.forecast, device.state, stored_interval, self.interval
                 )
                 timeline.record_state(self.interval, state, is_continued * device.elapsed_fraction)
+            elif isinstance(state := timeline.model.get_initial_state(), RunState) and elapsed_fraction:
+                # A run that started now would be shorter than its whole intervals.
+                timeline.record_state(self.interval, msgspec.structs.replace(state, has_begun=True))
         if is_continued and record.devices and record.devices_digest == self._devices_digest:
             planner.restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
         elif (
@@ -406,6 +427,20 @@ class Controller:
         if interval > self.interval:
             self._advance_interval(interval)
         self._set_fleet_time(self._time_ms)
+
+    def _deduce_plant_states(self, commitment: Commitment, is_own_bid: bool = False) -> None:
+        """A row that bound before the site first planned is from an agent that has lost its state."""
+        record, interval = self.record, self.interval
+        row_length = commitment.end_interval - interval
+        if record.unknown_plant_interval != interval or commitment.binding_interval > interval:
+            return
+        record.unknown_plant_interval, power_w = None, commitment.compute_power_w(interval)
+        has_plant = any(isinstance(item.model, SwitchableModel) for item in self.planner.timelines)
+        # A site that has never been heard is held at 0, whatever its plant does.
+        if has_plant and not is_own_bid and row_length > 0 and power_w.any():
+            deduce_run_states(self.planner, power_w, row_length, self._get_elapsed_fraction())
+            # A bid from before this moment has assumed the initial states.
+            record.needs_solve = True
 
     def _set_fleet_time(self, time_ms: int) -> None:
         start_ms = self.interval * INTERVAL_MS
@@ -522,11 +557,18 @@ class Controller:
 
     def _rewind_interval(self, interval: int) -> None:
         """The plans stay. What was reported before the clock's step back describes the present."""
+        states, step_count = self.planner.project_states(self.interval), self.interval - interval
         self._set_present(interval)
         self.record.restore_outages(interval)
-        for timeline, record in zip(self.planner.timelines, self.record.devices.values(), strict=True):
+        for timeline, record, state in zip(
+            self.planner.timelines, self.record.devices.values(), states, strict=True
+        ):
             timeline.discard_later_states(interval)
-            if record.measured_state is not None and record.measured_state[1] // INTERVAL_MS > interval:
+            if isinstance(state, RunState):
+                # A switch cannot be undone, and its minimum time ends at the same time of the clock.
+                state = msgspec.structs.replace(state, age=state.age - step_count, has_begun=True)
+                timeline.record_state(interval, state, self._get_elapsed_fraction())
+            elif record.measured_state is not None and record.measured_state[1] // INTERVAL_MS > interval:
                 timeline.record_state(interval, record.measured_state[0], self._get_elapsed_fraction())
             timeline.set_service(interval, record.is_in_service, record.return_interval)
 

@@ -199,6 +199,8 @@ class SiteRecord(msgspec.Struct):
     fleets: dict[str, FleetRecord] = {}
     # The height of the latest correction, and the local meter less the set-points before it, in kW.
     corrected_deviation: tuple[int, float] = (0, 0.0)
+    # The interval in which the site has first planned, until a row for it shows what its on/off plant does.
+    unknown_plant_interval: int | None = None
 
     @property
     def height(self) -> int:

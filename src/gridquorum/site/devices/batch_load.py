@@ -103,6 +103,14 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
         builder.add_row([Term(control, 1.0), Term(is_on, -powers_kw)], 0.0)
         return is_on
 
+    def list_possible_states(self, forecast: Forecast, interval: int) -> list[RunState]:
+        """The window in progress has no run yet, a complete one, or one of any age that fits into it."""
+        count, states = self.device.interval_count, [require_run_state(self.get_initial_state())]
+        for window in find_daily_windows(self.device.window, forecast.timezone, interval, interval + 1):
+            ages = range(max(interval + count - window.stop, 1), min(interval - window.start, count) + 1)
+            states += [RunState(True, age, None) for age in reversed(ages)]
+        return states
+
     def switch_state(self, state: RunState, is_on: bool) -> RunState:
         if state.is_on and state.age >= self.device.interval_count:
             # The run is complete, and a set-point that stays on begins another.

@@ -67,6 +67,14 @@ class SwitchableModel(DeviceModel[DeviceT]):
         """Add and return a binary variable that holds the relaxed `control` to a feasible pattern."""
         raise NotImplementedError
 
+    def list_possible_states(self, forecast: Forecast, interval: int) -> list[RunState]:
+        """Return states that together allow each feasible pattern. The first is the likeliest."""
+        raise NotImplementedError
+
+    def deduce_state(self, possible_state: RunState, pattern: Pattern) -> RunState:
+        """Return the state within the first interval of `pattern`, which follows from `possible_state`."""
+        return self.switch_state(possible_state, bool(pattern[0]))
+
     @property
     def start_cost(self) -> float:
         """In the unit of `compute_on_costs`."""

@@ -17,7 +17,13 @@ from gridquorum.site.devices.model import (
     create_first_interval_values,
 )
 from gridquorum.site.devices.patterns import PatternRules, find_cheapest_pattern
-from gridquorum.site.devices.switchable import INDEXES, RoundingTerms, SwitchableModel, require_run_state
+from gridquorum.site.devices.switchable import (
+    INDEXES,
+    MAX_AGE,
+    RoundingTerms,
+    SwitchableModel,
+    require_run_state,
+)
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term, create_durations
 from gridquorum.site.specification import INTERVAL_MINUTES, Chp, Generator, HeatPump, Switching
@@ -156,6 +162,17 @@ class UnitModel(SwitchableModel[Unit]):
                     ramps_kw + create_first_interval_values(sign * (limits.last_kw or 0.0)),
                 )
         return is_on
+
+    def list_possible_states(self, forecast: Forecast, interval: int) -> list[RunState]:
+        is_on = self._switching.initial_on
+        return [RunState(is_on, MAX_AGE, None), RunState(not is_on, MAX_AGE, None)]
+
+    def deduce_state(self, possible_state: RunState, pattern: Pattern) -> RunState:
+        """Its last switch counts as the latest one that `pattern` allows, so no minimum time ends early."""
+        is_on = bool(pattern[0])
+        min_count = self._switching.min_up_count if is_on else self._switching.min_down_count
+        kept_count = int(np.logical_and.accumulate(pattern == is_on).sum())
+        return RunState(is_on, max(min_count - kept_count, -1), None if is_on else 0.0, has_begun=True)
 
     def limit_to_capacity(self, forecast: Forecast, interval: int, controls_kw: list[float]) -> list[float]:
         is_available = self.get_max_kw(forecast, interval, 1)[0] >= self.min_on_kw

@@ -80,7 +80,9 @@ class MqttGateway:
         outputs |= {f"set-points/{name}": item for name, item in set_points.devices.items()}
         outputs |= {f"chargers/{name}": item for name, item in set_points.chargers.items()}
         outputs |= {f"present-kw/{name}": NULL for name in self._site.removed_device_names}
-        outputs |= {f"present-kw/{name}": power_kw for name, power_kw in set_points.present_kw.items()}
+        outputs |= {
+            f"present-kw/{name}": set_points.present_kw.get(name, NULL) for name in set_points.devices
+        }
         setup = self._site.setup
         if (config := setup.config.mqtt) and (prefix := config.discovery_prefix):
             outputs |= create_discovery_messages(setup, config, prefix, self._site.removed_device_names)

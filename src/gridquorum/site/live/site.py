@@ -112,7 +112,7 @@ class LiveSite:
         self._status: Status | None = None
         self._start_planning()
         # Gateways serve only those that a restart cannot change. The stored record gives the first ones.
-        self.saved_set_points = self.set_points
+        self.saved_set_points = self._get_issued_set_points()
 
     @property
     def set_points(self) -> SetPoints:
@@ -428,9 +428,13 @@ class LiveSite:
         self._set_points = None
         self._saver.request_save()
 
+    def _get_issued_set_points(self) -> SetPoints:
+        set_points = self.set_points
+        return self._controller.withhold_unknown_plant(set_points) if self._controller else set_points
+
     def _capture_state(self) -> tuple[SiteRecord, SetPoints]:
         # Local control plans when its set-points are needed, and the record must have that plan.
-        set_points = self.set_points
+        set_points = self._get_issued_set_points()
         return self._controller.update_record() if self._controller else self._record, set_points
 
     def _publish_set_points(self, set_points: SetPoints) -> None:
