@@ -18,4 +18,4 @@ For a coarse meter that projection is now at most what the register has advanced
 
 **Limit.** A repaired plant whose register is hourly regains its range more slowly. The advance also has the last hour's energy, so a plant with an hourly register is scored below a quarter of its rows, instead of a half.
 
-**Tests.** `tests/market/test_slow_registers.py`.
+**Tests.** `tests/market/test_slow_register_misses.py`.
