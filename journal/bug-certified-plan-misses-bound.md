@@ -28,7 +28,7 @@ Without the shift of interval 1, the price of interval 0 is 31.7. A solve withou
 **The comparison also accepts any imbalance at `infeasible_price`.** It replaces the target there by the plan's sum, whatever the sign and the size. With the target of district 160151 moved by 100 kW in either direction, at a tolerance of 5 kW, it reports no violation.
 
 ## Options
-None of these is applied yet. The single solves were replayed from the same state.
+The first and the last three are applied. The single solves were replayed from the same state.
 
 | Change | Result |
 | --- | --- |
@@ -44,9 +44,9 @@ The first change was also run with the last three on the five districts, 61375, 
 District 190107 passes there only because its earlier solves change. The change halves the exempt offset, and does not remove it. It was not measured above 40 sites, where rounding could delay the certificate.
 A complete fix would give a site that has room a step large enough to resolve the limit of test 1.
 
-**Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_every_bound`, which is expected to fail. It runs district 190178, so it shows an error of the comparison.
+**State.** Test 3 is unchanged. District 190107 now ends 4.6% off, but with one of 45 shifts of 0.1 to 4.5 kW in its previous solve, four runs end 5.7% to 9.7% off.
 
-**State.** The three errors of the comparison are corrected. The certificate is unchanged, so the test uses district 190196.
+**Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_the_bound_on_a_price_that_oscillates`, which runs those four and is expected to fail.
 
 ## Second reading of the three corrections
 | Correction | Right? | As strict? |

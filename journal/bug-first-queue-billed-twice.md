@@ -34,3 +34,4 @@ Its test expected the physical 720 kWh, which no rule can bill, since nothing ha
 higher registers, and look like a rollback. For the same reason the true offset is durable before the queue changes.
 
 **Inherent.** No monotonic clock dates the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap, so their times stand, and only opening registers keep their total.
+Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.

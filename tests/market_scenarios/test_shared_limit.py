@@ -13,6 +13,7 @@ from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario import SharedLimitTable
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import Pv, Tariff
+from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.sites import (
     create_flexible_load,
     create_generator,
@@ -207,7 +208,7 @@ def test_switchable_generator_runs_only_while_the_limit_needs_it(start_district)
     assert not supply_kw[4:].any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-minimum-load-relief-unpaid.md")
+@mark_known_bug("the minimum load takes the flow below the limit, whose price is then 0")
 def test_switchable_generator_is_paid_for_its_relief(start_district):
     """The 50 kWh that the limit needs cost it 0.30 more than its supplier pays."""
     district = start_switchable_hub(start_district)

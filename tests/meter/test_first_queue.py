@@ -13,6 +13,7 @@ from gridquorum.meter.service import MeterService
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.payloads import ReadingAfterGap
 from gridquorum.protocol.units import MINUTE_MS
+from tests.known_bugs import mark_known_bug
 from tests.market.test_metering import CLEAN_WH, Bench, bill_first_queue
 
 END_MINUTE, ESTIMATE_WH_PER_MINUTE = 8 * 15, 50_000 / 15
@@ -99,6 +100,18 @@ def test_clock_that_is_corrected_within_a_first_queue_changes_no_total(gateway):
     gateway.sign_readings(range(30, 45), lag_minutes=30)
     gateway.sign_readings(range(45, END_MINUTE + 1))
     gateway.check_billed_energy(has_wrong_clock=True)
+
+
+@pytest.mark.parametrize(
+    "lag_minutes", [0, pytest.param(30, marks=mark_known_bug("no monotonic clock dates these readings"))]
+)
+def test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers(
+    lag_minutes, gateway
+):
+    gateway.sign_readings(range(30, 45), lag_minutes)
+    gateway.sign_readings(range(45, END_MINUTE + 1))
+    expected_wh = 30 * ESTIMATE_WH_PER_MINUTE + gateway.steps_wh[30:].sum()
+    assert bill_first_queue(gateway.bench, gateway.entries, True) == pytest.approx(expected_wh, abs=2)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

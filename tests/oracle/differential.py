@@ -75,6 +75,7 @@ class Verdict(NamedTuple):
         if self.is_certified or self.fault == "none":
             checks |= {
                 "cost gap": abs(self.cost_gap) - self.slack_cost > MAX_COST_GAP,
+                "cost of the slack": self.cost_gap - self.slack_cost <= MAX_COST_GAP < self.cost_gap,
                 "lost opportunity": self.lost_opportunity > MAX_LOST_OPPORTUNITY,
                 "price error": self.price_error > MAX_PRICE_ERROR,
                 "price that a stalled site has set": self.stall_error > MAX_PRICE_ERROR,

@@ -7,6 +7,7 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
+from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import (
@@ -144,6 +145,20 @@ def test_rounding_and_shared_peaks_cause_no_violation(seed, solve_count):
 @pytest.mark.parametrize(("seed", "solve_count"), [(190196, 7), (190158, 11)], ids=["store", "charger"])
 def test_small_step_hides_no_offset_as_rounding(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
+
+
+@mark_known_bug("test 3 limits a price's speed, and not its amplitude")
+def test_certified_plan_meets_the_bound_on_a_price_that_oscillates():
+    """The fourth solve's shift sets the phase of the oscillation at which the fifth ends."""
+    for shift_w in (3800, 1600, 4200, 1100):
+        district = StressedDistrict(190107, 40)
+        driver = district.driver
+        for index in range(5):
+            step = district.change_inputs()
+            driver.shift_w = driver.shift_w.copy()
+            driver.shift_w[0, 0] += shift_w * (index == 3)
+            driver.run_solve(step)
+        assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
 
 
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():

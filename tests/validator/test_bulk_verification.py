@@ -49,6 +49,8 @@ def test_crypto_mb_itself_accepts_a_message_of_every_size(monkeypatch):
     generator = random.Random(2)
     sizes = range(MAX_ENTRY_SIZE - PAYLOAD_OFFSET + 1)
     items = [create_item(generator, "valid", generator.randbytes(size)) for size in sizes]
+    # A lane may also depend on the sizes in the other lanes.
+    items += generator.sample(items, len(items))
     monkeypatch.setattr(bulk_verification, "get_sodium_address", lambda _: get_address(REFUSE_ONE))
     assert all(verify_item_list(items + items[:1], PREFIX, lane_library.load_lane_function()))
 
