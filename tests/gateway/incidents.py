@@ -116,6 +116,21 @@ def create_scarce_ledger(directory):
     return seal_run(run, inputs)
 
 
+def create_shared_limit_ledger(directory):
+    """Three members would draw 300 kW behind a shared limit of 250 kW."""
+    load = build_load(100) | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": 0.5}
+    member = {"electricity": {"max_draw_kw": 500}, "tariff": {"import_price": 0.2}, "devices": [load]}
+    document = build_document([]) | {
+        "currency": "EUR",
+        "shared_limit": {"max_import_kw": 250, "max_export_kw": 100},
+        "sites": [member | {"id": site_id} for site_id in ("shop", "plant", "office")],
+    }
+    scenario, inputs = build_scenario(directory, document, build_rows(START, 2 * 96)), []
+    run = InProcessDistrict(scenario, on_block=lambda block, _: inputs.append(block))
+    run.run_until(5)
+    return seal_run(run, inputs)
+
+
 def create_busy_ledger(directory):
     """Three sites each ask for 6 solves in the first interval."""
     run, inputs = start_run(directory, [])

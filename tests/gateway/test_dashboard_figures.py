@@ -81,6 +81,19 @@ def test_held_sites_are_named_and_the_drift_has_its_time(scarce_api):
         assert "Nobody needs to act" not in page.inner_text("main")
 
 
+def test_shared_limit_is_shown_with_a_congestion_price_and_without_cuts(scarce_api, tmp_path):
+    assert scarce_api.get_json("v1/district")["shared_limit"] is None
+    with serve_ledger(tmp_path, incidents.create_shared_limit_ledger) as api, open_page() as page:
+        expected = {"max_import_kw": 250, "max_export_kw": 100, "excess_price_per_kwh": None}
+        assert api.get_json("v1/district")["shared_limit"] == expected
+        load_dashboard(page, api)
+        assert page.inner_text("#electricity-figure h2") == "Congestion price"
+        assert "Each member also pays its own supplier" in page.inner_text("#electricity-figure .note")
+        assert "Shared limit 250 kW" in page.inner_text("#electricity .readout")
+        assert "drift of electricity is written off" in page.inner_text("#response .note")
+        assert "next two hours" not in page.inner_text("#response")
+
+
 def test_api_and_dashboard_say_whether_the_plan_is_provisional(scarce_api):
     height = incidents.find_height(scarce_api.ledger, 10)
     assert scarce_api.get_json(f"v1/prices?height={height}")["is_certified"] is True

@@ -108,6 +108,7 @@ class Endpoints:
             list(map(views.describe_problem, follower.health.list_problems())),
             views.convert_time(status.time_ms - status.stall_ms) if status and status.stall_ms else None,
             views.convert_interval(final_day.end_interval) if final_day else None,
+            views.describe_shared_limit(follower.members.parameters),
         )
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:

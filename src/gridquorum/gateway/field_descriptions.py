@@ -43,6 +43,12 @@ FIELDS_BY_MODEL: Final = {
         "has_history": "Whether earlier solves and all open cases have been read.",
         "stalled_since": "Since when a block has been due, as f + 1 validators claim; null if none is.",
         "final_until": "The end of the last day whose final run has replaced its provisional bills, or null.",
+        "shared_limit": "The latest one, or null. With one, electricity has only a congestion price.",
+    },
+    "SharedLimit": {
+        "max_import_kw": "The limit on the members' total draw.",
+        "max_export_kw": "The limit on their total supply.",
+        "excess_price_per_kwh": "The price at which a plan may pass either limit; null if none may.",
     },
     "RecordedRun": {
         "first_height": "The first height that can be replayed.",

@@ -55,6 +55,14 @@ class Problem(Struct):
     since: datetime | None
 
 
+class SharedLimit(Struct):
+    """The limit on the sum of members who have their own connections and suppliers."""
+
+    max_import_kw: float
+    max_export_kw: float
+    excess_price_per_kwh: float | None
+
+
 class DistrictAnswer(Answer):
     """`time` is that of the block. `site_id` is null unless the gateway has a site's key.
 
@@ -78,6 +86,7 @@ class DistrictAnswer(Answer):
     problems: list[Problem]
     stalled_since: datetime | None
     final_until: datetime | None
+    shared_limit: SharedLimit | None
 
 
 class PricesAnswer(Answer):

@@ -17,6 +17,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.outcome import ScheduleSummary
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, QWH_PER_WH
 
 T = TypeVar("T")
@@ -133,6 +134,13 @@ def describe_validators(
             validator.disk_free_bytes = report.disk_free_bytes
         validators.append(validator)
     return validators
+
+
+def describe_shared_limit(parameters: MarketParameters) -> models.SharedLimit | None:
+    if not (limit := parameters.shared_limit).is_set:
+        return None
+    excess_price = float(parameters.account_unit.format_micros(limit.excess_price_micros_per_kwh)) or None
+    return models.SharedLimit(limit.max_import_w / 1000, limit.max_export_w / 1000, excess_price)
 
 
 def describe_problem(problem: Problem) -> models.Problem:

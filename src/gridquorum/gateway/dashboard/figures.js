@@ -10,7 +10,7 @@ import {
   formatPrice,
   formatTime,
 } from "./format.js";
-import { isMarketUsed } from "./markets.js";
+import { isLimitShared, isMarketUsed } from "./markets.js";
 import { NO_SCHEDULE, listUpcomingIntervals } from "./period.js";
 import { explainPrice } from "./site.js";
 import { summarizeValidators } from "./validators.js";
@@ -24,7 +24,8 @@ function createFigure(key, title, { value, note, tone = "ink" }) {
 function createPriceFigure(market, plan, site, view) {
   const [interval] = listUpcomingIntervals(plan.intervals, view);
   const isCurrent = view.isLive && Date.parse(interval?.start) <= view.timeMs;
-  const title = `${formatName(market)} price${isCurrent ? " now" : ""}`;
+  const isShared = isLimitShared(market, view);
+  const title = `${isShared ? "Congestion" : formatName(market)} price${isCurrent ? " now" : ""}`;
   if (!interval) return createFigure(market, title, { value: "–", note: "No schedule covers this time" });
   const own = site?.intervals.find(({ start }) => start === interval.start);
   const totals = interval.markets[market];
@@ -34,6 +35,7 @@ function createPriceFigure(market, plan, site, view) {
   const districtPrice = own?.district_price_per_kwh[market] ?? price;
   const feeders = [site?.feeders[market][0], own?.congested_feeders?.[market]];
   const causes = explainPrice(price, shadowPrice, districtPrice, ...feeders);
+  if (isShared) causes.push("Each member also pays its own supplier");
   const note = [formatInterval(interval.start), ...causes].join(". ");
   return createFigure(market, title, { value: formatPrice(price, view.currency), note });
 }

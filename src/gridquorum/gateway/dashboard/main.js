@@ -52,7 +52,8 @@ function renderCards({ district, solves, failures, plan, validators, cases, site
   const { isLive = false, isHalted = false } = state;
   // An idle ledger has no block for minutes, in which the present moves on.
   const timeMs = Math.max(Date.parse(district.time), isLive ? Date.parse(district.ledger_time) : 0);
-  const view = { timeMs: timeMs - (timeMs % MINUTE_MS), isLive, range, currency: district.currency };
+  const { currency, shared_limit: sharedLimit } = district;
+  const view = { timeMs: timeMs - (timeMs % MINUTE_MS), isLive, range, currency, sharedLimit };
   updateCard("figures", renderFigures, plan, site, health, cases.active_count, isHalted, view);
   for (const market of MARKETS) {
     findElement(`#${market}`).hidden = !isMarketUsed(market, plan.intervals);

@@ -26,6 +26,8 @@ const ACCOUNT_PARTS = {
 export const isMarketUsed = (market, intervals) =>
   market !== "heat" || intervals.some(({ markets: { heat } }) => heat.scheduled_kw || heat.metered_kw);
 
+export const isLimitShared = (market, view) => market === "electricity" && Boolean(view.sharedLimit);
+
 export function renderMarket(market, intervals, siteIntervals, openPrices, view) {
   const title = formatName(market);
   if (!intervals.length) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
@@ -37,6 +39,10 @@ export function renderMarket(market, intervals, siteIntervals, openPrices, view)
     { label: "Planned", tone: market, kind: "area", points: listPoints("scheduled_kw") },
     { label: "Metered or estimated", tone: "ink", kind: "dots", points: listPoints("metered_kw") },
   ];
+  if (isLimitShared(market, view)) {
+    const points = period.listPoints(() => view.sharedLimit.max_import_kw);
+    draw.push({ label: "Shared limit", tone: "neutral dashed", kind: "steps", points });
+  }
   const format = (price) => formatPrice(price, view.currency);
   const prices = [
     { tone: "neutral dashed", kind: "steps", points: period.listPoints(getOpenPrice) },
@@ -77,11 +83,14 @@ export function renderResponse({ intervals, balancing_account: account, balancin
   ]);
   const terms = Object.entries(ACCOUNT_PARTS).map(([part, text]) => [formatName(part), text]);
   const gridText = `The grid connection's meter confirms ${formatEnergy(account.electricity.grid_repaid_kwh)}.`;
+  const note = view.sharedLimit
+    ? "Members buy from their own suppliers, so drift of electricity is written off. Corrections keep the limit."
+    : "When sites draw more than planned, the next two hours cut their draw by as much.";
   return [
     createHeading(title),
-    createNote("When sites draw more than planned, the next two hours cut their draw by as much."),
+    createNote(note),
     period.createChart("Cuts in draw", [createPanel(series, { height: 100, hasZero: true, minStep: 10 })]),
     createTable([time ? `Energy until ${formatDayTime(time)}` : "Energy", ...markets.map(formatName)], rows),
-    createGlossary("What the rows mean", [...terms, ["Repaid electricity", gridText]]),
+    createGlossary("What the rows mean", view.sharedLimit ? terms : [...terms, ["Repaid electricity", gridText]]),
   ];
 }
