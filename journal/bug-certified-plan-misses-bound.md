@@ -1,4 +1,4 @@
-# About one certified plan in 800 misses the bound on a price
+# About one certified plan in 800 missed the bound on a price
 
 **Found by:** `python -m tests.oracle.differential --first-seed 190001 --districts 200 --max-sites 40`.
 
@@ -27,8 +27,8 @@ Without the shift of interval 1, the price of interval 0 is 31.7. A solve withou
 
 **The comparison also accepts any imbalance at `infeasible_price`.** It replaces the target there by the plan's sum, whatever the sign and the size. With the target of district 160151 moved by 100 kW in either direction, at a tolerance of 5 kW, it reports no violation.
 
-## Options
-The first and the last three are applied. The single solves were replayed from the same state.
+## First options
+The first and the last three were applied first. The single solves were replayed from the same state.
 
 | Change | Result |
 | --- | --- |
@@ -44,9 +44,43 @@ The first change was also run with the last three on the five districts, 61375, 
 District 190107 passes there only because its earlier solves change. The change halves the exempt offset, and does not remove it. It was not measured above 40 sites, where rounding could delay the certificate.
 A complete fix would give a site that has room a step large enough to resolve the limit of test 1.
 
-**State.** Test 3 is unchanged. District 190107 now ends 4.6% off, but with one of 45 shifts of 0.1 to 4.5 kW in its previous solve, four runs end 5.7% to 9.7% off.
+After that, district 190107 ended 4.6% off, but with one of 45 shifts of 0.1 to 4.5 kW in its previous solve, four runs ended 5.7% to 9.7% off.
 
-**Test:** `tests/oracle/test_differential.py`, `test_certified_plan_meets_the_bound_on_a_price_that_oscillates`, which runs those four and is expected to fail.
+## Fix
+Every variant replayed 4,323 recorded solves of 12 to 40 sites from the same states: those of districts 410001 to 410120 and 420001 to 420250, and of the districts that had been hard before.
+The *long* solves are 460 of them that took 45 rounds or more, or had a price over 1.5% off.
+
+**A minimum step.** A request's step is at least 768 W divided by the price plus 0.04, so 1 W is at most 0.28 of the limit of test 1. A bid whose step does not resolve half of that limit counts as distant.
+By itself, a minimum of 512 or 1,024 W cost no rounds, and moved the misses to other solves: 61375 was 6.6% or 5.4% off, and 410049 6.0%. Those two were slow swings too.
+
+**Damping.** With linear costs, ADMM's error rotates between the prices and the powers, and a slow rotation hardly decays. Its centre is the optimum. The rows are the long solves, each with the minimum step.
+
+| Rule | Mean rounds | 99th percentile | Prices over 3% off | Worst |
+| --- | --- | --- | --- | --- |
+| None | 57.3 | 147 | 6 | 6.6% |
+| A price's range over the last quarter of the search within 1/32 of its scale | 68.7 | 480 | 6, with 8 plans provisional | |
+| From round 32, a restart from the mean prices and references of each 16 rounds | 52.9 | 128 | 2 | 4.1% |
+| ... of each 8 rounds | 52.2 | 137 | 10 | 5.5% |
+| From round 16, prices and references move 1/8 towards their moving averages | 50.0 | 126 | 2 | 3.7% |
+| ... only the references | 46.9 | 129 | 4 | 6.4% |
+| ... only the prices | 48.2 | 115 | 2 | 4.6% |
+| ... and test 3 limits the distance from that average to 1/64 of the scale | 48.8 | 116 | 2 | 4.3% |
+| **... or to 1/128** | 50.1 | 119 | 1 | 4.3% |
+| ... to 1/64, with a move of 1/4 | 49.3 | 139 | 1 | 3.2% |
+| ... to 1/64, with an average over 16 rounds instead of 8 | 57.4 | 157 | 0 | 2.7% |
+| ... to 1/64, from round 10 or 24 | 50.1 or 49.2 | 140 or 122 | 1 or 3 | 4.9% or 4.6% |
+
+I had expected that the references need damping too, which costs an array of all sites. The prices alone suffice. A move of 1/4 left one of all solves without a certificate.
+On all solves, the chosen rules take 22.2 rounds instead of 22.3, and 85 instead of 92 at the 99th percentile. One price is over 3% off instead of 6, and the worst is 4.3% instead of 7.3%.
+
+No test of bids can bound every price: one that is a small difference of many others multiplies their offsets by a factor that only the sites' equipment determines. So the bound of 5% remains a measured one.
+
+## Plans that a credit range cuts
+Four solves of these sets, and about one fresh solve in 1,500, miss the bounds by far, with every rule: 410033 (solves 3 and 4), 420058 (11) and 420203 (11). In the two districts that I traced, and in 430061 (5), a site's
+draw is at its credit range, and the schedule marks it as cut. In district 410033 that is 23.5 kW against the optimum's 936 kW. The oracle knows no such range. The plan is certified for the ranges as they are,
+and the site's bids cannot show a value beyond its range. No release widens it, since the resulting price is not unusual.
+
+**Tests:** `test_small_step_hides_no_offset_as_rounding` and the two tests after it in `tests/oracle/test_differential.py`, and the last two of `tests/market/test_certificate.py`.
 
 ## Second reading of the three corrections
 | Correction | Right? | As strict? |

@@ -81,6 +81,11 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     request_step_w = np.maximum(
         step_w, np.minimum(probe_w, max_probe_w) * np.where(is_accepted, is_still, exchange.weights.is_rigid)
     )
+    min_step_w = (
+        768 * PRICE_SCALE // (abs(prices) + PRICE_SCALE // 25) * step_scale // exchange.full_step_scale
+    )
+    min_step_w = 2 ** (get_logarithm(np.maximum(min_step_w, 1)) // 16)
+    request_step_w = np.maximum(request_step_w, min_step_w * (width_w > 0))
 
     def respond(prices, step_w, width_w):
         return clip(multiply(step_w, clip(gradient + prices, 2**30)), np.minimum(4 * width_w, MAX_POWER_W))
@@ -88,10 +93,16 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     response_w = respond(prices, step_w, convert_exactly(exchange.width_w)) * (is_accepted & ~is_held)
     next_prices = clip(prices + divide(-response_w.sum(0), free_step_w, prices) * ~is_exhausted, 2**34)
     correction = divide(imbalance_w, free_step_w, prices) * (6 if pace == "ANCHORED" else 5) // 5
+    relaxation_w = -(respond(next_prices, step_w, width_w) // 2) * is_accepted
     term_w = {
         "PLAIN": 0,
-        "RELAXED": -(respond(next_prices, step_w, width_w) // 2) * is_accepted,
+        "RELAXED": relaxation_w,
+        "DAMPED": relaxation_w,
         "ANCHORED": respond(next_prices, request_step_w, width_w),
     }[pace]
     reference_w = assumed_w + (term_w - multiply(request_step_w, correction)) * ~is_held
+    if pace == "DAMPED":
+        max_deviations = (abs(next_prices) + PRICE_SCALE // 25) // 8 * (abs(next_prices) < 2**34)
+        deviations = clip(exchange.price_deviations[0] + next_prices - prices, max_deviations)
+        next_prices = clip(next_prices - (deviations - deviations // 8) // 8, 2**34)
     return next_prices, clip(reference_w, MAX_POWER_W), step_w, request_step_w, weights

@@ -8,8 +8,10 @@ import pytest
 from gridquorum.market.exchange import certificate
 from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.convexity import derive_answers
-from gridquorum.market.exchange.update import MAX_PRICE
+from gridquorum.market.exchange.update import MAX_PRICE, WarmStart, start_exchange
+from gridquorum.market.exchange.weights import LOWEST_MIN_WEIGHT
 from gridquorum.protocol.change_rules import MAX_SITE_COUNT
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import MAX_STEP_BITS, expand_steps
 from gridquorum.protocol.units import MAX_POWER_W, PRICE_SCALE, VECTOR_SHAPE
 from tests.market.flat_zones import create_flat_zones
@@ -90,7 +92,9 @@ def test_regrets_match_python_integers_at_extreme_inputs(bits):
     rounding = PRICE_SCALE // expand_steps(answers.step_bits).astype(object)
     distances = np.minimum(np.maximum(abs(offsets) - rounding, 0), scales)
     room_w = np.maximum(np.where(offsets > 0, limits_w[..., :1] + power_w, limits_w[..., 1:] - power_w), 0)
-    assert (regrets.distant_room_w[0] == (room_w * (distances > max_offsets)).sum(0)).all()
+    assert (
+        regrets.distant_room_w[0] == (room_w * (np.maximum(distances, 2 * rounding) > max_offsets)).sum(0)
+    ).all()
     assert regrets.total == pytest.approx((distances * room_w).sum(), rel=1e-6)
 
 
@@ -170,3 +174,32 @@ def test_price_that_swings_beyond_its_bound_passes_in_no_round(period):
         )
 
     assert (count_passing_rounds(0.05), count_passing_rounds(0.003)) == (0, period)
+
+
+@pytest.mark.parametrize("step_w", [1, 128, 256, 1024, 4096, 2**20])
+@pytest.mark.parametrize("price", [0, 0.06, 0.2, 5])
+def test_rounded_bid_hides_no_offset_of_twice_the_limit(price, step_w):
+    prices = np.full(VECTOR_SHAPE, round(price * PRICE_SCALE))
+    offsets = (
+        np.linspace(2, 20, 192).reshape(1, *VECTOR_SHAPE) * max(price, 0.06) / certificate.OFFSET_DIVISOR
+    )
+    power_w = np.rint(offsets * step_w).astype(np.int64)
+    answers = derive_answers(
+        power_w, 0 * power_w, np.full(power_w.shape, step_w.bit_length(), np.uint8), prices
+    )
+    regrets = sum_regrets(create_tolerances(prices, answers), answers, np.full((1, 2, 2), 10**7))
+    assert regrets.distant_room_w.all()
+
+
+@pytest.mark.parametrize("warm_level", [2**10, 2**16])
+def test_every_request_of_a_search_resolves_test_1(warm_level):
+    """Each site bids its reference, so only the rounding could fail the test."""
+    prices = np.geomspace(1000, 256 * PRICE_SCALE, 192).astype(np.int64).reshape(VECTOR_SHAPE)
+    width_w = np.array([1, 100, 10**4]).repeat(2).reshape(3, 2, 1)
+    weights = np.full((3, *VECTOR_SHAPE), LOWEST_MIN_WEIGHT, np.int16)
+    warm_start = WarmStart(0, prices, np.zeros(weights.shape, np.int64), weights)
+    parameters, zones = MarketParameters(warm_level=warm_level), create_flat_zones([None] * 3)
+    requests = start_exchange(parameters, width_w, warm_start, 0, zones).requests
+    answers = derive_answers(requests.reference_w, requests.reference_w, requests.step_bits, prices)
+    regrets = sum_regrets(create_tolerances(prices, answers), answers, width_w.repeat(2, 2))
+    assert not regrets.distant_room_w.any()

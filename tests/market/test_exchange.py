@@ -75,7 +75,9 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scale
         MarketParameters(warm_level=2**28, infeasible_price=exchange.MAX_PRICE), width_w, warm_start, 0
     )
     previous = draw_answers(random, site_count)
-    paces = itertools.cycle([exchange.Pace.RELAXED, exchange.Pace.ANCHORED, exchange.Pace.PLAIN])
+    paces = itertools.cycle(
+        [exchange.Pace[name] for name in ("RELAXED", "ANCHORED", "PLAIN", "DAMPED", "DAMPED")]
+    )
     for step_scale, pace in zip(step_scales, paces, strict=False):
         power_w = (draw_vectors(random, site_count) >> bits) * (width_w > 0)
         power_w = np.where(random.random(power_w.shape) < 0.3, previous.power_w * (width_w > 0), power_w)
@@ -222,7 +224,9 @@ def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_cou
     values = np.broadcast_to(np.arange(HORIZON), (1, *VECTOR_SHAPE))
     warm_start = exchange.WarmStart(10, values[0], values, values.astype(np.int16))
     width_w = np.array([[[100], [0]]])
-    requests = start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
+    state = start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count)
+    requests = state.requests
     assert requests.prices.tolist() == [expected, expected]
     assert requests.reference_w.tolist() == [[expected, [0] * HORIZON]]
-    assert expand_steps(requests.step_bits)[0, :, 0].tolist() == [128, 0]
+    assert expand_steps(state.step_bits)[0, :, 0].tolist() == [128, 0]
+    assert expand_steps(requests.step_bits)[0, :, 0].tolist() == [16384, 0]

@@ -7,7 +7,6 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
-from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import (
@@ -147,7 +146,6 @@ def test_small_step_hides_no_offset_as_rounding(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count, 40) if verdict.list_violations()] == []
 
 
-@mark_known_bug("test 3 limits a price's speed, and not its amplitude")
 def test_certified_plan_meets_the_bound_on_a_price_that_oscillates():
     """The fourth solve's shift sets the phase of the oscillation at which the fifth ends."""
     for shift_w in (3800, 1600, 4200, 1100):
@@ -159,6 +157,10 @@ def test_certified_plan_meets_the_bound_on_a_price_that_oscillates():
             driver.shift_w[0, 0] += shift_w * (index == 3)
             driver.run_solve(step)
         assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
+
+
+def test_slowly_oscillating_price_is_damped():
+    assert [verdict for verdict in run_district(410031, 7, 40) if verdict.list_violations()] == []
 
 
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():

@@ -11,10 +11,12 @@ the *scale* s = |p| + PRICE_FLOOR, the traded value V, the balance tolerance T, 
 magnitudes at a price, and R = max(T, X / 512), the tests are:
 
 1. Per price, the sites with |e| > max(|p|, PRICE_FLOOR) / 64 have at most T / 4 of room, or X / 512.
+   So do those whose step is too small to resolve half of that offset.
 2. sum(min(|e|, s) room) <= V / 1024. By test 1 the minimum concerns only that little room. Without it, a site
    of a few watts could fail this test with a false marginal value.
 3. Per price, in each of the last two rounds, |r| <= R. Neither r nor its change moves the price by more than
-   s / 256 in a round. Where no site moves, r = 0.
+   s / 256 in a round. Where no site moves, r = 0. In a long search, the price is within s / 128 of its moving
+   average.
 
 Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summed over the sites:
 
@@ -70,6 +72,7 @@ OFFSET_DIVISOR: Final = 64
 EXEMPT_ROOM_DIVISOR: Final = 4
 REGRET_DIVISOR: Final = 1024
 PRICE_CHANGE_DIVISOR: Final = 256
+PRICE_DEVIATION_DIVISOR: Final = 128
 CLOSING_COST_DIVISOR: Final = 4096
 CLOSING_OFFSET_DIVISOR: Final = 4
 IMBALANCE_VALUE_DIVISOR: Final = 16_384
@@ -190,6 +193,11 @@ def are_imbalances_small(
     is_rounding = np.abs(imbalance_w) <= MIN_PERSISTENT_IMBALANCE_W + site_count // 2
     is_tolerated = np.abs((imbalance_w, previous_w)) <= tolerances.max_imbalance_w
     return bool(is_tolerated.all() and np.where(is_moving, is_settled, is_rounding).all())
+
+
+def are_prices_steady(tolerances: Tolerances, price_deviations: Int64Array) -> bool:
+    """Apply the rest of test 3. A slow oscillation changes a price little in each round, but far in all."""
+    return bool((PRICE_DEVIATION_DIVISOR * np.abs(price_deviations) <= tolerances.scales).all())
 
 
 def compute_gap_percent(tolerances: Tolerances, regrets: Regrets, imbalance_w: Int64Array) -> int:
@@ -326,9 +334,10 @@ def _sum_regrets(
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 offset = gradient[index] + prices[zone_index]
                 room_w = max(max_supply_w + power_w[index] if offset > 0 else max_draw_w - power_w[index], 0)
-                distance = min(max(abs(offset) - _compute_rounding(step_bits[index]), 0), scales[zone_index])
+                rounding = _compute_rounding(step_bits[index])
+                distance = min(max(abs(offset) - rounding, 0), scales[zone_index])
                 regret = (distance >> shifts[zone_index]) * room_w >> _REGRET_SHIFT
-                is_distant = distance > max_offsets[zone_index]
+                is_distant = max(distance, 2 * rounding) > max_offsets[zone_index]
                 distant_room_w[zone_index] += room_w * is_distant
                 regrets[zone_index] += regret
                 site_regret += regret << DISTANT_RANK_SHIFT * is_distant

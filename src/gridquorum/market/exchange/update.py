@@ -16,13 +16,15 @@ and validators compute, with sums over sites:
     b  = d |g - previous g| + d |s| + 8
     w  = clip(w 4^((a - b) / (a + b)), minimum, 11.3), and half of that where x did not move
     d' = width * w * step_scale / max(1, |price|), rounded to a power of two
-    D' = d', or a probe where x did not move (see weights.py)
+    D' = d', or a probe where x did not move, and at least a minimum (see weights.py)
     price' = -sum(d' g) / sum(d')
     z' = x - D' (sum(x) - target) / sum(d') + the pace's term
 
 With D' = d' = d and no further term, this is the exchange form of ADMM. A RELAXED round adds
 -d' (g + price') / 2, which speeds up a site that is moving towards its optimum. An ANCHORED one adds
 D' (g + price'), with which the site stays at x except for its share of the imbalance, and has 6/5 of that.
+With linear costs, ADMM circles its optimum and hardly approaches it. A DAMPED round is a RELAXED one that
+also moves the price towards its moving average, which is near the centre of that circle.
 
 width is the distance between the site's signed bounds. A price moves by the imbalance over the sum of the
 steps, so the minimum weight falls wherever an imbalance persists, and a small shortage soon reaches a costly
@@ -90,11 +92,17 @@ LATE_STEP_SHIFT: Final = 4
 FEEDER_PROBE_SHIFT: Final = 2
 # A pool in which no site can move may keep an imbalance of this fraction of the tolerance.
 POOL_RESIDUAL_DIVISOR: Final = 16
+# A DAMPED round moves a price by the second fraction towards its exponential average over the first number of
+# rounds. That average is within the third fraction of the price's magnitude plus PRICE_FLOOR.
+AVERAGE_ROUND_COUNT: Final = 8
+PRICE_DAMPING_DIVISOR: Final = 8
+MAX_DEVIATION_DIVISOR: Final = 8
 
 
 class Pace(Enum):
     PLAIN = auto()
     RELAXED = auto()
+    DAMPED = auto()
     ANCHORED = auto()
 
 
@@ -145,6 +153,8 @@ class Exchange(Struct, frozen=True):
     total_step_w: Int64Array
     min_weights: Logarithms
     accepted_imbalance_w: Int64Array
+    # The requests' prices less their moving average over the DAMPED rounds; 0 after any other round.
+    price_deviations: Int64Array
 
 
 class Responses(Struct, frozen=True):
@@ -210,7 +220,7 @@ def start_exchange(
     probe_shift = weight_rules.get_probe_shift(len(width_w))
     max_probe_w = np.broadcast_to(total_step_w.sum(0) >> probe_shift, zones.shape)
     request_bits = weight_rules.add_probes(
-        step_bits, is_rigid, width_w, max_probe_w, step_scale, prices, zones
+        step_bits, is_rigid, width_w, max_probe_w, step_scale, step_scale, prices, zones
     )
     return Exchange(
         Requests(prices, reference_w, request_bits),
@@ -226,7 +236,7 @@ def start_exchange(
         probe_shift,
         total_step_w,
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
-        np.zeros(zones.shape, np.int64),
+        *np.zeros((2, *zones.shape), np.int64),
     )
 
 
@@ -350,19 +360,24 @@ def update_exchange(
         congestion.find_feeder_pools(), FEEDER_PROBE_SHIFT, exchange.probe_shift
     )
     request_bits = weight_rules.add_probes(
-        step_bits, weights.is_rigid, width_w, max_probe_w, step_scale, prices, zones
+        step_bits, weights.is_rigid, width_w, max_probe_w, step_scale, exchange.full_step_scale, prices, zones
     )
     answers, reference_w = observation.answers, np.empty(step_bits.shape, np.int64)
     has_term = (
-        is_moving[:, None, None] & (pace == Pace.RELAXED) | (answers.step_bits[:, :, :1] > 0) & is_anchored
+        is_moving[:, None, None] & (pace in (Pace.RELAXED, Pace.DAMPED))
+        | (answers.step_bits[:, :, :1] > 0) & is_anchored
     )
     last = answers.power_w, exchange.requests.reference_w, exchange.step_bits, exchange.requests.step_bits
     rows = observation.is_held, width_w * has_term, answers.gradient, step_bits, request_bits
     arguments = zones.site_zones, observation.is_following, *last, *rows, next_prices, correction, is_anchored
     _compute_references(0, len(step_bits), *arguments, reference_w)
+    deviations = np.zeros_like(next_prices)
+    if pace == Pace.DAMPED:
+        next_prices, deviations = _damp_prices(exchange, congestion, next_prices)
     return replace(
         exchange,
         requests=Requests(next_prices, reference_w, request_bits),
+        price_deviations=deviations,
         step_bits=step_bits,
         is_anchored=is_anchored,
         step_scale=step_scale,
@@ -370,6 +385,23 @@ def update_exchange(
         min_weights=observation.min_weights,
         accepted_imbalance_w=observation.accepted_imbalance_w,
     )
+
+
+def _damp_prices(
+    exchange: Exchange, congestion: Congestion, prices: Int64Array
+) -> tuple[Int64Array, Int64Array]:
+    """Return `prices` moved towards their moving average, and their remaining deviations from it.
+
+    A large move is no oscillation, so the average stays within a fraction of the price's scale.
+    """
+    max_deviations = (np.abs(prices) + weight_rules.PRICE_FLOOR) // MAX_DEVIATION_DIVISOR
+    max_deviations *= np.abs(prices) < exchange.max_price
+    deviations = exchange.price_deviations + prices - exchange.requests.zone_prices
+    deviations = congestion.share_pool(deviations.clip(-max_deviations, max_deviations))
+    deviations -= deviations // AVERAGE_ROUND_COUNT
+    changes = deviations // PRICE_DAMPING_DIVISOR
+    prices = clip_values(congestion.order_prices(prices - changes), exchange.max_price)
+    return prices, deviations - changes
 
 
 def average_costs(

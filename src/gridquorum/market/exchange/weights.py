@@ -59,6 +59,8 @@ _MIN_WEIGHT_CHANGE: Final = 3 * OCTAVE // 2
 # at which its price plus PRICE_FLOOR is worth this many W, times the square root of the site count.
 _MIN_TOTAL_RESPONSE_W: Final = 1024
 PRICE_FLOOR: Final = PRICE_SCALE // 25
+# A request's step makes a price plus PRICE_FLOOR worth at least this many W, which resolves an offset.
+MIN_REQUEST_RESPONSE_W: Final = 768
 # A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
 _SPEED_DIVISOR: Final = 3
 _MIN_SPEED_PRICE: Final = PRICE_SCALE // 4
@@ -128,12 +130,18 @@ def add_probes(
     width_w: Int64Array,
     max_probe_w: Int64Array,
     step_scale: int,
+    full_step_scale: int,
     prices: Int64Array,
     zones: Zones,
 ) -> StepBits:
-    """Return the requests' steps. A probe is that of MAX_WEIGHT, up to `max_probe_w`, which is by zone."""
+    """Return the requests' steps. A probe is that of MAX_WEIGHT, up to `max_probe_w`, which is by zone.
+
+    The minimum of MIN_REQUEST_RESPONSE_W applies at `full_step_scale`, and shrinks with `step_scale`.
+    """
+    min_step_w = (MIN_REQUEST_RESPONSE_W << PRICE_BITS) // (np.abs(prices) + PRICE_FLOOR)
+    min_bits = compute_step_bits(min_step_w * step_scale // full_step_scale)
     offsets = _compute_offsets(step_scale, prices) + np.int16(MAX_WEIGHT)
-    by_zone = offsets, compute_step_bits(max_probe_w)
+    by_zone = offsets, compute_step_bits(max_probe_w), min_bits
     request_bits, rows = np.empty_like(step_bits), (compute_logarithms(width_w), step_bits, is_rigid)
     _add_probes(0, len(step_bits), zones.site_zones, *rows, *by_zone, request_bits)
     return request_bits
@@ -175,6 +183,7 @@ def _add_probes(
     is_rigid: Annotated[Mask, Input(np.bool_, "row", *VECTOR_SHAPE)],
     offsets: _ZoneLogarithms,
     max_bits: Annotated[StepBits, Input(np.uint8, "zone", *VECTOR_SHAPE)],
+    min_bits: Annotated[StepBits, Input(np.uint8, "zone", *VECTOR_SHAPE)],
     request_bits: NewStepRows,
 ) -> None:
     for row in range(start, stop):
@@ -184,7 +193,8 @@ def _add_probes(
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = min((width + offsets[zone_index]) >> _OCTAVE_BITS, np.int64(max_bits[zone_index]))
-                request_bits[index] = max(np.int64(step_bits[index]), bits * (is_rigid[index] & can_trade))
+                bits = max(bits * is_rigid[index], np.int64(min_bits[zone_index]))
+                request_bits[index] = max(np.int64(step_bits[index]), bits * can_trade)
 
 
 def adapt_min_weights(

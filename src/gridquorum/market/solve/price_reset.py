@@ -98,6 +98,7 @@ def reset_prices(search: Search, is_reset: Mask) -> Search:
         weights=weights,
         step_bits=step_bits,
         total_step_w=exchange.zones.sum_steps(step_bits),
+        price_deviations=np.zeros_like(prices),
         min_weights=np.where(is_reset, np.int16(MIN_WEIGHT), exchange.min_weights),
     )
     return replace(search, exchange=exchange, step_count=0)

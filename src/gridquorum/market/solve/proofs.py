@@ -86,6 +86,8 @@ def _is_nearly_balanced(
 ) -> bool:
     """Apply test 3, and the lower limits that failed closings have left."""
     exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
+    if not certificate.are_prices_steady(tolerances, exchange.price_deviations):
+        return False
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
     step_w = observation.free_step_w

@@ -60,6 +60,8 @@ CLOSING_SCALE_SHIFTS: Final = (3, 10)
 # The shift while late sites have over a quarter of a price's steps.
 LATE_CLOSING_SCALE_SHIFT: Final = 2
 MAX_STEP_COUNT: Final = 480
+# Damping slows the prices, which have far to move in these first steps of a search.
+UNDAMPED_STEP_COUNT: Final = 16
 MIN_STEP_SCALE: Final = 4
 # What a balancing step leaves of the step scale: if no site is late, and if one is.
 BALANCING_SCALE_EIGHTHS: Final = (3, 5)
@@ -189,7 +191,8 @@ def open_round(search: Search, is_full: bool = False) -> Search:
         observation = _observe_round(asked, round_input)
     pace = Pace.ANCHORED if search.phase == Phase.CLOSING else Pace.PLAIN
     if search.phase == Phase.SEARCHING and round_input.round > search.first_round:
-        pace = Pace.PLAIN if search.exchange.is_anchored else Pace.RELAXED
+        pace = Pace.RELAXED if search.step_count < UNDAMPED_STEP_COUNT else Pace.DAMPED
+        pace = Pace.PLAIN if search.exchange.is_anchored else pace
     is_late = round_input.is_late[asked.sites]
     exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late)
     asked = replace(asked, exchange=exchange, evaluation=None, verdict=None, failing_signs=None)
