@@ -27,7 +27,7 @@ class RepairTerms(Record, frozen=True):
     The prices of a request with these terms are the highest at which its devices count as flexible.
     """
 
-    # The site's relaxed prices.
+    # The lowest relaxed prices on the site's path to the district.
     prices: Vector64
     # The most that the other sites can balance. A negative limit calls for the opposite flow.
     limits_w: tuple[Vector64, Vector64]

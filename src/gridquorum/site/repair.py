@@ -95,6 +95,9 @@ def _compute_unit_costs(
         costs.min(0) - excess.compute_costs(0.0),
         powers_kw[costs.argmin(0), np.arange(HORIZON)],
     )
+    # It does not stop where it is needed, since a larger excess can cost far more than its present price.
+    excess_costs = excess.compute_costs(best_kw) - excess.compute_costs(0.0)
+    on_costs = np.where(is_on & (excess_costs < 0), np.minimum(on_costs, excess_costs), on_costs)
     # An output beyond a start's needs the unit on for some intervals before and after.
     is_needed, reach_kw = on_costs < 0, model.list_ramp_reaches_kw(float(max_kw.max()))
     ramp_costs = [excess.compute_costs(np.minimum(best_kw, item)) for item in reach_kw]

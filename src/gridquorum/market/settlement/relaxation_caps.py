@@ -3,6 +3,7 @@
 A supplier could otherwise bid low while it is relaxed, so that its rivals stay off, and then name its price.
 
 1. The band includes that of the usual prices. Buyers could otherwise narrow it by hiding their demand.
+   It also reaches the utility's tariff, which is no member's price.
 2. It includes every price at which the interval has been traded. A site could otherwise sell at a high price,
    narrow the band, and buy back at the cap what the others then supply at a loss.
 3. A relaxed price is void where every switching site would gain from its cap, and the plan's own replaces it.
@@ -16,12 +17,13 @@ from msgspec.structs import replace
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.price_bands import compute_band
 from gridquorum.market.core.schedule import Plan, PricedT
+from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, get_import_prices
 from gridquorum.market.settlement.prices import get_usual_prices
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.units import HORIZON, PRICE_BITS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_BITS, Int64Array
 
 
 def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
@@ -42,6 +44,7 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
     band = compute_band(relaxed_prices, usual_prices)
     if (prices.clip(*band) == prices).all():
         return replace(plan, relaxation=relaxation)
+    band[1, :, ELECTRICITY] = band[1, :, ELECTRICITY].clip(_compute_tariff_prices(topology, settlement, plan))
     capped = prices.clip(*_include_traded_prices(tree, settlement, plan.first_interval, band))
     is_void = _find_void_caps(topology, settlement, plan, list(relaxation.sites), np.sign(prices - capped))
     capped = np.where(is_void, prices, capped)
@@ -52,6 +55,15 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
         )
     relaxation = _replace_prices(tree, relaxation, np.where(is_void, prices, relaxed_prices))
     return replace(_replace_prices(tree, plan, capped), relaxation=relaxation)
+
+
+def _compute_tariff_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Int64Array:
+    tariffs = [
+        item for site, item in settlement.tariffs.items() if site not in topology.members.final_intervals
+    ]
+    intervals = range(plan.first_interval, plan.first_interval + HORIZON)
+    prices = get_import_prices(tariffs, intervals, plan.power_w[:, ELECTRICITY])
+    return _convert_micros(prices + prices // TARIFF_TOLERANCE_DIVISOR)
 
 
 def _include_traded_prices(

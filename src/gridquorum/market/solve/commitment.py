@@ -10,22 +10,21 @@
 3. Decisions are *scarce* if they make the solve infeasible, or take a price beyond the band of the relaxed
    prices. A repair (see `repairs.py`) then seeks some that balance within it, and a FIRM stage follows.
 4. If kept decisions are still scarce after that, the relaxed prices are outdated, and all sites relax.
-   Otherwise only infeasible decisions are repaired again, and may then balance at any price.
-5. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
+5. New decisions that are still infeasible give way to the published ones, once. Then the repair resumes.
+6. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
 
 journal/commitment.md has the evidence for the constants.
 """
 
-from typing import Final
+from typing import Final, cast
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Relaxation
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.attendance import find_held_sites
-from gridquorum.market.solve.repairs import SIDE_SIGNS, advance_repair, start_repair
+from gridquorum.market.solve.repairs import SIDE_SIGNS, Repair, advance_repair
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.shifts import compute_price_thresholds
@@ -37,8 +36,8 @@ from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.stages import StageKind
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 
-# A stage's prices are accurate enough at this `Search.gap_percent`: in the relaxed stage, and in a later one.
-RELAXED_GAP_PERCENT: Final = 800
+# A stage's prices are accurate enough at the first `Search.gap_percent`, and a wave's at the second.
+ACCURATE_GAP_PERCENT: Final = 800
 WAVE_GAP_PERCENT: Final = 3000
 MIN_STEP_COUNT: Final = 2
 # Each wave's threshold is the district's mean draw, shifted by this.
@@ -52,7 +51,9 @@ MAX_TURN_COUNT: Final = 256
 MAX_KEPT_TURN_COUNT: Final = 32
 # The extreme price is this fraction of the maximum. A stage that passes it counts as infeasible.
 EXTREME_PRICE_DIVISOR: Final = 4
-# A price beyond the cap may be an overshoot until the stage has had this many steps.
+# Until the first repair, so does one that passes this multiple of the price cap.
+SEVERE_CAP_FACTOR: Final = 4
+# Such a price may be an overshoot until the stage has had this many steps.
 OVERSHOOT_STEP_COUNT: Final = 6
 
 
@@ -66,59 +67,88 @@ def plan_next_stage(topology: Topology, solve: Solve) -> Task | None:
 
 
 def plan_repair(topology: Topology, solve: Solve) -> Task | None:
-    """Apply rules 3 and 4. Return None unless the decisions in `solve` are scarce."""
-    staging, nodes = solve.task.staging, _list_nodes(solve.exchange.zones)
-    if (band := solve.expected_band) is None or (prices := solve.search.prices) is None:
+    """Apply rules 3 to 5. Return None unless the decisions in `solve` are scarce."""
+    if (scarce_prices := _find_scarce_prices(solve)) is None or not _is_repair_due(
+        topology, solve, scarce_prices
+    ):
         return None
-    extreme_price = solve.exchange.max_price // EXTREME_PRICE_DIVISOR
-    band = band if solve.failure_cause is None else band.clip(-extreme_price, extreme_price)
-    # By side and zone.
-    is_scarce: Mask = SIDE_SIGNS * (prices - band[::-1, nodes]) > 0
-    scarce_price = int(np.abs(prices[is_scarce.any(0)]).max(initial=0))
-    is_kept, ended = staging.relaxed_search is None, staging.ended_repair
-    if not _is_repair_due(topology, solve, scarce_price):
-        return None
+    staging, ended = solve.task.staging, solve.task.staging.ended_repair
     if solve.bids.is_relaxed.any():
-        return replace(solve.task, staging=_record_relaxation(solve).move_on(StageKind.FIRM))
-    if is_kept and ended is not None:
-        return replace(solve.task, staging=staging.move_on(StageKind.RELAX))
-    full, scarce_w = solve.include_all_rows(), np.zeros_like(band)
-    tolerance_w = topology.members.parameters.balance_tolerance_w
-    scarce_w[:, nodes] = ((SIDE_SIGNS * full.find_excesses(0)).clip(0) + tolerance_w) * is_scarce
-    if ended is None:
-        sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
-        repair = start_repair(
-            sites,
-            full.bids.answers.power_w,
-            scarce_w,
-            np.abs(band).max(0),
-            scarce_price,
-            extreme_price,
-            MAX_KEPT_TURN_COUNT if is_kept else min(TURN_COUNT_PER_SITE * len(sites), MAX_TURN_COUNT),
-            is_feasible=solve.failure_cause is None and scarce_price <= compute_price_thresholds(topology)[1],
-        )
+        staging = _record_relaxation(solve).move_on(StageKind.FIRM)
+    elif ended is None:
+        staging = _open_repair(solve, _create_repair(topology, solve, scarce_prices))
+    elif staging.relaxed_search is None:
+        staging = staging.move_on(StageKind.RELAX)
+    elif staging.may_keep:
+        staging = replace(staging.move_on(None), may_keep=False)
     elif ended.turn_count < ended.max_turn_count and solve.has_search_time():
         # The stage counts as some turns, which limits the stages.
-        repair = replace(ended.probe_extremes(scarce_w), turn_count=ended.turn_count + FIRM_ROUND_COUNT)
+        scarce_w = _measure_scarcity(topology, solve, scarce_prices)
+        staging = _open_repair(solve, ended.resume(scarce_w, ended.turn_count + FIRM_ROUND_COUNT))
     else:
         return None
-    # The rest of the time is for a firm stage, and for giving up a constraint instead.
-    end_ms = (solve.time_ms + solve.task.budget.deadline_ms) // 2
-    staging = replace(staging.move_on(StageKind.FIRM), repair=repair, repair_end_ms=end_ms)
     return replace(solve.task, staging=staging)
 
 
-def _is_repair_due(topology: Topology, solve: Solve, scarce_price: int) -> bool:
-    """`scarce_price` is the largest beyond the band, or 0."""
-    is_optional = solve.task.staging.is_repairable
-    (_, cap), extreme_price = (
-        compute_price_thresholds(topology),
+def _find_scarce_prices(solve: Solve) -> Int64Array | None:
+    """Return by side and zone the magnitudes of the prices beyond the band, and 0 for the others."""
+    if (band := solve.expected_band) is None or (prices := solve.search.prices) is None:
+        return None
+    edges = SIDE_SIGNS * band[::-1, _list_nodes(solve.exchange.zones)]
+    if solve.failure_cause is not None:
+        edges = edges.clip(max=solve.exchange.max_price // EXTREME_PRICE_DIVISOR)
+    return np.asarray(np.abs(prices) * (SIDE_SIGNS * prices > edges))
+
+
+def _is_repair_due(topology: Topology, solve: Solve, scarce_prices: Int64Array) -> bool:
+    is_optional, severe_price = (
+        solve.task.staging.is_repairable,
         solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
     )
-    is_severe = scarce_price > (cap if is_optional else extreme_price)
-    if solve.failure_cause is not None or (is_severe and solve.search.step_count >= OVERSHOOT_STEP_COUNT):
+    if is_optional:
+        severe_price = min(severe_price, SEVERE_CAP_FACTOR * compute_price_thresholds(topology)[1])
+    is_severe = scarce_prices.max() > severe_price and solve.search.step_count >= OVERSHOOT_STEP_COUNT
+    if solve.failure_cause is not None or is_severe:
         return True
-    return is_optional and scarce_price > 0 and (solve.has_ended or _is_accurate(solve, WAVE_GAP_PERCENT))
+    return is_optional and bool(scarce_prices.any()) and _is_nearly_balanced(solve)
+
+
+def _create_repair(topology: Topology, solve: Solve, scarce_prices: Int64Array) -> Repair:
+    staging, was_feasible, limits = solve.task.staging, _is_nearly_balanced(solve), scarce_prices.max(1)
+    sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
+    max_turn_count = MAX_KEPT_TURN_COUNT if staging.relaxed_search is None else MAX_TURN_COUNT
+    limits = np.where(limits > 0, limits, limits.max())
+    return Repair(
+        sites,
+        solve.number,
+        min(TURN_COUNT_PER_SITE * len(sites), max_turn_count),
+        np.abs(cast(Int64Array, solve.expected_band)).max(0),
+        solve.exchange.max_price // EXTREME_PRICE_DIVISOR,
+        limits if was_feasible else np.full_like(limits, compute_price_thresholds(topology)[1]),
+        was_feasible,
+        SIDE_SIGNS * solve.include_all_rows().bids.answers.power_w,
+        _measure_scarcity(topology, solve, scarce_prices),
+    )
+
+
+def _measure_scarcity(topology: Topology, solve: Solve, scarce_prices: Int64Array) -> Int64Array:
+    """Return `Repair.scarce_w`. A balanced stage's scarce prices count as an excess of the tolerance."""
+    excess_w = (SIDE_SIGNS * solve.include_all_rows().find_excesses(0)).clip(
+        0
+    ) + solve.search.balance_tolerance_w
+    scarce_w = np.zeros((2, topology.tree.node_count, *VECTOR_SHAPE), np.int64)
+    scarce_w[:, _list_nodes(solve.exchange.zones)] = excess_w * (scarce_prices > 0)
+    return scarce_w
+
+
+def _open_repair(solve: Solve, repair: Repair) -> Staging:
+    """Half of the remaining time is left for a firm stage, and for giving up a constraint instead."""
+    end_ms = (solve.time_ms + solve.task.budget.deadline_ms) // 2
+    return replace(solve.task.staging.move_on(StageKind.FIRM), repair=repair, repair_end_ms=end_ms)
+
+
+def _is_nearly_balanced(solve: Solve) -> bool:
+    return solve.failure_cause is None and (solve.is_published or _is_accurate(solve, ACCURATE_GAP_PERCENT))
 
 
 def list_staged_sites(old: Solve, staging: Staging) -> list[int]:
@@ -129,18 +159,17 @@ def list_staged_sites(old: Solve, staging: Staging) -> list[int]:
         return list(staging.repair.limits_w)
     # A site without a bid may have read the last stage.
     sites = np.flatnonzero(old.bids.is_relaxed | (old.bids.accepted_rounds == 0)).tolist()
-    return [*sites, *staging.switching_sites * (staging.kind == StageKind.RELAX)]
+    return [*sites, *staging.switching_sites * (staging.kind in (None, StageKind.RELAX))]
 
 
 def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:
-    """A site whose decisions stand has the same range as before, so only the first probes await it."""
     staging, zones = solve.task.staging, solve.exchange.zones
     if (repair := staging.repair) is None or solve.has_ended:
         return None
     has_answered = (solve.bids.answered_rounds >= solve.revision_round) | solve.is_at_offer
     is_missing = ~has_answered & ~find_held_sites(solve)
     is_overdue = solve.time_ms >= staging.repair_end_ms
-    if is_missing[list(repair.limits_w) or slice(None)].any() and not is_overdue:
+    if is_missing[repair.list_awaited_sites()].any() and not is_overdue:
         return None
     limits_w = np.full((2, tree.node_count, *VECTOR_SHAPE), UNLIMITED_W)
     limits_w[:, _list_nodes(zones)] = zones.upper_w, -zones.lower_w
@@ -160,7 +189,7 @@ def _has_relaxed_stage_ended(topology: Topology, solve: Solve) -> bool:
         return True
     if solve.task.staging.kind != StageKind.RELAX:
         return _is_accurate(solve, WAVE_GAP_PERCENT)
-    if not _is_accurate(solve, RELAXED_GAP_PERCENT):
+    if not _is_accurate(solve, ACCURATE_GAP_PERCENT):
         return False
     # Only a balanced search shows whether a release is due, on which the decisions would depend.
     is_scarce = np.abs(search.prices).max() > compute_price_thresholds(topology)[0]

@@ -39,6 +39,8 @@ class Staging(Struct, frozen=True):
     ended_repair: Repair | None = None
     # When the probes end at the latest.
     repair_end_ms: int = 0
+    # Whether the sites have published decisions that this solve has not tried.
+    may_keep: bool = False
 
     @property
     def switching_sites(self) -> tuple[int, ...]:
@@ -53,7 +55,7 @@ class Staging(Struct, frozen=True):
         """Return the one to publish. A relaxed stage that gives the plan has found no switchable device."""
         return None if self.kind == StageKind.RELAX else self.relaxation
 
-    def move_on(self, kind: StageKind) -> "Staging":
+    def move_on(self, kind: StageKind | None) -> "Staging":
         return replace(
             self,
             kind=kind,
@@ -71,7 +73,9 @@ def create_staging(schedule: Schedule | None, request: SolveTask, is_outage_repo
         return Staging()
     is_due = is_outage_reported or request.first_interval >= relaxation.interval + KEPT_INTERVAL_COUNT
     relaxation = align_relaxation(relaxation, request.first_interval - schedule.plan.first_interval)
-    return Staging(StageKind.RELAX if is_due and request.correction is None else None, relaxation=relaxation)
+    if is_due and request.correction is None:
+        return Staging(relaxation=relaxation, may_keep=True)
+    return Staging(None, relaxation=relaxation)
 
 
 def compute_expected_band(
@@ -105,6 +109,8 @@ def encode_stages(tree: FeederTree, staging: Staging) -> Encoded:
     stages = {site: replace(common, threshold_w=item) for site, item in staging.thresholds_w.items()}
     if (repair := staging.repair) is not None and (relaxation := staging.relaxation) is not None:
         node_prices = tree.get_node_prices(relaxation.prices, relaxation.premiums)
+        # A unit that starts behind a congested feeder ends the congestion, and its price with it.
+        node_prices = tree.reduce_paths(np.minimum, node_prices)
         for site in repair.limits_w:
             prices = node_prices[tree.site_nodes[site], np.arange(MARKET_COUNT)]
             stages[site] = replace(common, repair=repair.create_terms(site, prices))
