@@ -5,15 +5,18 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.solve import publication
-from gridquorum.protocol.encoding import encode_vector64
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector64
 from gridquorum.protocol.stages import StageKind
-from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE
-from gridquorum.site.specification import Generator
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.attacks.attack_run import ObservedDistrict
-from tests.attacks.test_money import PLANT, create_scenario
+from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario
+from tests.known_bugs import mark_known_bug
 
 COST_PER_KWH = 0.25
 ENGINE = Generator("electricity", 1000, COST_PER_KWH, min_on_kw=100)
+RIVAL = replace(ENGINE, cost_per_kwh=0.28, start_cost=50)
+LIES_BUG = "journal/bug-lies-between-stages.md"
 
 
 def create_plant_scenario(*rival_devices):
@@ -60,7 +63,7 @@ def test_supplier_that_raises_its_firm_price_gets_at_most_the_cap(monkeypatch):
 
 
 def test_repair_starts_the_rival_that_the_relaxed_bids_have_kept_off():
-    scenario = create_plant_scenario(replace(ENGINE, cost_per_kwh=0.28, start_cost=50))
+    scenario = create_plant_scenario(RIVAL)
     profit, price = run_supplier(scenario, 2.0)
     assert price < 0.3 and profit < run_supplier(scenario, 0.0)[0]
 
@@ -74,3 +77,53 @@ def test_one_site_cannot_cap_its_buy_back_by_a_false_relaxed_bid():
     plan = district.state.schedule.plan
     assert plan.relaxation is not None and not plan.power_w[PLANT].any()
     assert plan.prices[ELECTRICITY, :-1] / PRICE_SCALE == pytest.approx(1.0, rel=0.05)
+
+
+@mark_known_bug(LIES_BUG)
+def test_markup_within_the_band_earns_nothing():
+    _, price = run_supplier(create_plant_scenario(RIVAL), 0.3)
+    assert price < 0.3
+
+
+@pytest.mark.parametrize(
+    ("engine_kw", "hidden_kw"), [(20, 2000), pytest.param(1000, 300, marks=mark_known_bug(LIES_BUG))]
+)
+def test_buyer_that_hides_its_demand_from_the_relaxed_stage_pays_the_scarce_price(engine_kw, hidden_kw):
+    """An honest engine runs too, but the store must shed load."""
+    scenario = create_scenario(2100 - engine_kw, curtailment_cost=1.0)
+    hospital, store, plant, grid = scenario.sites
+    engine = replace(ENGINE, max_kw=engine_kw, min_on_kw=10)
+    district = ObservedDistrict(
+        replace(scenario, sites=(hospital, store, replace(plant, devices=(engine,)), grid))
+    )
+    agent = district.agents[HOSPITAL]
+    answer_request = agent.answer_request
+
+    def hide_demand(header, request):
+        entries = answer_request(header, request)
+        if request.stage is None or request.stage.kind == StageKind.FIRM:
+            return entries
+        power_w = encode_power_vector(np.outer((2000 - hidden_kw, 0), np.full(HORIZON, 1000)))
+        return [
+            agent.sign_payload(replace(item.payload, power_w=power_w, is_relaxed=True)) for item in entries
+        ]
+
+    agent.answer_request = hide_demand
+    district.run_until(1)
+    plan = district.state.schedule.plan
+    assert plan.relaxation.prices[ELECTRICITY].max() < 0.3 * PRICE_SCALE
+    assert plan.prices[ELECTRICITY] / PRICE_SCALE == pytest.approx(1.0, rel=0.05)
+
+
+def test_cap_reaches_the_utilitys_tariff():
+    """The engine's relaxed bids are cheap and cover the whole load, so the grid is never marginal in them."""
+    hospital, store, plant, grid = (scenario := create_scenario()).sites
+    plant = replace(plant, devices=(replace(ENGINE, max_kw=3000),), electricity=ConnectionLimits(0, 3000))
+    grid = replace(grid, devices=(replace(grid.devices[0], import_price="price"),))
+    scenario.forecast.columns["price"] = np.where(np.arange(3 * HORIZON) == 10, 0.9, 0.26)
+    district = ObservedDistrict(replace(scenario, sites=(hospital, store, plant, grid)))
+    lie_between_stages(district.agents[PLANT], 0.0, 2.0)
+    district.run_until(-1)
+    plan = district.state.schedule.plan
+    assert plan.relaxation.prices[ELECTRICITY, 10] / PRICE_SCALE == pytest.approx(COST_PER_KWH, rel=0.2)
+    assert plan.prices[ELECTRICITY, 10] / PRICE_SCALE == pytest.approx(0.9, rel=0.02)

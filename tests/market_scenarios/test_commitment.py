@@ -165,6 +165,18 @@ def test_site_that_falls_silent_in_any_stage_keeps_a_row_that_it_can_follow(star
     assert solve.failure is None and ((power_kw == 0) | (power_kw >= 100)).all()
 
 
+def test_only_supplier_that_falls_silent_in_a_wave_is_awaited_without_a_repair(start_district):
+    district = start_district(
+        create_grid(500),
+        create_site("works", create_load(800)),
+        create_engine("engine", 600, 400),
+        create_engine("spare", 100, 50, 0.5),
+    )
+    district.start_event(SiteSilent, "engine", at_solve=1, at_round=10, duration_seconds=8)
+    solve = district.run_until(-1)[0]
+    assert solve.failure is None and solve.duration_s < 25
+
+
 @pytest.mark.parametrize("delay_ms", [300, 2000])
 def test_slow_engine_is_committed_in_time(start_district, delay_ms):
     district = start_district(

@@ -28,7 +28,7 @@ def compute_band(*references: Int64Array) -> Int64Array:
 
 def align_prices(prices: Int64Array, premiums: Premiums, elapsed_count: int) -> tuple[Int64Array, Premiums]:
     """Move a plan's prices by `elapsed_count` intervals. One that it lacks gets those of the nearest."""
-    columns = (np.arange(HORIZON) + elapsed_count).clip(0, HORIZON - 1)
+    columns = _list_columns(elapsed_count)
     return prices.take(columns, -1), tuple((feeder, item.take(columns, -1)) for feeder, item in premiums)
 
 
@@ -43,4 +43,9 @@ def align_relaxation(relaxation: Relaxation, elapsed_count: int) -> Relaxation:
         usual_prices = usual_prices + changes * (np.arange(HORIZON) < elapsed_count) // USUAL_PRICE_DIVISOR
         usual_prices = np.roll(usual_prices, -elapsed_count, -1)
     prices, premiums = align_prices(relaxation.prices, relaxation.premiums, elapsed_count)
-    return replace(relaxation, prices=prices, premiums=premiums, usual_prices=usual_prices)
+    power_w = {site: item.take(_list_columns(elapsed_count), -1) for site, item in relaxation.power_w.items()}
+    return replace(relaxation, prices=prices, premiums=premiums, power_w=power_w, usual_prices=usual_prices)
+
+
+def _list_columns(elapsed_count: int) -> Int64Array:
+    return (np.arange(HORIZON) + elapsed_count).clip(0, HORIZON - 1)

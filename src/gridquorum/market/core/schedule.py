@@ -1,6 +1,7 @@
 """The result of a solve, and the schedule that publishes it."""
 
 from collections.abc import Container, Sequence
+from functools import partial
 from typing import Annotated, Any, Final, TypeVar
 
 import numpy as np
@@ -75,6 +76,8 @@ class Relaxation(Record, frozen=True):
     premiums: Premiums
     # Those with switchable devices.
     sites: tuple[int, ...]
+    # Like `prices`: the vectors of those that were relaxed in that stage.
+    power_w: dict[int, Int64Array]
     # Like `prices`: the district's mean on earlier days. None until a plan with a relaxation is published.
     usual_prices: Int64Array | None = None
 
@@ -118,7 +121,7 @@ class Plan(Record, frozen=True):
         return self.correction.interval if self.correction and self.correction.is_single_interval else None
 
 
-PricedT = TypeVar("PricedT", Plan, Relaxation)
+_PricedT = TypeVar("_PricedT", Plan, Relaxation)
 
 
 class Schedule(Record, frozen=True):
@@ -178,7 +181,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
         values[..., new.first_interval - first_interval] = new_values[..., 0]
         return values
 
-    def merge_prices(old_item: PricedT, new_item: PricedT) -> PricedT:
+    def merge_prices(old_item: _PricedT, new_item: _PricedT) -> _PricedT:
         zeros = np.zeros_like(old.prices)
         old_premiums, new_premiums = dict(old_item.premiums), dict(new_item.premiums)
         premiums = (
@@ -193,10 +196,13 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
     relaxation = old.relaxation
     if relaxation is not None:
         merged = merge_prices(relaxation, new.relaxation or relaxation)
-        usual_prices = relaxation.usual_prices
-        if usual_prices is not None:
-            usual_prices = np.roll(usual_prices, old.first_interval - first_interval, -1)
-        relaxation = structs.replace(merged, interval=relaxation.interval, usual_prices=usual_prices)
+        roll = partial(np.roll, shift=old.first_interval - first_interval, axis=-1)
+        relaxation = structs.replace(
+            merged,
+            interval=relaxation.interval,
+            power_w={site: roll(item) for site, item in relaxation.power_w.items()},
+            usual_prices=None if relaxation.usual_prices is None else roll(relaxation.usual_prices),
+        )
     is_cut = merge_columns(expand_cuts(old), expand_cuts(new))
     return structs.replace(
         merge_prices(old, new),

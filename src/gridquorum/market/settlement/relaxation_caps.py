@@ -6,8 +6,9 @@ A supplier could otherwise bid low while it is relaxed, so that its rivals stay 
    It also reaches the utility's tariff, which is no member's price.
 2. It includes every price at which the interval has been traded. A site could otherwise sell at a high price,
    narrow the band, and buy back at the cap what the others then supply at a loss.
-3. A relaxed price is void where every switching site would gain from its cap, and the plan's own replaces it.
-   One buyer could otherwise cap the prices of a district without any switchable device.
+3. A cap is void where the switching sites buy more beyond their relaxed vectors than they sell in all. A
+   buyer could otherwise hide its demand, and get scarce power at the cap. Switching sites that void a cap
+   together buy more at the high price than they sell.
 4. A feeder's premium only shrinks, so a feeder that is not congested keeps its parent's price.
 """
 
@@ -16,14 +17,14 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.price_bands import compute_band
-from gridquorum.market.core.schedule import Plan, PricedT
+from gridquorum.market.core.schedule import Plan, Relaxation
 from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, get_import_prices
 from gridquorum.market.settlement.prices import get_usual_prices
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.feeder_tree import ROOT, FeederTree
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_BITS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_BITS, VECTOR_SHAPE, Int64Array
 
 
 def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
@@ -46,15 +47,14 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
         return replace(plan, relaxation=relaxation)
     band[1, :, ELECTRICITY] = band[1, :, ELECTRICITY].clip(_compute_tariff_prices(topology, settlement, plan))
     capped = prices.clip(*_include_traded_prices(tree, settlement, plan.first_interval, band))
-    is_void = _find_void_caps(topology, settlement, plan, list(relaxation.sites), np.sign(prices - capped))
+    is_void = _find_void_caps(topology, settlement, plan, relaxation, np.sign(prices - capped))
     capped = np.where(is_void, prices, capped)
     for nodes in tree.levels:
         premiums, parent_prices = prices[nodes] - prices[tree.parents[nodes]], capped[tree.parents[nodes]]
         capped[nodes] = capped[nodes].clip(
             parent_prices + premiums.clip(max=0), parent_prices + premiums.clip(0)
         )
-    relaxation = _replace_prices(tree, relaxation, np.where(is_void, prices, relaxed_prices))
-    return replace(_replace_prices(tree, plan, capped), relaxation=relaxation)
+    return replace(plan, prices=capped[ROOT], premiums=tree.list_premiums(capped), relaxation=relaxation)
 
 
 def _compute_tariff_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Int64Array:
@@ -80,21 +80,22 @@ def _include_traded_prices(
 
 
 def _find_void_caps(
-    topology: Topology, settlement: Settlement, plan: Plan, sites: list[int], signs: Int64Array
+    topology: Topology, settlement: Settlement, plan: Plan, relaxation: Relaxation, signs: Int64Array
 ) -> Mask:
     """Apply rule 3. `signs` is by node: 1 where a cap lowers the price, and -1 where it raises it."""
-    bought_w = plan.power_w[sites].astype(np.int64)
+    sites = list(relaxation.sites)
+    power_w, traded_w = plan.power_w[sites], np.zeros((len(sites), *VECTOR_SHAPE), np.int64)
     for column in range(HORIZON):
         position = settlement.positions.get(plan.first_interval + column)
         if position is not None and position.final is not None:
-            bought_w[..., column] -= position.final.power_w[sites]
-    is_unconnected = ~topology.connections_w[sites].any(2, keepdims=True)
-    is_bought, is_sold = (((bought_w * sign > 0) | is_unconnected).all(0) for sign in (1, -1))
-    return np.asarray(((signs > 0) & is_bought) | ((signs < 0) & is_sold))
-
-
-def _replace_prices(tree: FeederTree, record: PricedT, node_prices: Int64Array) -> PricedT:
-    return replace(record, prices=node_prices[ROOT], premiums=tree.list_premiums(node_prices))
+            traded_w[..., column] = position.final.power_w[sites]
+    relaxed_w = np.stack([relaxation.power_w.get(*item) for item in zip(sites, traded_w, strict=True)])
+    is_void = np.zeros(signs.shape, np.bool_)
+    for sign in (1, -1):
+        bought_w, added_w = sign * (power_w - traded_w), sign * (power_w - relaxed_w)
+        net_w = (np.minimum(bought_w, added_w).clip(0) + bought_w.clip(max=0)).sum(0)
+        is_void |= (signs == sign) & (net_w > topology.members.parameters.balance_tolerance_w)
+    return is_void
 
 
 def _convert_micros(micros_per_kwh: Int64Array) -> Int64Array:

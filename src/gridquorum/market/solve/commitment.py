@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from gridquorum.market.core.schedule import Relaxation
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.attendance import find_held_sites
+from gridquorum.market.solve.failures import find_silent_sites
 from gridquorum.market.solve.repairs import SIDE_SIGNS, Repair, advance_repair
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
@@ -108,8 +109,12 @@ def _is_repair_due(topology: Topology, solve: Solve, scarce_prices: Int64Array) 
     if is_optional:
         severe_price = min(severe_price, SEVERE_CAP_FACTOR * compute_price_thresholds(topology)[1])
     is_severe = scarce_prices.max() > severe_price and solve.search.step_count >= OVERSHOOT_STEP_COUNT
-    if solve.failure_cause is not None or is_severe:
+    if solve.failure_cause is not None:
         return True
+    if is_severe:
+        # A site that has just fallen silent may be the cause, and only a failure leads to awaiting it.
+        lost_sites = np.flatnonzero(find_silent_sites(solve) & solve.tracker.is_present).tolist()
+        return not any(map(solve.may_await, lost_sites))
     return is_optional and bool(scarce_prices.any()) and _is_nearly_balanced(solve)
 
 
@@ -216,10 +221,10 @@ def _record_relaxation(solve: Solve) -> Staging:
     if staging.kind != StageKind.RELAX or prices is None:
         return replace(staging, relaxation=staging.relaxation and replace(staging.relaxation, sites=sites))
     usual_prices = staging.relaxation.usual_prices if staging.relaxation else None
-    relaxation = Relaxation(
-        first_interval, prices[0], solve.exchange.zones.list_premiums(prices), sites, usual_prices
-    )
     search = replace(save_search(solve.search, first_interval), step_count=0)
+    power_w = {site: search.reference_w[site].copy() for site in np.flatnonzero(bids.is_relaxed).tolist()}
+    premiums = solve.exchange.zones.list_premiums(prices)
+    relaxation = Relaxation(first_interval, prices[0], premiums, sites, power_w, usual_prices)
     return replace(staging, relaxation=relaxation, relaxed_search=search)
 
 
