@@ -185,8 +185,9 @@ def test_lasting_fault_is_an_outage_that_survives_a_restart_and_ends_by_itself(r
             async with plant.run_agent() as site:
                 send_forecast(site)
                 override_battery(site, 60)
-                elapsed_s = await plant.advance_until(lambda: "planned as out" in get_problem(site, code))
-                assert elapsed_s >= 300
+                # If the polls lag behind the clock, the freezer can have the same problem earlier.
+                elapsed_s = await plant.advance_until(lambda: site.is_outage_detected("battery"))
+                assert elapsed_s >= 300 and "planned as out" in get_problem(site, code)
                 assert get_problem(site, code).startswith("[equipment.battery] at 127.0.0.1 port")
                 assert site.get_controller().record.has_new_outage
             async with plant.run_agent() as site:
