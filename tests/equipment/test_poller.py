@@ -6,6 +6,7 @@ import time
 import pytest
 
 from gridquorum.equipment import poller as poller_module
+from gridquorum.equipment.driver import UnreachableError
 from gridquorum.equipment.poller import Poller
 from tests.equipment.devices import (
     ModbusServer,
@@ -66,3 +67,15 @@ def test_cancellation_ends_the_poller_at_any_point_of_a_request():
 
     with ModbusServer(holding=create_sunspec_image(create_meter_model(5, 0))) as server:
         run_with_driver(driver := create_driver(server, "sunspec"), cancel_repeatedly)
+
+
+def test_bus_that_another_driver_closes_while_it_connects_is_unreachable():
+    async def close_during_read():
+        task = asyncio.create_task(driver.read_snapshot())
+        await asyncio.sleep(0)
+        driver.close()
+        with pytest.raises(UnreachableError):
+            await task
+
+    with ModbusServer(holding=create_sunspec_image(create_meter_model(5, 0))) as server:
+        run_with_driver(driver := create_driver(server, "sunspec"), close_during_read)

@@ -105,7 +105,8 @@ class ModbusBus:
             is_connected = await self._client.connect()
         except (ValueError, termios.error) as error:
             raise UnreachableError(f"the link's settings are refused: {error}") from error
-        if not is_connected:
+        # Another device's driver may have closed the bus meanwhile.
+        if not is_connected or self._client is None:
             raise UnreachableError(cause)
 
 
