@@ -5,12 +5,14 @@ import time
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 from msgspec import structs
 
 from gridquorum import market
 from gridquorum.market.core.solve_task import SolveTask
+from gridquorum.market.solve import publication
 from gridquorum.market.solve.controller import start_solve
 from gridquorum.protocol.changes import FeederLimits
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
@@ -127,7 +129,10 @@ class Driver:
         self.state = start_solve(
             parent, block, SolveTask(trigger, block.time_ms // INTERVAL_MS + 1, self.shift_w)
         )
-        result = Result(KINDS[step], *self._run_rounds())
+        with mock.patch.object(publication, "cap_prices", wraps=publication.cap_prices) as cap_prices:
+            result = Result(KINDS[step], *self._run_rounds())
+        # The last plan, with the prices that its search has found.
+        self.uncapped_plan = cap_prices.call_args.args[-1] if result.is_published else None
         if not result.is_published:
             # A retry, or a release that is not justified, solves another problem than the oracle.
             self.state = structs.replace(parent, solve_count=self.state.solve_count)

@@ -1,9 +1,11 @@
 """The part of `python -m tests.oracle.differential` for districts with switchable units and batches."""
 
+import copy
 import logging
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec import structs
 
 from gridquorum.market.core.price_bands import compute_band
 from tests.oracle.comparison import (
@@ -49,7 +51,7 @@ class PlantVerdict:
     is_certified: bool = False
     # Whether its commitments can balance exactly. Only then are the certificate's bounds checked.
     is_balanced: bool = False
-    # Whether a price has reached its cap. It is then not optimal by design, so only the cost is checked.
+    # Whether a cap has changed a price. That is not optimal by design, so the search's prices are checked.
     is_capped: bool = False
     # Both are above the lower bound, relative to the absolute cost terms. The second is of HiGHS's plan.
     cost_gap: float = np.nan
@@ -145,16 +147,24 @@ def _try_solve_optimum(*arguments):
 
 def _check_certificate(driver, verdict):
     """Apply a convex plan's bounds with the commitments fixed. Return whether those can balance exactly."""
+    plan, uncapped = driver.state.schedule.plan, driver.uncapped_plan
+    verdict.is_capped = _is_capped(driver.state.roster.topology.tree, plan, uncapped)
+    if verdict.is_capped:
+        plan = structs.replace(plan, prices=uncapped.prices, premiums=uncapped.premiums)
+        driver = copy.copy(driver)
+        driver.state = structs.replace(
+            driver.state, schedule=structs.replace(driver.state.schedule, plan=plan)
+        )
     try:
         cost_gap, lost_opportunity, price_errors, _ = measure_schedule(driver)
     except InfeasibleError:
         return False
-    verdict.is_capped = _reaches_cap(driver)
     if verdict.is_certified:
-        errors = {"cost gap": (abs(cost_gap), MAX_COST_GAP)}
-        if not verdict.is_capped:
-            errors["lost opportunity"] = lost_opportunity, MAX_LOST_OPPORTUNITY
-            errors["price error"] = measure_price_error(driver, price_errors), MAX_PRICE_ERROR
+        errors = {
+            "cost gap": (abs(cost_gap), MAX_COST_GAP),
+            "lost opportunity": (lost_opportunity, MAX_LOST_OPPORTUNITY),
+            "price error": (measure_price_error(driver, price_errors), MAX_PRICE_ERROR),
+        }
         verdict.violations += [
             f"{name} with fixed commitments: {error:.3%}"
             for name, (error, limit) in errors.items()
@@ -163,13 +173,14 @@ def _check_certificate(driver, verdict):
     return True
 
 
-def _reaches_cap(driver):
-    plan, tree = driver.state.schedule.plan, driver.state.roster.topology.tree
+def _is_capped(tree, plan, uncapped):
+    """Whether a price has changed, and each of the district's that did is at or beyond its band."""
     if plan.relaxation is None:
         return False
-    prices = tree.get_node_prices(plan.prices, plan.premiums)
-    lowest, highest = compute_band(tree.get_node_prices(plan.relaxation.prices, plan.relaxation.premiums))
-    return bool(np.any((prices <= lowest) | (prices >= highest)))
+    prices, uncapped_prices = (tree.get_node_prices(item.prices, item.premiums) for item in (plan, uncapped))
+    lowest, highest = compute_band(plan.relaxation.prices)
+    is_cut_within_band = (plan.prices != uncapped.prices) & (lowest < plan.prices) & (plan.prices < highest)
+    return bool((prices != uncapped_prices).any() and not is_cut_within_band.any())
 
 
 def _compare_with_optimum(driver, inputs, verdict, cost, optimum):

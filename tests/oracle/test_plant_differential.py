@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.core.price_bands import compute_band
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from tests.oracle.checker import check_run
 from tests.oracle.driver import Driver
@@ -125,6 +126,17 @@ def test_defects_of_a_schedule_are_detected(tmp_path, monkeypatch):
     # A model that admits too little gives a bound that is too high.
     monkeypatch.setattr("tests.oracle.model.bound_switches", forbid_free_starts)
     assert list_violations(driver) == {"cost below the bound"}
+
+
+def test_capped_plan_is_judged_by_the_prices_of_its_search(tmp_path):
+    driver = run_solves(build_district(tmp_path))
+    plan, prices = driver.uncapped_plan, driver.uncapped_plan.prices.copy()
+    prices[0, 60] = compute_band(plan.relaxation.prices)[1, 0, 60]
+    change_plan(driver, prices=prices)
+    assert list_violations(driver) == set()
+    prices[0, 30] += prices[0, 30] // 10
+    driver.uncapped_plan = replace(plan, prices=np.where(np.arange(96) == 30, prices, plan.prices))
+    assert "price error with fixed commitments" in list_violations(driver)
 
 
 def forbid_free_starts(unit, max_kw, commitment):
