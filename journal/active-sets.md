@@ -1,6 +1,6 @@
 # Active sets
 
-The size of the set, its feeders and its closing have since changed; see [probes-and-closing.md](probes-and-closing.md).
+The size of the set, its feeders and its closing have since changed; see [probes-and-closing.md](probes-and-closing.md) and [active-set-per-round.md](active-set-per-round.md).
 
 ## Problem
 Every validator received, checked and executed a bid of every site in every round, and every site ran its local step and checked a

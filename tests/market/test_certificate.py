@@ -112,9 +112,9 @@ def test_sums_of_the_largest_district_fit_int64(price):
     expected = 192 * (price + certificate.PRICE_FLOOR) * 2 * MAX_POWER_W
     assert regrets.total == pytest.approx(expected, rel=1e-6)
     costs = sum_closing_costs(tolerances, answers, -power_w)
-    assert site_regrets[0] > 0
+    assert site_regrets.ranks[0] > 0 and site_regrets.distant_counts[0] == 192
     for value in (
-        (site_regrets[0] >> certificate.DISTANT_RANK_SHIFT) // 192,
+        (site_regrets.ranks[0] >> certificate.DISTANT_RANK_SHIFT) // 192,
         costs.max(),
         4 * regrets.distant_room_w.max(),
     ):

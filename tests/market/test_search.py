@@ -1,11 +1,11 @@
 """The search without a ledger, against the exact optimum of sites with piecewise linear costs."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.exchange import certificate
-from gridquorum.market.solve import proofs
 from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search import open_round
 from gridquorum.market.solve.search_state import Phase, Verdict
@@ -90,23 +90,29 @@ def test_congested_feeder_has_the_price_of_its_own_sites_at_its_limit(seed):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_standing_answers_are_certified_too_but_read_in_few_rounds(seed, monkeypatch):
-    run, row_counts = SearchRun(LinearSites(seed, 400), active_set_min_site_count=0), []
-    sum_regrets = certificate.sum_regrets
-
-    def count_rows(tolerances, site_zones, *arguments):
-        row_counts.append(len(site_zones))
-        return sum_regrets(tolerances, site_zones, *arguments)
-
+def test_standing_answers_are_certified_too_and_failing_ones_are_renewed_in_time(seed):
+    run = SearchRun(LinearSites(seed, 400))
     check_certified_plan(run)
     run.change_terms(target_w=np.full(VECTOR_SHAPE, 300_000))
     run.asked_counts = []
-    monkeypatch.setattr(certificate, "sum_regrets", count_rows)
     check_certified_plan(run)
-    full_count = run.asked_counts.count(400)
-    active_count = len(run.asked_counts) - full_count
-    assert active_count > 10 * proofs.AUDIT_PERIOD
-    assert row_counts.count(400) - full_count <= active_count // proofs.AUDIT_PERIOD
+    full_rounds = np.flatnonzero(np.array(run.asked_counts) == 400)
+    assert 3 < len(full_rounds) <= len(run.asked_counts) / 4
+    # The first active rounds are far from the optimum, and each asks a fifth of the sites.
+    assert np.diff(full_rounds)[:3].tolist() == [6, 6, 6]
+
+
+def test_sites_that_fail_test_1_are_asked_once_only_the_standing_answers_fail():
+    run = SearchRun(LinearSites(0, 400))
+    run.search = replace(run.search, is_cold=False)
+    run.run_round()
+    run.run_round()
+    evaluation, is_distant = run.search.evaluation, np.arange(400) % 4 == 0
+    site_regrets = replace(evaluation.site_regrets, distant_counts=is_distant.astype(np.int64))
+    for needs_renewal in (False, True):
+        evaluation = replace(evaluation, site_regrets=site_regrets, needs_renewal=needs_renewal)
+        sites = open_round(replace(run.search, evaluation=evaluation)).sites
+        assert len(sites) <= 200 and (is_distant[sites].sum() == 100) == needs_renewal
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -226,11 +232,17 @@ def test_round_cannot_be_opened_twice():
         open_round(open_round(run.search))
 
 
-def test_district_of_400_sites_uses_active_rounds_only_to_close():
-    run, phases = SearchRun(LinearSites(0, 400), balance_tolerance_w=2000), []
-    run.search = replace(run.search, is_cold=False)
-    while not phases or run.search.verdict is None:
-        phases.append(run.search.phase)
+def test_search_selects_its_sites_in_each_round_and_closing_keeps_them():
+    run, rounds = SearchRun(LinearSites(0, 400), balance_tolerance_w=2000), []
+    run.run_to_verdict()
+    run.change_terms(target_w=np.full(VECTOR_SHAPE, 100_000))
+    while run.search.verdict is None:
+        phase = run.search.phase
         run.run_round()
-    asked_counts = {(phase, count == 400) for phase, count in zip(phases, run.asked_counts, strict=True)}
-    assert asked_counts == {(Phase.SEARCHING, True), (Phase.CLOSING, False)}
+        rounds.append((phase, run.search.sites.tolist()))
+    changes = {
+        (phase, sites != next_sites)
+        for (phase, sites), (next_phase, next_sites) in pairwise(rounds)
+        if phase == next_phase and len(sites) < 400
+    }
+    assert changes == {(Phase.SEARCHING, True), (Phase.CLOSING, False)}

@@ -125,6 +125,15 @@ class Regrets(Struct, frozen=True):
         return Regrets(self.distant_room_w + other.distant_room_w, self.total + other.total)
 
 
+class SiteRegrets(Struct, frozen=True):
+    """By site."""
+
+    # Orders the sites by their regrets.
+    ranks: Int64Array
+    # How many of its values count in test 1.
+    distant_counts: Int64Array
+
+
 def create_tolerances(
     congestion: Congestion,
     prices: Int64Array,
@@ -153,17 +162,18 @@ def create_tolerances(
 
 def sum_regrets(
     tolerances: Tolerances, site_zones: Int64Array, answers: Answers, limits_w: Int64Array, is_tested: Mask
-) -> tuple[Regrets, Int64Array]:
-    """Also returns a rank of each site's regret. `limits_w` has the largest supply and draw by market."""
+) -> tuple[Regrets, SiteRegrets]:
+    """`limits_w` has the largest supply and draw by market."""
     scales = tolerances.scales
     shifts = (compute_step_bits(scales).astype(np.int64) - _OFFSET_BITS).clip(0)
     distant_room_w, regrets = np.zeros((2, *scales.shape), np.int64)
-    site_regrets = np.zeros(len(is_tested), np.int64)
+    by_site = np.zeros((2, len(is_tested)), np.int64)
     rows = site_zones, is_tested, limits_w, answers.power_w, answers.gradient, answers.step_bits
     max_offsets = np.maximum(np.abs(tolerances.prices), PRICE_FLOOR) // OFFSET_DIVISOR
     by_zone = tolerances.prices, scales, max_offsets, shifts
-    _sum_regrets(0, len(is_tested), *rows, *by_zone, distant_room_w, regrets, site_regrets)
-    return Regrets(distant_room_w, multiply_exactly(regrets, 1 << shifts) << _REGRET_SHIFT), site_regrets
+    _sum_regrets(0, len(is_tested), *rows, *by_zone, distant_room_w, regrets, *by_site)
+    total = multiply_exactly(regrets, 1 << shifts) << _REGRET_SHIFT
+    return Regrets(distant_room_w, total), SiteRegrets(*by_site)
 
 
 def are_bids_optimal(tolerances: Tolerances, regrets: Regrets) -> bool:
@@ -323,10 +333,11 @@ def _sum_regrets(
     shifts: ZoneValues,
     distant_room_w: ZoneSums,
     regrets: ZoneSums,
-    site_regrets: NewRowValues,
+    ranks: NewRowValues,
+    distant_counts: NewRowValues,
 ) -> None:
     for row in range(start, stop):
-        site_regret = 0
+        rank = distant_count = 0
         for market in range(MARKET_COUNT):
             zone = zones[row, market]
             max_supply_w, max_draw_w = limits_w[row, market, 0], limits_w[row, market, 1]
@@ -340,8 +351,9 @@ def _sum_regrets(
                 is_distant = max(distance, 2 * rounding) > max_offsets[zone_index]
                 distant_room_w[zone_index] += room_w * is_distant
                 regrets[zone_index] += regret
-                site_regret += regret << DISTANT_RANK_SHIFT * is_distant
-        site_regrets[row] = site_regret
+                rank += regret << DISTANT_RANK_SHIFT * is_distant
+                distant_count += is_distant & (room_w > 0)
+        ranks[row], distant_counts[row] = rank, distant_count
 
 
 @kernel

@@ -11,28 +11,28 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
 from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows
-from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.update import Exchange, Requests
-from gridquorum.market.exchange.weights import Weights
+from gridquorum.market.exchange.update import Exchange, Observation, Requests
+from gridquorum.market.exchange.weights import PRICE_FLOOR, Weights, compute_steps
 from gridquorum.market.exchange.zones import ArrayT
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
-_WHOLE_SHARE: Final = 1 << 30
+# A share's weight doubles with its price's change per round, from this fraction of the price, so many times.
+SPEED_DIVISOR: Final = 2048
+MAX_SPEED_BITS: Final = 7
+_WHOLE_SHARE: Final = 1 << 40
 
 
 class StandingSites(Struct, frozen=True):
-    """The sites that the rounds since `full_round` have not asked."""
+    """The sites that the open round does not ask."""
 
-    full_round: int
-    # Of all sites, after that round.
+    # Of all sites, when the asked ones were selected.
     exchange: Exchange
     answers: Answers
     is_standing: Mask
-    # Of the standing sites. The last two are by zone.
+    # Of the standing sites. The second is by zone.
     total_w: Int64Array
-    total_step_w: Int64Array
     volume_w: Int64Array
 
     def merge_exchange(self, active: Exchange, sites: Int64Array) -> Exchange:
@@ -53,18 +53,20 @@ class StandingSites(Struct, frozen=True):
             width_w=full.width_w,
             weights=Weights(*map(merge_rows, astuple(full.weights), astuple(active.weights))),
             step_bits=merge_rows(full.step_bits, active.step_bits),
-            total_step_w=active.total_step_w + self.total_step_w,
+            total_step_w=active.total_step_w + active.standing_step_w,
+            standing_step_w=full.standing_step_w,
         )
 
 
 def split_exchange(
-    exchange: Exchange, answers: Answers, sites: Int64Array, full_round: int
+    exchange: Exchange, answers: Answers, sites: Int64Array
 ) -> tuple[Exchange, Answers, StandingSites]:
     """Return the exchange and the answers of `sites`. The other arguments are of all sites."""
     zones, requests, rows = exchange.zones, exchange.requests.select(sites), answers.select(sites)
     row_zones = replace(zones, site_zones=zones.site_zones[sites])
     flow_w = zones.split_total(answers.total_w, answers.power_w)
     standing_w = flow_w - row_zones.sum_rows(rows.power_w)
+    total_step_w = row_zones.sum_steps(exchange.step_bits[sites])
     active = replace(
         exchange,
         requests=requests,
@@ -72,20 +74,30 @@ def split_exchange(
         width_w=exchange.width_w[sites],
         weights=Weights(*(values[sites] for values in astuple(exchange.weights))),
         step_bits=exchange.step_bits[sites],
-        total_step_w=row_zones.sum_steps(exchange.step_bits[sites]),
+        total_step_w=total_step_w,
+        standing_step_w=exchange.total_step_w - total_step_w,
     )
     is_standing = np.ones(len(exchange.width_w), np.bool_)
     is_standing[sites] = False
     # The standing sites have answered their references, so their answers can serve as those.
     exchange = replace(exchange, requests=replace(exchange.requests, reference_w=answers.power_w))
-    sums = exchange.total_step_w - active.total_step_w, zones.sum_magnitudes(answers.power_w, is_standing)
-    return active, rows, StandingSites(full_round, exchange, answers, is_standing, standing_w.sum(0), *sums)
+    volume_w = zones.sum_magnitudes(answers.power_w, is_standing)
+    return active, rows, StandingSites(exchange, answers, is_standing, standing_w.sum(0), volume_w)
 
 
-def compute_step_shares(step_bits: StepBits, congestion: Congestion) -> Int64Array:
-    """Return each site's share of its pool's steps, to a power of two, summed over markets and intervals."""
-    shares, zones = np.empty(len(step_bits), np.int64), congestion.zones
-    total_bits = compute_step_bits(congestion.sum_pool(zones.sum_steps(step_bits)))
+def compute_step_shares(exchange: Exchange, observation: Observation) -> Int64Array:
+    """Return each site's shares of its pool's steps, to a power of two, summed over markets and intervals.
+
+    A share counts more where the imbalance of `observation` moves the price faster.
+    """
+    zones, prices = exchange.zones, exchange.requests.zone_prices
+    step_bits = compute_steps(
+        exchange.width_w, exchange.weights.logarithms, exchange.step_scale, prices, zones
+    )
+    speeds = SPEED_DIVISOR * np.abs(observation.imbalance_price) // (np.abs(prices) + PRICE_FLOOR)
+    total_bits = compute_step_bits(observation.congestion.sum_pool(zones.sum_steps(step_bits)))
+    total_bits += MAX_SPEED_BITS - compute_step_bits(speeds).clip(max=MAX_SPEED_BITS)
+    shares = np.empty(len(step_bits), np.int64)
     _sum_step_shares(0, len(shares), zones.site_zones, step_bits, total_bits, shares)
     return shares
 

@@ -92,6 +92,8 @@ LATE_STEP_SHIFT: Final = 4
 FEEDER_PROBE_SHIFT: Final = 2
 # A pool in which no site can move may keep an imbalance of this fraction of the tolerance.
 POOL_RESIDUAL_DIVISOR: Final = 16
+# In a search, this fraction of the standing sites' steps slows a price that only they would respond to.
+STANDING_STEP_DIVISOR: Final = 8
 # A DAMPED round moves a price by the second fraction towards its exponential average over the first number of
 # rounds. That average is within the third fraction of the price's magnitude plus PRICE_FLOOR.
 AVERAGE_ROUND_COUNT: Final = 8
@@ -155,6 +157,8 @@ class Exchange(Struct, frozen=True):
     accepted_imbalance_w: Int64Array
     # The requests' prices less their moving average over the DAMPED rounds; 0 after any other round.
     price_deviations: Int64Array
+    # The steps of the sites that have no row; see `standing.py`.
+    standing_step_w: Int64Array
 
 
 class Responses(Struct, frozen=True):
@@ -236,7 +240,7 @@ def start_exchange(
         probe_shift,
         total_step_w,
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
-        *np.zeros((2, *zones.shape), np.int64),
+        *np.zeros((3, *zones.shape), np.int64),
     )
 
 
@@ -345,6 +349,8 @@ def update_exchange(
     zone_response_w = responses.response_w
     zone_step_w = responses.step_w + zones.sum_steps(step_bits, ~(is_moving | observation.is_held))
     total_step_w = zone_step_w + zones.sum_steps(step_bits, observation.is_held)
+    if pace in (Pace.RELAXED, Pace.DAMPED):
+        zone_step_w = zone_step_w + exchange.standing_step_w // STANDING_STEP_DIVISOR
     expected_w = observation.flow_w - zone_response_w * (not is_anchored)
     congestion = find_congestion(zones, expected_w, zone_step_w, prices, target_w, exchange.max_residual_w)
     free_step_w = congestion.sum_pool(zone_step_w)

@@ -1,14 +1,16 @@
 """Which sites a round asks. A *full* round asks all. An *active* one asks a few; the others' answers stand.
 
-1. The first round is full. The block that closes a full round selects the *active set*: the sites that have
-   no accepted answer to that round, the members of congested feeders, the wide sites, those with the largest
+1. The first round is full. Each round of a search then selects the next one's *active set*: the sites that
+   have no accepted answer to it, the members of congested feeders, the wide sites, those with the largest
    shares of the steps, and those with the largest regrets. If that is over half of the district, the next
-   round is full too.
+   round is full. Closing and balancing keep their set.
 2. The certificate covers the standing answers. So the active set cannot end the search at prices that the
-   others' signed marginal values contradict, whoever is in it.
+   others' signed marginal values contradict, whoever is in it. Once only the standing answers fail it, the
+   set also has every site that counts in its test 1.
 3. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds, and whenever `search.py` demands it.
+   While the bids fail test 1 or 2, one follows once the active rounds have asked for as many bids as it does.
 
-journal/active-sets.md has the evidence for the constants.
+journal/active-set-per-round.md has the evidence for the constants.
 """
 
 from math import isqrt
@@ -17,32 +19,44 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.certificate import find_wide_sites
-from gridquorum.market.exchange.congestion import Congestion
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
-from gridquorum.market.exchange.weights import compute_steps
-from gridquorum.market.solve.search_state import Evaluation, Search
+from gridquorum.market.exchange.update import Observation
+from gridquorum.market.solve.search_state import Evaluation, Phase, Search
 from gridquorum.market.solve.site_tracker import MAX_ACTIVE_ROUND_COUNT
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at
-# most one in the second. The regrets select a third more than they do.
-SELECTION_DIVISORS: Final = (100, 16)
+# most one in the second.
+SELECTION_DIVISORS: Final = (200, 20)
+# The regrets select this multiple of that number. After the search, the step shares select those too.
+REGRET_SELECTION_FACTOR: Final = 3
+
+
+def count_active_round(search: Search) -> Search:
+    """Add the round that has just closed to the counts of rule 3."""
+    if search.standing is None:
+        return replace(search, active_round_count=0, active_bid_count=0)
+    bid_count = search.active_bid_count + len(search.sites)
+    return replace(search, active_round_count=search.active_round_count + 1, active_bid_count=bid_count)
 
 
 def choose_asked_sites(search: Search, evaluation: Evaluation) -> Search:
     """Return `search` with the rows of the next round's sites."""
-    round_number, observation = evaluation.input.round, evaluation.observation
-    if evaluation.needs_full_round or observation is None:
+    is_expired = search.active_round_count >= MAX_ACTIVE_ROUND_COUNT
+    if evaluation.needs_full_round or evaluation.observation is None or is_expired:
         return include_all_sites(search)
-    if (standing := search.standing) is not None:
-        is_expired = round_number - standing.full_round >= MAX_ACTIVE_ROUND_COUNT
-        return include_all_sites(search) if is_expired else search
-    sites = _select_sites(search, evaluation, observation.congestion)
-    if not 0 < 2 * len(sites) <= search.site_count:
+    if search.standing is not None and evaluation.site_regrets is None:
         return search
-    exchange, answers, standing = split_exchange(search.exchange, search.answers, sites, round_number)
-    return replace(search, sites=sites, exchange=exchange, answers=answers, standing=standing)
+    round_input, full = evaluation.input, include_all_sites(search)
+    is_unanswered = np.zeros(search.site_count, np.bool_)
+    is_unanswered[search.sites] = round_input.answered_rounds[search.sites] < round_input.round
+    sites = _select_sites(full, evaluation, evaluation.observation, is_unanswered)
+    if not 0 < 2 * len(sites) <= search.site_count:
+        return full
+    exchange, answers, standing = split_exchange(full.exchange, full.answers, sites)
+    return replace(full, sites=sites, exchange=exchange, answers=answers, standing=standing)
 
 
 def include_all_sites(search: Search) -> Search:
@@ -57,22 +71,22 @@ def include_all_sites(search: Search) -> Search:
     )
 
 
-def _select_sites(search: Search, evaluation: Evaluation, congestion: Congestion) -> Int64Array:
-    exchange, round_input = search.exchange, evaluation.input
-    zones, prices = exchange.zones, exchange.requests.zone_prices
-    is_congested = np.asarray(congestion.find_feeder_pools().any(2))
-    is_selected = np.asarray(is_congested[zones.site_zones, range(MARKET_COUNT)].any(1))
+def _select_sites(
+    full: Search, evaluation: Evaluation, observation: Observation, is_unanswered: Mask
+) -> Int64Array:
+    exchange, round_input, regrets = full.exchange, evaluation.input, evaluation.site_regrets
+    is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
+    is_selected = np.asarray(is_congested[exchange.zones.site_zones, range(MARKET_COUNT)].any(1))
     # An offer answers only the rounds that ask its site.
-    is_selected |= (round_input.answered_rounds < round_input.round) | round_input.is_at_offer
+    is_selected |= is_unanswered | round_input.is_at_offer
     is_selected |= find_wide_sites(exchange.width_w[..., 0]).any(1)
-    site_count, (divisor, min_divisor) = search.site_count, SELECTION_DIVISORS
-    count = min(isqrt(site_count) + site_count // divisor, 1 + site_count // min_divisor)
-    step_bits = compute_steps(
-        exchange.width_w, exchange.weights.logarithms, exchange.step_scale, prices, zones
-    )
-    shares = compute_step_shares(step_bits, congestion)
-    regrets = shares if evaluation.site_regrets is None else evaluation.site_regrets
-    for scores, score_count in ((shares, count), (regrets, count * 4 // 3)):
+    if regrets is not None and evaluation.needs_renewal:
+        is_selected |= regrets.distant_counts > 0
+    site_count, (divisor, min_divisor) = full.site_count, SELECTION_DIVISORS
+    count = min(isqrt(site_count) + site_count // divisor, max(site_count // min_divisor, 1))
+    shares = compute_step_shares(exchange, observation)
+    ranks = shares if regrets is None or full.phase != Phase.SEARCHING else regrets.ranks
+    for scores, score_count in ((shares, count), (ranks, REGRET_SELECTION_FACTOR * count)):
         candidates = np.flatnonzero(~is_selected)
         ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
         is_selected[ranking[:score_count]] = True

@@ -1,8 +1,4 @@
-"""Applies the tests of `exchange/certificate.py` to a search: rules 1 and 3 of `search.py`.
-
-A round's work is linear in the asked sites. The standing answers are read only when they decide what happens
-next: when the asked ones pass, and after every AUDIT_PERIOD active rounds.
-"""
+"""Applies the tests of `exchange/certificate.py` to a search: rules 1 and 3 of `search.py`."""
 
 from typing import Final
 
@@ -11,7 +7,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask, clip_values
 from gridquorum.market.exchange import certificate
-from gridquorum.market.exchange.certificate import Regrets, Tolerances
+from gridquorum.market.exchange.certificate import Regrets, SiteRegrets, Tolerances
 from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
 from gridquorum.market.exchange.weights import compute_steps
 from gridquorum.market.solve.price_reset import find_unsupported_prices
@@ -19,8 +15,6 @@ from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, 
 from gridquorum.protocol.units import Int64Array
 
 MAX_CLOSING_STEP_COUNT: Final = 24
-# After each so many active rounds of a search, a full one follows unless all answers pass tests 1 and 2.
-AUDIT_PERIOD: Final = 3
 
 
 def check_search(search: Search, observation: Observation) -> Search:
@@ -37,27 +31,27 @@ def check_search(search: Search, observation: Observation) -> Search:
     regrets, site_regrets = certificate.sum_regrets(
         tolerances, exchange.zones.site_zones, answers, search.limits_w[search.sites], is_tested
     )
-    evaluation = replace(evaluation, site_regrets=site_regrets)
     gap_percent = certificate.compute_gap_percent(tolerances, regrets, imbalance_w)
     if search.phase == Phase.BALANCING:
         # Shrinking steps make the marginal values swing, and the gap does not cover a site that is held.
         has_stale_site = (answers.has_bid & observation.is_held & round_input.is_awaited[search.sites]).any()
         if gap_percent > search.gap_percent or has_stale_site:
-            return replace(search, evaluation=evaluation)
-        return replace(search, prices=prices, gap_percent=gap_percent, evaluation=evaluation)
+            return search
+        return replace(search, prices=prices, gap_percent=gap_percent)
     has_two_rounds, search = (
         search.prices is not None,
         replace(search, prices=prices, gap_percent=gap_percent),
     )
-    is_optimal = certificate.are_bids_optimal(tolerances, regrets)
-    may_close = is_optimal and has_two_rounds and round_input.may_close and search.failing_signs is None
+    may_close = has_two_rounds and round_input.may_close and search.failing_signs is None
+    may_close = may_close and certificate.are_bids_optimal(tolerances, regrets)
     may_close = may_close and _is_nearly_balanced(search, tolerances, observation, is_tested)
-    if standing is not None:
-        is_audit_due = (round_input.round - standing.full_round) % AUDIT_PERIOD == 0
-        if is_audit_due or may_close:
-            is_optimal = is_optimal and _are_all_bids_optimal(search, round_input, tolerances, regrets)
-            evaluation = replace(evaluation, needs_full_round=evaluation.needs_full_round or not is_optimal)
-    if not (is_optimal and may_close):
+    regrets, site_regrets = _add_standing_regrets(search, tolerances, regrets, site_regrets)
+    evaluation = replace(evaluation, site_regrets=site_regrets)
+    if not certificate.are_bids_optimal(tolerances, regrets):
+        needs_full_round = evaluation.needs_full_round or search.active_bid_count >= search.site_count
+        evaluation = replace(evaluation, needs_full_round=needs_full_round, needs_renewal=may_close)
+        return replace(search, evaluation=evaluation)
+    if not may_close:
         return replace(search, evaluation=evaluation)
     if search.slack_w is None and search.step_count <= LONG_STEP_COUNT and not round_input.is_past_deadline:
         is_reset, slack_w = find_unsupported_prices(search, tolerances, volume_w, round_input)
@@ -90,9 +84,7 @@ def _is_nearly_balanced(
         return False
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
-    step_w = observation.free_step_w
-    if search.standing is not None:
-        step_w = step_w + observation.congestion.sum_pool(search.standing.total_step_w)
+    step_w = observation.free_step_w + observation.congestion.sum_pool(exchange.standing_step_w)
     imbalances_w = imbalance_w, exchange.accepted_imbalance_w
     if not certificate.are_imbalances_small(tolerances, *imbalances_w, step_w, is_moving, search.site_count):
         return False
@@ -104,17 +96,18 @@ def _is_nearly_balanced(
     )
 
 
-def _are_all_bids_optimal(
-    search: Search, round_input: RoundInput, tolerances: Tolerances, asked_regrets: Regrets
-) -> bool:
-    if (standing := search.standing) is not None:
-        is_tested = standing.is_standing & ~round_input.is_held
-        site_zones = standing.exchange.zones.site_zones
-        regrets, _ = certificate.sum_regrets(
-            tolerances, site_zones, standing.answers, search.limits_w, is_tested
-        )
-        asked_regrets = asked_regrets.add(regrets)
-    return certificate.are_bids_optimal(tolerances, asked_regrets)
+def _add_standing_regrets(
+    search: Search, tolerances: Tolerances, asked: Regrets, asked_by_site: SiteRegrets
+) -> tuple[Regrets, SiteRegrets]:
+    if (standing := search.standing) is None:
+        return asked, asked_by_site
+    is_tested = standing.is_standing & ~search.get_evaluation().input.is_held
+    regrets, by_site = certificate.sum_regrets(
+        tolerances, standing.exchange.zones.site_zones, standing.answers, search.limits_w, is_tested
+    )
+    by_site.ranks[search.sites] = asked_by_site.ranks
+    by_site.distant_counts[search.sites] = asked_by_site.distant_counts
+    return asked.add(regrets), by_site
 
 
 def _find_tested_sites(search: Search, round_input: RoundInput) -> Mask:
@@ -133,10 +126,9 @@ def _create_proof(
         search.answers.power_w,
         _find_tested_sites(search, round_input),
     )
-    width_w, total_step_w = exchange.width_w, exchange.total_step_w
+    width_w, total_step_w = exchange.width_w, exchange.total_step_w + exchange.standing_step_w
     if (standing := search.standing) is not None:
-        width_w, total_step_w = standing.exchange.width_w, total_step_w + standing.total_step_w
-        power_w = standing.answers.power_w.copy()
+        width_w, power_w = standing.exchange.width_w, standing.answers.power_w.copy()
         power_w[search.sites] = search.answers.power_w
     deniers = _list_deniers(search, round_input.is_awaited & ~is_tested, tolerances, width_w, total_step_w)
     imbalances = observation.accepted_imbalance_w, observation.is_exhausted

@@ -41,7 +41,7 @@ from gridquorum.market.exchange.update import (
 )
 from gridquorum.market.exchange.weights import damp_weights
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
-from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
+from gridquorum.market.solve.active_set import choose_asked_sites, count_active_round, include_all_sites
 from gridquorum.market.solve.price_reset import record_reversals, reset_prices
 from gridquorum.market.solve.proofs import check_closing, check_search, is_closed
 from gridquorum.market.solve.search_state import (
@@ -69,8 +69,6 @@ BALANCING_SCALE_EIGHTHS: Final = (3, 5)
 MISSING_STEP_DIVISOR: Final = 8
 # From a cold start all sites have far to move. Its rounds are full until they have asked for this many bids.
 COLD_FULL_BID_COUNT: Final = 20_000
-# Active rounds double a search's rounds, which pays only from this multiple of active_set_min_site_count on.
-ACTIVE_SEARCH_SIZE_FACTOR: Final = 5
 # Balancing leaves this fraction of the tolerance, or all of it once the step scale has fallen by this shift.
 SMALL_IMBALANCE_DIVISOR: Final = 4
 SHRUNK_SCALE_SHIFT: Final = 3
@@ -102,7 +100,6 @@ def start_search(
         parameters.balance_tolerance_w,
         parameters.shared_limit.is_set,
         uses_active_sets,
-        uses_active_sets and site_count >= ACTIVE_SEARCH_SIZE_FACTOR * min_site_count,
         is_cold,
         first_round,
         exchange.requests.prices,
@@ -114,7 +111,7 @@ def start_search(
 
 def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) -> Search:
     """Apply rules 1 to 6. `answers` has the last accepted answer, or the held row, of each asked site."""
-    previous, search = search.answers, replace(search, answers=answers)
+    previous, search = search.answers, count_active_round(replace(search, answers=answers))
     if search.prices is None and not search.is_cold:
         search = replace(search, first_imbalance_w=search.imbalance_w)
     observation = _observe_round(search, round_input)
@@ -292,12 +289,9 @@ def _choose_step_scale(search: Search, round_input: RoundInput, is_step: bool) -
 
 
 def _needs_full_round(search: Search, round_input: RoundInput) -> bool:
-    round_number, standing = round_input.round, search.standing
-    bid_count = (round_number + 1 - search.first_round) * search.site_count
+    bid_count = (round_input.round + 1 - search.first_round) * search.site_count
     if not search.uses_active_sets or (search.is_cold and bid_count < COLD_FULL_BID_COUNT):
-        return True
-    if search.phase == Phase.SEARCHING and not search.searches_with_active_sets:
         return True
     if not round_input.is_past_deadline:
         return search.step_count >= LONG_STEP_COUNT
-    return standing is not None and round_number - standing.full_round >= BALANCING_ACTIVE_ROUND_COUNT
+    return search.active_round_count >= BALANCING_ACTIVE_ROUND_COUNT

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.exchange.certificate import Tolerances
+from gridquorum.market.exchange.certificate import SiteRegrets, Tolerances
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, Observation
@@ -78,8 +78,10 @@ class Evaluation(Struct, frozen=True):
     observation: Observation | None
     step_scale: int
     needs_full_round: bool
-    # By asked site; None unless the round has tested them.
-    site_regrets: Int64Array | None = None
+    # Of all sites; None unless the round has tested them.
+    site_regrets: SiteRegrets | None = None
+    # Whether the bids of the asked sites pass tests 1 to 3, but not together with the standing ones.
+    needs_renewal: bool = False
     # By market and interval: the prices that return to their first values.
     is_reset: Mask | None = None
     # After a failed closing: the search before it, whose next requests are still due.
@@ -97,9 +99,7 @@ class Search(Struct, frozen=True, dict=True):
     limits_w: Int64Array
     balance_tolerance_w: int
     has_shared_limit: bool
-    # Whether any round may be active, and whether one may before closing.
     uses_active_sets: bool
-    searches_with_active_sets: bool
     is_cold: bool
     first_round: int
     # The district's prices at which the imbalance last changed its sign, or else its first ones.
@@ -112,6 +112,9 @@ class Search(Struct, frozen=True, dict=True):
     phase: Phase = Phase.SEARCHING
     # None in a full round.
     standing: StandingSites | None = None
+    # The evaluated rounds since the last full one, and the bids that they have asked for.
+    active_round_count: int = 0
+    active_bid_count: int = 0
     # The steps so far, the round of the last one, and the steps of an earlier search that this one resumes.
     step_count: int = 0
     step_round: int = 0
