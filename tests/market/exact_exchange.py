@@ -104,5 +104,6 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     if pace == "DAMPED":
         max_deviations = (abs(next_prices) + PRICE_SCALE // 25) // 8 * (abs(next_prices) < 2**34)
         deviations = clip(exchange.price_deviations[0] + next_prices - prices, max_deviations)
-        next_prices = clip(next_prices - (deviations - deviations // 8) // 8, 2**34)
+        changes = np.sign(deviations) * ((abs(deviations) - abs(deviations) // 8) // 8)
+        next_prices = clip(next_prices - changes, 2**34)
     return next_prices, clip(reference_w, MAX_POWER_W), step_w, request_step_w, weights

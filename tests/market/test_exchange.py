@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from numpy.testing import assert_array_equal
 
 from gridquorum.market.exchange import update as exchange
@@ -230,3 +231,15 @@ def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_cou
     assert requests.reference_w.tolist() == [[expected, [0] * HORIZON]]
     assert expand_steps(state.step_bits)[0, :, 0].tolist() == [128, 0]
     assert expand_steps(requests.step_bits)[0, :, 0].tolist() == [16384, 0]
+
+
+@pytest.mark.parametrize("deviation", [-7, -1, 1, 7])
+def test_damping_leaves_a_converged_price_unchanged(deviation):
+    """One unit of a price can move a large district by more than the rounding of its imbalance."""
+    state = start_exchange(MarketParameters(), np.full((3, 2, 1), 2**20), None, 0)
+    state = replace(state, price_deviations=state.price_deviations + deviation)
+    observation = observe_answers(state, 0, -state.requests.prices)
+    updated = exchange.update_exchange(
+        state, observation, state.step_scale, exchange.Pace.DAMPED, np.zeros(3, bool)
+    )
+    assert_array_equal(updated.requests.prices, state.requests.prices)

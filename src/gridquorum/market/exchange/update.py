@@ -404,8 +404,9 @@ def _damp_prices(
     max_deviations *= np.abs(prices) < exchange.max_price
     deviations = exchange.price_deviations + prices - exchange.requests.zone_prices
     deviations = congestion.share_pool(deviations.clip(-max_deviations, max_deviations))
-    deviations -= deviations // AVERAGE_ROUND_COUNT
-    changes = deviations // PRICE_DAMPING_DIVISOR
+    # Rounding towards 0 leaves a converged price alone. Rounding down would keep it in a cycle.
+    deviations -= np.sign(deviations) * (np.abs(deviations) // AVERAGE_ROUND_COUNT)
+    changes = np.sign(deviations) * (np.abs(deviations) // PRICE_DAMPING_DIVISOR)
     prices = clip_values(congestion.order_prices(prices - changes), exchange.max_price)
     return prices, deviations - changes
 

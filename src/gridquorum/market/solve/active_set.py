@@ -29,7 +29,9 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at
 # most one in the second.
-SELECTION_DIVISORS: Final = (200, 20)
+SELECTION_DIVISORS: Final = (100, 20)
+# From a cold start all sites have far to move, so it selects this multiple, within the same maximum.
+COLD_SELECTION_FACTOR: Final = 2
 # The regrets select this multiple of that number. After the search, the step shares select those too.
 REGRET_SELECTION_FACTOR: Final = 3
 
@@ -83,7 +85,8 @@ def _select_sites(
     if regrets is not None and evaluation.needs_renewal:
         is_selected |= regrets.distant_counts > 0
     site_count, (divisor, min_divisor) = full.site_count, SELECTION_DIVISORS
-    count = min(isqrt(site_count) + site_count // divisor, max(site_count // min_divisor, 1))
+    count = (isqrt(site_count) + site_count // divisor) * (COLD_SELECTION_FACTOR if full.is_cold else 1)
+    count = min(count, max(site_count // min_divisor, 1))
     shares = compute_step_shares(exchange, observation)
     ranks = shares if regrets is None or full.phase != Phase.SEARCHING else regrets.ranks
     for scores, score_count in ((shares, count), (ranks, REGRET_SELECTION_FACTOR * count)):
