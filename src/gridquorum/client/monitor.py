@@ -18,6 +18,7 @@ from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.network import Clock
 from gridquorum.protocol.client_messages import LedgerStatus
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.units import INTERVAL_MS
 
 TICK_S: Final = 0.25
@@ -56,7 +57,8 @@ class DistrictMonitor:
         # Of the validators whose latest poll has failed.
         self._error_types: dict[int, type[ReadError]] = {}
         self._poll_count = 0
-        self._has_reached_validator = asyncio.Event()
+        self._has_reached_validator = False
+        self._is_time_confirmed = asyncio.Event()
 
     @property
     def is_time_checked(self) -> bool:
@@ -83,7 +85,7 @@ class DistrictMonitor:
         while True:
             if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
                 await self.poll_validators()
-                site_count = self.verifier.site_count * self._has_reached_validator.is_set()
+                site_count = self.verifier.site_count * self._has_reached_validator
                 interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * site_count)
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
@@ -99,17 +101,21 @@ class DistrictMonitor:
         size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
         with closing(Reader(self.verifier, self._key)) as reader:
             sample = await self._read_sample(reader, random.randrange(size))
+            samples = [sample] if sample else []
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
             is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
             if sample is None or not self._is_expected(sample) or may_be_corrected or is_refresh_due:
-                self._apply_samples(await self._read_samples(reader))
+                self._apply_samples(samples := await self._read_samples(reader))
         self._polled_offset_ms = local_offset_ms
         if len(self._error_types) < size or KeyRefusedError in self._error_types.values():
-            self._has_reached_validator.set()
+            self._has_reached_validator = True
+        offset_ms = self.get_time_ms() - self.get_monotonic_ms()
+        if any(abs(offset_ms - item.offset_ms) <= MAX_CLOCK_SKEW_MS for item in samples):
+            self._is_time_confirmed.set()
 
-    async def wait_for_validator(self) -> None:
-        """Return once any poll has had an answer."""
-        await self._has_reached_validator.wait()
+    async def wait_for_confirmed_time(self) -> None:
+        """Return once a validator has had this time. Only the answers of a quorum correct a wrong one."""
+        await self._is_time_confirmed.wait()
 
     async def _read_samples(self, reader: Reader) -> list[_Sample]:
         """The validators that do not answer may have been replaced since the latest verified header."""

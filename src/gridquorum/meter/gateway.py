@@ -89,7 +89,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             accept = partial(accept_registers, gate.add_sample, rating_w=card.rating_w)
             handlers = {INPUT_NAME: _refuse_registers if devices else accept}
             get_status = partial(_get_status, service, monitor, problem_sources)
-            tasks = [monitor.run(), gate.run(), _submit_readings(service, monitor)]
+            tasks = [monitor.run(), gate.run(), service.submit_readings(monitor)]
             tasks += [serve_status(directory, get_status), _log_problems(problem_sources)]
             if devices:
                 assembler = SampleAssembler(
@@ -138,13 +138,6 @@ def _refuse_registers(source: str, data: bytes) -> None:
 def _get_status(service: MeterService, monitor: DistrictMonitor, sources: list[ProblemSource]) -> MeterStatus:
     problems = format_problems(collect_problems([monitor.list_problems, *sources]))
     return msgspec.structs.replace(service.get_status(), problems=problems)
-
-
-async def _submit_readings(service: MeterService, monitor: DistrictMonitor) -> None:
-    """The time of a reading that was submitted cannot be corrected."""
-    await monitor.wait_for_validator()
-    service.confirm_clock()
-    await service.submit_readings(monitor.verifier)
 
 
 async def _log_problems(sources: list[ProblemSource]) -> None:

@@ -9,7 +9,7 @@ from typing import Final
 
 import msgspec
 
-from gridquorum.client import Client, Verifier
+from gridquorum.client import Client, DistrictMonitor, Verifier
 from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
@@ -75,6 +75,8 @@ class MeterService:
         # That of the latest sample.
         self._received_ms = -math.inf
         self._client: Client | None = None
+        # The time of a reading that was submitted cannot be corrected.
+        self._is_submitting = False
         self._last_sample_ms: int | None = None
         self._has_reported_spacing = False
 
@@ -99,9 +101,9 @@ class MeterService:
             if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:
                 self._signed_ms = self._clock.get_monotonic_ms()
             previous_time_ms, entry = self._chain.last_time_ms, self._chain.sign_reading(*selected)
-            if self._client is None and now_ms - time_ms <= MAX_CLOCK_SKEW_MS:
+            if not self._is_submitting and now_ms - time_ms <= MAX_CLOCK_SKEW_MS:
                 self._clock_history.record_reading(self._chain.last_sequence, offset_ms, previous_time_ms)
-            elif self._client is None:  # The sample has the time of another clock.
+            elif not self._is_submitting:  # The sample has the time of another clock.
                 self._clock_history.clear_history()
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
@@ -116,14 +118,19 @@ class MeterService:
             self._policy, self._last_sample_ms = self._create_policy(), None
             self._offsets = OffsetTracker.from_card(self._card, self._chain.get_last_sample())
 
-    async def submit_readings(self, verifier: Verifier | None = None) -> None:
-        """Run until cancelled. Meters in one process may share `verifier`."""
-        self._clock_history.clear_history()
+    async def submit_readings(self, monitor: DistrictMonitor | None = None) -> None:
+        """Run until cancelled. Without a `monitor`, the readings' times are taken as true."""
         genesis, key = self._credentials
-        verifier = verifier or Verifier(genesis)
+        verifier = monitor.verifier if monitor else Verifier(genesis)
         self._queue.on_receipt = ProofStore(self._directory, verifier, self._disk).save_proof
+        # The client connects first, since validators that await witnesses tell nobody their time.
         self._client = Client(verifier, key)
         with closing(self._client):
+            if monitor:
+                await monitor.wait_for_confirmed_time()
+                self.confirm_clock()
+            self._clock_history.clear_history()
+            self._is_submitting = True
             await self._queue.submit_forever(self._client)
 
     def get_last_signed(self) -> LastSample | None:
