@@ -84,3 +84,15 @@ def test_register_that_counts_in_megajoules_is_believed(seed, unit_mj, convert):
         signed = policy.add_sample(Sample(time_ms, (value_wh, 0, 0, 0)))
         samples += [(item.time_ms, *item.registers_wh[:2]) for item in signed]
     assert check_honest(district, samples, samples[-1][1] - samples[0][1]) == []
+
+
+def test_step_is_reported_soon_wherever_it_falls_in_the_reading_period():
+    """A periodic reading just after the step has no bounds, since its span has no constant power."""
+    for step_s in range(300, 360):
+        policy, delay_s = SigningPolicy(0, 60_000, [1000] * 4, [1000] * 4, False), None
+        for time_s in range(1, step_s + 90):
+            energy_wh = (256 * time_s + 250 * max(time_s - step_s, 0)) / 3.6
+            signed = policy.add_sample(Sample(1000 * time_s, (int(energy_wh // 1000 * 1000), 0, 0, 0)))
+            if delay_s is None and any(item.power_bounds_w[0] > 300_000 for item in signed):
+                delay_s = time_s - step_s
+        assert delay_s is not None and delay_s <= 40, step_s

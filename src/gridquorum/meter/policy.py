@@ -147,15 +147,19 @@ class SigningPolicy:
             return False
         for market, new in bounds.items():
             old = self._trackers[market].signed_bounds
-            is_narrower = 2 * new.width_w <= old.width_w and self._is_imprecise(market, old)
+            is_narrower = 2 * new.width_w <= old.width_w and self._is_imprecise(market, old, new)
             if new.width_w >= 0 and (is_narrower or self._measure_contradiction_w(new.intersect(old))):
                 return True
         return False
 
-    def _is_imprecise(self, market: int, bounds: PowerBounds) -> bool:
-        """A correction acts on a limit's bounds. A site's matter only if its samples are really noisy."""
+    def _is_imprecise(self, market: int, bounds: PowerBounds, latest: PowerBounds) -> bool:
+        """A correction acts on a limit's bounds. A site's matter only if its samples are really noisy.
+
+        A span that contains a step has no `bounds`, so `latest` then gives the power.
+        """
         if bounds.width_w <= max(2 * self._step_fraction * bounds.magnitude_w, MIN_REFINED_WIDTH_W):
             return False
+        bounds = latest if bounds == PowerBounds() else bounds
         rate = max(-bounds.lower_w, bounds.upper_w) / HOUR_MS
         return self._guards_limit or self._trackers[market].estimate_noise_wh(rate) is None
 
@@ -176,7 +180,7 @@ class SigningPolicy:
             tracker.begin_span(sample.time_ms)
             if tracker.signed_bounds != PowerBounds():
                 bounds_w[2 * market : 2 * market + 2] = tracker.signed_bounds
-                is_imprecise |= self._is_imprecise(market, tracker.signed_bounds)
+                is_imprecise |= self._is_imprecise(market, tracker.signed_bounds, tracker.signed_bounds)
         due_ms = sample.time_ms + POWER_SPAN_MS
         # Every schedule steps at a boundary, so a site that keeps its power there has a step in its drift.
         if not is_step and sample.time_ms % INTERVAL_MS:

@@ -15,7 +15,7 @@ from gridquorum.simulation.history import FaultEnd, FaultStart, History
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
-from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS
+from gridquorum.simulation.physics.meters import list_step_report_delays_ms
 from gridquorum.simulation.report import EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.validator.node import NodeStatus
@@ -59,6 +59,7 @@ class Injector:
         # With `awaits_recovery`: the solves that validator faults have skipped; see `_would_exceed_faults`.
         self.skipped_solve_count = self._latest_solve = 0
         self._awaits_recovery = awaits_recovery
+        self._step_report_delays_ms = list_step_report_delays_ms(scenario)
         self._lost_disk_events: set[int] = set()
         self._scenario, self._committee, self._fleet = scenario, committee, fleet
         self._meters, self._clock, self._listener = meters, clock, listener
@@ -230,7 +231,9 @@ class Injector:
         """A skip past the readings that follow a step's start or end would delay its solve."""
         if isinstance(event, LoadStep):
             pending_ms = [report_ms for report_ms in self._step_report_times_ms if report_ms > time_ms]
-            self._step_report_times_ms = pending_ms + [time_ms + delay for delay in STEP_REPORT_DELAYS_MS]
+            self._step_report_times_ms = pending_ms + [
+                time_ms + delay for delay in self._step_report_delays_ms
+            ]
 
     async def _time_recovery(self, report: EventReport) -> None:
         start_ms, waiting = self._clock.get_monotonic_ms(), set(report.validators)

@@ -25,8 +25,8 @@ from gridquorum.site.inputs.device_file import is_grid_connection
 # A gateway samples every second. A simulated meter's power is piecewise constant, so the policy gets only
 # the samples that can matter: those that it has made due, and these around each change of power.
 STEP_SAMPLE_DELAYS_MS = (0, 1000, 2000, 3000, 4000, 8000, 16_000, 32_000)
-# By then the policy has reported a large step, and a small one.
-STEP_REPORT_DELAYS_MS = (POWER_SPAN_MS, 2 * POWER_SPAN_MS)
+# A meter with coarse or old registers proves a step only gradually, for about this long.
+INEXACT_STEP_REPORT_MS = 120_000
 
 
 class NoiseSource(IntEnum):
@@ -39,6 +39,13 @@ class NoiseSource(IntEnum):
 def create_generator(seed: int, source: NoiseSource, interval: int = 0) -> np.random.Generator:
     """Return a stream that does not depend on how the caller steps through time."""
     return np.random.default_rng((seed % (1 << 64), int(source), interval))
+
+
+def list_step_report_delays_ms(scenario: Scenario) -> range:
+    """Return the times after a step at which readings may show it. Exact meters report it in two spans."""
+    is_exact = scenario.meter_resolution_wh == 1 and not scenario.meter_sample_age_ms
+    last_ms = 2 * POWER_SPAN_MS if is_exact else INEXACT_STEP_REPORT_MS
+    return range(POWER_SPAN_MS, last_ms + 1, POWER_SPAN_MS)
 
 
 class DueReading(NamedTuple):
