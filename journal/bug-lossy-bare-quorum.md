@@ -64,7 +64,8 @@ It was not kept. It moves work into every round's window, which a leader's allow
 **In 0.4.0** the signatures are checked on arrival, and count as the validator's work, and a round has [five message delays](five-delays.md). That closes the case of mixed faults in the model.
 With loss, 13 validators take 272 ms a round if a retransmission timeout takes 80 ms, and 322 ms if it takes the 200 ms of Linux before 6.15. 31 validators take 290 ms with 80 ms, which leaves no margin, so that case stays open.
 After the new solve controller and the entry filter, a round with 200 ms takes 283 ms with 13 validators, and 405 ms with 31. Both are from one solve of 13 rounds.
+The 283 ms were a lucky seed: with 13 validators, 20 of 24 seeds passed 300 ms, with a mean of 323 ms. After nested feeders and commitment stages it was 22 of 24, with 335 ms and a standard deviation of about 22 ms.
 
 **With real packets**, 400 sites and 31 validators [took 56 to 57 s](slow-links.md) in three runs with a floor of 20 ms, and timed out in a fourth on a contended host. With 200 ms they timed out after 182 rounds.
 
-**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms and 31 validators is expected to fail.
+**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms is expected to fail.

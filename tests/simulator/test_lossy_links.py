@@ -22,11 +22,13 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
     assert 200 * steady.duration_ms / steady.round_count < 55_000
 
 
-@pytest.mark.parametrize("validator_count", [13, pytest.param(31, marks=SLOWEST_LINK)])
+@SLOWEST_LINK
+@pytest.mark.parametrize("validator_count", [13, 31])
 def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms(validator_count):
     """That is the floor of Linux before 6.15, unless `net.ipv4.tcp_rto_min_us` lowers it."""
-    _, steady = time_solves("pause", 0, validator_count=validator_count, latency_ms=10, loss_share=0.02)
-    assert 200 * steady.duration_ms / steady.round_count < 60_000
+    for seed in range(4):
+        _, steady = time_solves("pause", seed, validator_count, latency_ms=10, loss_share=0.02)
+        assert 200 * steady.duration_ms / steady.round_count < 60_000
 
 
 def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s():
