@@ -37,6 +37,7 @@ from tests.oracle.comparison import MAX_PRICE_ERROR
 from tests.oracle.meters import ExactMeters
 from tests.oracle.model import PlanInputs
 from tests.oracle.plant_history import PlantHistory
+from tests.oracle.plant_optimum import fix_commitments
 from tests.oracle.plant_rules import find_commitment
 from tests.oracle.program import InfeasibleError
 from tests.scenario.random_districts import RandomDistrict
@@ -150,10 +151,16 @@ class Driver:
         scarcity_price = billing.price_cap_micros_per_kwh * billing.scarcity_cap_ppm / 1e12
         min_price = (1 - MAX_PRICE_ERROR) * scarcity_price * parameters.account_unit.value
         signs, shift_w = -np.sign(self.shift_w), self.shift_w
+        # The prices that have made it scarce are those of the decisions that the sites hold.
+        commitments = {
+            (site.id, index): pattern
+            for site, problem in zip(self.scenario.sites, self.problems, strict=False)
+            for index, pattern in problem.patterns.items()
+        }
         # Dropping one shift can move a peak charge to the next interval, so the rest are tested again.
         while is_dropped.any():
             # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
-            inputs = self.describe_inputs()
+            inputs = fix_commitments(self.scenario, self.describe_inputs(), commitments)
             inputs.target_kw = shift_w / 1000 - signs * is_dropped * self.scenario.balance_tolerance_kw
             try:
                 is_scarce = is_dropped & (solve_central(self.scenario, inputs).prices * signs > min_price)
