@@ -5,12 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.solve import publication
-from gridquorum.protocol.encoding import encode_power_vector, encode_vector64
+from gridquorum.protocol.encoding import decode_vector64, encode_power_vector, encode_vector64
 from gridquorum.protocol.stages import StageKind
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import ConnectionLimits, Generator
 from tests.attacks.attack_run import ObservedDistrict
-from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario
+from tests.attacks.test_money import HOSPITAL, PLANT, TARIFF, create_scenario
 from tests.known_bugs import mark_known_bug
 
 COST_PER_KWH = 0.25
@@ -33,8 +34,8 @@ def lie_between_stages(agent, relaxed_markup, firm_markup):
 
     def answer_falsely(header, request):
         is_relaxed = request.stage is not None and request.stage.kind != StageKind.FIRM
-        premiums = np.zeros(VECTOR_SHAPE, np.int64)
-        premiums[ELECTRICITY] = -round((relaxed_markup if is_relaxed else firm_markup) * PRICE_SCALE)
+        premiums = request.decode_prices(header.outcome) - decode_vector64(header.outcome.prices)
+        premiums[ELECTRICITY] -= round((relaxed_markup if is_relaxed else firm_markup) * PRICE_SCALE)
         entries = answer_request(header, replace(request, premiums=encode_vector64(premiums)))
         return [agent.sign_payload(replace(entry.payload, is_relaxed=is_relaxed)) for entry in entries]
 
@@ -127,3 +128,32 @@ def test_cap_reaches_the_utilitys_tariff():
     plan = district.state.schedule.plan
     assert plan.relaxation.prices[ELECTRICITY, 10] / PRICE_SCALE == pytest.approx(COST_PER_KWH, rel=0.2)
     assert plan.prices[ELECTRICITY, 10] / PRICE_SCALE == pytest.approx(0.9, rel=0.02)
+
+
+def test_cap_does_not_fall_below_a_traded_price():
+    """The plant sells a day at 0.95, and then lowers its relaxed bids alone."""
+    district = ObservedDistrict(create_plant_scenario())
+    agent = district.agents[PLANT]
+    lie_between_stages(agent, 0.7, 0.7)
+    district.run_until(44)
+    del agent.answer_request
+    lie_between_stages(agent, 0.0, 0.7)
+    district.run_until(46)
+    prices = district.state.schedule.plan.prices[ELECTRICITY] / PRICE_SCALE
+    assert prices[:-1] == pytest.approx(0.95, rel=0.02) and prices[-1] < 0.85
+
+
+def test_cap_behind_a_congested_feeder_follows_that_feeders_relaxed_price():
+    scenario = create_plant_scenario()
+    *sites, grid = scenario.sites
+    limits = FeederSpecification("f", FlowLimits(1200, 1200))
+    plant = replace(
+        sites[PLANT], devices=(replace(ENGINE, max_kw=1100),), electricity=ConnectionLimits(0, 1100)
+    )
+    district = ObservedDistrict(replace(scenario, sites=(*sites[:PLANT], plant, grid), feeders=(limits,)))
+    lie_between_stages(district.agents[PLANT], 0.0, 2.0)
+    district.run_until(-1)
+    plan = district.state.schedule.plan
+    ((_, premiums),) = plan.premiums
+    assert plan.prices[ELECTRICITY] / PRICE_SCALE == pytest.approx(TARIFF, rel=0.02)
+    assert premiums[ELECTRICITY] / PRICE_SCALE == pytest.approx(2 * COST_PER_KWH + 0.1 - TARIFF, rel=0.1)
