@@ -1,8 +1,9 @@
 """A *revision* changes the terms of an open solve, which keeps its number, its rounds and its time budget.
 
-A solve is revised to take in a trigger, or to give up a constraint (see `releases.py`). Only the sites whose
-own terms change are *revised*: their bids are discarded, and they freeze their inputs anew. The others' bids
-stand, as do their convexity histories and their violations.
+A solve is revised to take in a trigger, to give up a constraint (see `releases.py`), or to begin a stage of
+its on/off decisions (see `commitment.py`). Only the sites whose own terms change are *revised*: their bids
+are discarded, and they freeze their inputs anew. The others' bids stand, as do their convexity histories and
+their violations.
 
 1. New drift changes the shift, a restriction changes a feeder's limit, and a site whose inputs have changed
    withdraws its bids. The search continues from its latest prices and vectors.
