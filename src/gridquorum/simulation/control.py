@@ -8,8 +8,8 @@ from enum import StrEnum
 
 import msgspec
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.site.devices.model import State
 from gridquorum.validator.node import NodeStatus
 
 

@@ -8,6 +8,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.common.bounded_map import BoundedMap
+from gridquorum.common.device_state import State
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_power_vector
@@ -25,7 +26,7 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import DeviceRecord, SiteRecord
-from gridquorum.site.devices.model import Pattern, State
+from gridquorum.site.devices.model import Pattern
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalProblem, SitePlanner

@@ -8,11 +8,11 @@ from zoneinfo import ZoneInfo
 import msgspec
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.scenario import Scenario, find_grid
-from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.specification import SiteSpecification, Tariff

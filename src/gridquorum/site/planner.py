@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.outcome import RestPower
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import (
@@ -21,7 +22,7 @@ from gridquorum.protocol.units import (
 )
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.ev_fleet import EvFleetModel
-from gridquorum.site.devices.model import Pattern, PlanContext, State
+from gridquorum.site.devices.model import Pattern, PlanContext
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.fleet.timeline import FleetTimeline
 from gridquorum.site.forecast import Forecast, ForecastError

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import (
     ELECTRICITY,
     HEAT,
@@ -23,7 +24,7 @@ from gridquorum.protocol.units import (
     FloatArray,
     Int64Array,
 )
-from gridquorum.site.devices.model import DeviceModel, Pattern, PlanContext, State
+from gridquorum.site.devices.model import DeviceModel, Pattern, PlanContext
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.local_control import add_penalties
 from gridquorum.site.solver.active_set import Iterate

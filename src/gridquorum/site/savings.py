@@ -11,13 +11,14 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.client import VerifiedRow
+from gridquorum.common.device_state import State
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import PowerVector, Vector64, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray, Int64Array
 from gridquorum.site.devices import create_model
-from gridquorum.site.devices.model import PlanContext, State, convert_state
+from gridquorum.site.devices.model import PlanContext, convert_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import MAX_TRACKING_ERROR_W, W_PER_KW, DeviceInput, LocalPlan, LocalProblem

@@ -4,8 +4,9 @@ import sys
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import HORIZON, FloatArray
-from gridquorum.site.devices.model import DeviceModel, State
+from gridquorum.site.devices.model import DeviceModel
 from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device

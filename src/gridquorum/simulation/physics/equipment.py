@@ -5,10 +5,10 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import INTERVAL_MS, FloatArray
 from gridquorum.simulation.physics.plant import SimulatedPlant
 from gridquorum.site.devices import create_model
-from gridquorum.site.devices.model import State
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device, Storage, ThermalZone

@@ -11,9 +11,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import INTERVAL_MS, FloatArray
 from gridquorum.site.devices.batch_load import BatchLoadModel
-from gridquorum.site.devices.model import State
 from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from gridquorum.client.readings import format_reading
+from gridquorum.common.device_state import State
 from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.network import Clock
 from gridquorum.protocol.entries import Entry
@@ -18,7 +19,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.control.messages import Measurement, SetPoints
-from gridquorum.site.devices.model import State, require_state
+from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecasting.repeating_forecast import RepeatingForecast
 from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.live.messages import InputKind

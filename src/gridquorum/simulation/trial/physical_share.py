@@ -17,6 +17,7 @@ import numpy as np
 from aiohttp import web
 
 from gridquorum.client import Client, QueueFullError, Verifier
+from gridquorum.common.device_state import State
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.network import Clock
 from gridquorum.network.http_server import has_bearer_token, listen_http
@@ -29,7 +30,6 @@ from gridquorum.simulation.physics.meters import DueReading
 from gridquorum.simulation.physics.plant import PlantState
 from gridquorum.simulation.trial.building import Building, SitePower
 from gridquorum.simulation.trial.founding import Trial
-from gridquorum.site.devices.model import State
 
 TICK_S: Final = 0.1
 POWER_RETRY_PERIOD_S: Final = 1.0

@@ -12,6 +12,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
@@ -30,7 +31,7 @@ from gridquorum.site.control.records import (
 )
 from gridquorum.site.control.set_points import describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, get_session_intervals
-from gridquorum.site.devices.model import Pattern, RunState, State, convert_state, require_state
+from gridquorum.site.devices.model import Pattern, convert_state, require_state
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner

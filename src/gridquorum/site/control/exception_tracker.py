@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.messages import Source
@@ -13,7 +14,7 @@ from gridquorum.site.control.records import DeviceRecord, IssuedControls, SiteRe
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
-from gridquorum.site.devices.model import RunState, State, require_state
+from gridquorum.site.devices.model import require_state
 from gridquorum.site.devices.switchable import SwitchableModel, require_run_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput

@@ -7,8 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
+from gridquorum.common.device_state import RunState
 from gridquorum.protocol.units import Int64Array
-from gridquorum.site.devices.model import RunState
 from gridquorum.site.devices.switchable import SwitchableModel
 from gridquorum.site.planner import LocalPlan, SitePlanner, measure_row_error
 

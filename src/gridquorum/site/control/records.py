@@ -9,6 +9,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
+from gridquorum.common.device_state import State
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.changes import AppliedChange
@@ -20,7 +21,6 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
 from gridquorum.site.control.messages import Trips
-from gridquorum.site.devices.model import State
 from gridquorum.site.fleet.stays import FleetState
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions

@@ -6,12 +6,13 @@ A timeline projects only the plan, since bids reflect no override.
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.control.device_inputs import compute_protection_kw
 from gridquorum.site.control.messages import Source
 from gridquorum.site.control.records import DeviceRecord, TimedControls
 from gridquorum.site.devices.generator import GeneratorModel
-from gridquorum.site.devices.model import State, require_state
+from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device, Storage, ThermalZone
 from gridquorum.site.timeline import DeviceTimeline

@@ -10,6 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.control.controller import Controller
@@ -21,7 +22,7 @@ from gridquorum.site.control.present_power import (
     get_rating_kw,
 )
 from gridquorum.site.control.records import TimedControls
-from gridquorum.site.devices.model import DeviceModel, State, require_state
+from gridquorum.site.devices.model import DeviceModel, require_state
 from gridquorum.site.forecast import Forecast
 
 # An adjustment that is not renewed, as without the meter's values, ends after this long.

@@ -7,16 +7,10 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
 from gridquorum.site.devices.daily_windows import find_daily_windows
-from gridquorum.site.devices.model import (
-    ENERGY_SHORTFALL_PENALTY,
-    Coupling,
-    Pattern,
-    PlanContext,
-    RunState,
-    State,
-)
+from gridquorum.site.devices.model import ENERGY_SHORTFALL_PENALTY, Coupling, Pattern, PlanContext
 from gridquorum.site.devices.switchable import (
     INDEXES,
     MAX_AGE,

@@ -7,9 +7,10 @@ from functools import cached_property
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
 
+from gridquorum.common.device_state import State
 from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_MS, INTERVAL_SECONDS
-from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling, State
+from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling
 from gridquorum.site.devices.windowed_load import Window, WindowedLoadModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ChargingSession, EvCharger

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_MS
-from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext
 from gridquorum.site.devices.windowed_load import add_energy_row
 from gridquorum.site.fleet.division import MIN_ENERGY_KWH
 from gridquorum.site.fleet.grouping import create_lanes

@@ -4,12 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKETS, FloatArray
 from gridquorum.site.devices.model import (
     Coupling,
     DeviceModel,
     PlanContext,
-    State,
     create_first_interval_values,
     require_state,
 )

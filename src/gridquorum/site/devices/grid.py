@@ -5,13 +5,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.payments import MAX_EXCESS_PRICE_DIVISOR, MAX_PEAK_PRICE_SIXTEENTHS
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.devices.model import (
     Coupling,
     DeviceModel,
     PlanContext,
-    State,
     net_opposite_flows,
     require_state,
 )

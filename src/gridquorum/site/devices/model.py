@@ -8,10 +8,10 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import ClassVar, Generic, NamedTuple, TypeVar
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import ProgramBuilder, Term, Values
@@ -23,23 +23,6 @@ MIN_REPORTED_SHORTFALL_KWH = 1e-3
 DeviceT = TypeVar("DeviceT", bound=Device, covariant=True)
 Pattern = NDArray[np.bool_]
 """By interval of a plan, whether a switchable device is on."""
-
-
-class RunState(msgspec.Struct, frozen=True):
-    """The state of a switchable device in one interval."""
-
-    is_on: bool
-    # How many whole intervals it had been so at that interval's start. It is -1 after a switch within the
-    # interval, since minimum times then count from its end.
-    age: int
-    # In the interval before, or 0 after a stop. None if it is unknown, so that no ramp applies.
-    output_kw: float | None
-    # Whether the device has followed a set-point of the interval, which `is_on` then reflects.
-    has_begun: bool = False
-
-
-State = float | RunState | None
-"""A float is stored kWh, degrees Celsius, the last output in kW or a window's delivered kWh."""
 
 
 class Coupling(NamedTuple):

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS, FloatArray
-from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, HeatDump, HeatPump, Pv

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, MARKETS, FloatArray
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
@@ -12,7 +13,6 @@ from gridquorum.site.devices.model import (
     Coupling,
     DeviceModel,
     PlanContext,
-    State,
     create_first_interval_values,
     net_opposite_flows,
     require_state,

@@ -10,8 +10,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.units import HORIZON, FloatArray
-from gridquorum.site.devices.model import DeviceModel, DeviceT, Pattern, PlanContext, RunState, State
+from gridquorum.site.devices.model import DeviceModel, DeviceT, Pattern, PlanContext
 from gridquorum.site.forecast import Forecast
 
 # Longer than any minimum time or window, so a greater age changes nothing.

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, MARKETS
-from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State, require_state
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import BoundRelaxation, Term, Values
 from gridquorum.site.specification import ThermalZone

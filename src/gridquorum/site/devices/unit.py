@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.site.devices.generator import add_ramp
 from gridquorum.site.devices.model import (
@@ -12,8 +13,6 @@ from gridquorum.site.devices.model import (
     DeviceModel,
     Pattern,
     PlanContext,
-    RunState,
-    State,
     create_first_interval_values,
 )
 from gridquorum.site.devices.patterns import PatternRules, find_cheapest_pattern

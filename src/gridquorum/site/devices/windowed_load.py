@@ -10,13 +10,13 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.common.device_state import State
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
     MIN_REPORTED_SHORTFALL_KWH,
     DeviceModel,
     PlanContext,
-    State,
     require_state,
 )
 from gridquorum.site.forecast import Forecast
