@@ -21,7 +21,7 @@ socat logged the independent hub's Modbus frames. The chargers' admin port was p
 
 ## Effort
 
-The installation took 61 s and 824 MB. From there to the first schedule, the tutorial runs 39 `gridquorum` commands in loops, apart from the simulators and probes, in 38 to 45 s on four shared cores. Only ports were changed. Human time was not measured.
+The installation took 61 s and 824 MB. From there to the first schedule, the tutorial runs 39 `gridquorum` commands in loops, apart from the simulators and probes, in 41 s and 34 s on four shared cores. Only ports were changed. Human time was not measured.
 
 ## Results
 
@@ -49,7 +49,7 @@ The installation took 61 s and 824 MB. From there to the first schedule, the tut
 
 ## Left as it is, and now in the manual
 
-- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when no other device had any left.
+- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when the other devices had little left.
 - A meter that began 2:40 into an interval gave a first load forecast of 296 kW for 360 kW. A bill counts as measured with a reading within 3 minutes of each boundary. Skipping every first bill would delay all new sites by a quarter-hour.
 - Three dumps of an SMA Sunny Boy have no revert timer, and one of a SolarEdge no control model, so the agent refuses to control them.
 
