@@ -49,6 +49,7 @@ Wrong guesses:
 - A further sweep once no excess remains, to stop useless runs, changed the mean gap from 1.66% to 1.65%.
 - Probing everywhere at an extreme price made shed load look like free room. A boiler stopped, and a plan was 192% above the bound. The probes now pass the band only where an excess has persisted.
 - A standby engine behind a congested feeder valued its whole minimum load at that feeder's relaxed price, which its start removes. With the lowest price on its path, 12 districts with feeder limits went from 2.7% to 1.6%. Halving a marginal unit's value did as much there, but cost the parks 0.3 points.
+- Corrections relaxed and repaired like any solve. With too little relief they took 33 to 52 s, so they now have one short repair.
 - A scarce shift was dropped before the kept decisions had been repaired, although an engine could have repaid it.
 - A relaxed stage that ended early hid that a trading limit was binding, and its price of 256 made every later price look ordinary.
 

@@ -117,6 +117,25 @@ def test_standby_engine_starts_in_a_correction(start_district, kind):
     assert list_running_intervals(district, "standby") == [2, 3, 4]
 
 
+def test_correction_with_too_little_relief_gives_what_there_is_at_its_scarce_price(start_district):
+    """The large engine would be the cheapest relief, but the step leaves no room for its minimum load."""
+    district = start_district(
+        create_grid(500),
+        create_site("works", create_load(400)),
+        create_site("store", create_flexible_load(50, 2)),
+        create_engine("small", 60, 30),
+        create_engine("large", 1500, 1200, 0.25),
+        reading_period_ms=5000,
+    )
+    district.run_until(3)
+    district.start_event(LoadStep, "works", market="electricity", delta_kw=400, duration_minutes=12)
+    solves = district.run_until(4)
+    assert max(item.duration_s for item in solves) < 20
+    solve = next(item for item in solves if item.schedule and item.attempts[-1].shortage)
+    assert solve.schedule.power_kw["small"][ELECTRICITY, 0] < -30
+    assert solve.schedule.prices[ELECTRICITY, 0] == approx(2, rel=0.1)
+
+
 def test_standby_engine_starts_although_its_credit_is_below_its_minimum_load(start_district):
     district = start_district(
         create_grid(500),

@@ -29,16 +29,16 @@ def check_price_caps(district, ledger, signed, timeline, verdict):
             verdict.count("schedules with relaxed prices")
             begun = [item for key, items in stated.items() if key < solve.first_interval for item in items]
             usual = np.array([district.starting_prices, (0, 0), *begun])
-            for column in columns:
+            for column in columns[solve.is_correction :]:
                 references = usual.min(0), usual.max(0), relaxed[:, column]
                 tariff = max(signed.list_import_prices(summary[1] + column, solve.last_height), default=0)
                 allowed = [*published.get(summary[1] + column, []), (tariff + tariff // 64, 0)]
                 signs = _find_excess_signs(prices[:, column], references, allowed)
-                # A cap may be void where the switching sites trade in its favour.
+                # A cap may be void only where the switching sites together trade in its favour.
                 changes_w = power_w[..., column] - np.array(
                     [0 * power_w[..., 0], *rows_w.get(summary[1] + column, [])]
                 )
-                if (signs * ((changes_w * signs).clip(0).sum(1).max(0) <= district.tolerance_w)).any():
+                if (signs * ((changes_w * signs).sum(1).max(0) <= district.tolerance_w)).any():
                     verdict.fail("capped", f"solve {solve.number}'s price in column {column} passes its cap")
         elif signed.relaxed_sites.get(solve.number, set()) - set(lying_sites) and not solve.is_amendment:
             verdict.fail("capped", f"solve {solve.number} had relaxed bids, but states no relaxed prices")

@@ -10,6 +10,7 @@ A supplier could otherwise bid low while it is relaxed, so that its rivals stay 
    buyer could otherwise hide its demand, and get scarce power at the cap. Switching sites that void a cap
    together buy more at the high price than they sell.
 4. A feeder's premium only shrinks, so a feeder that is not congested keeps its parent's price.
+5. A correction has no time to relax, so the relaxed prices say nothing about its own interval.
 """
 
 import numpy as np
@@ -48,6 +49,7 @@ def cap_prices(topology: Topology, settlement: Settlement, plan: Plan) -> Plan:
     band[1, :, ELECTRICITY] = band[1, :, ELECTRICITY].clip(_compute_tariff_prices(topology, settlement, plan))
     capped = prices.clip(*_include_traded_prices(tree, settlement, plan.first_interval, band))
     is_void = _find_void_caps(topology, settlement, plan, relaxation, np.sign(prices - capped))
+    is_void[..., 0] |= plan.correction is not None
     capped = np.where(is_void, prices, capped)
     for nodes in tree.levels:
         premiums, parent_prices = prices[nodes] - prices[tree.parents[nodes]], capped[tree.parents[nodes]]

@@ -11,7 +11,8 @@
    prices. A repair (see `repairs.py`) then seeks some that balance within it, and a FIRM stage follows.
 4. If kept decisions are still scarce after that, the relaxed prices are outdated, and all sites relax.
 5. New decisions that are still infeasible give way to the published ones, once. Then the repair resumes.
-6. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
+6. A correction has one short repair, and then gives up relief instead. So its own interval has no cap.
+7. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
 
 journal/commitment.md has the evidence for the constants.
 """
@@ -46,10 +47,10 @@ WAVE_SHIFTS: Final = (9, 9, 11, 11)
 # The rounds that must be left for a firm stage, and for a wave before it.
 FIRM_ROUND_COUNT: Final = 12
 WAVE_ROUND_COUNT: Final = 24
-# The turns of a repair for each switching site and in all, and those of a repair of kept decisions.
+# The turns of a repair for each switching site and in all, and those of kept decisions or a correction.
 TURN_COUNT_PER_SITE: Final = 64
 MAX_TURN_COUNT: Final = 256
-MAX_KEPT_TURN_COUNT: Final = 32
+MAX_SHORT_TURN_COUNT: Final = 32
 # The extreme price is this fraction of the maximum. A stage that passes it counts as infeasible.
 EXTREME_PRICE_DIVISOR: Final = 4
 # Until the first repair, so does one that passes this multiple of the price cap.
@@ -68,7 +69,7 @@ def plan_next_stage(topology: Topology, solve: Solve) -> Task | None:
 
 
 def plan_repair(topology: Topology, solve: Solve) -> Task | None:
-    """Apply rules 3 to 5. Return None unless the decisions in `solve` are scarce."""
+    """Apply rules 3 to 6. Return None unless the decisions in `solve` are scarce."""
     if (scarce_prices := _find_scarce_prices(solve)) is None or not _is_repair_due(
         topology, solve, scarce_prices
     ):
@@ -78,6 +79,8 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
         staging = _record_relaxation(solve).move_on(StageKind.FIRM)
     elif ended is None:
         staging = _open_repair(solve, _create_repair(topology, solve, scarce_prices))
+    elif solve.correction is not None:
+        return None
     elif staging.relaxed_search is None:
         staging = staging.move_on(StageKind.RELAX)
     elif staging.may_keep:
@@ -121,7 +124,8 @@ def _is_repair_due(topology: Topology, solve: Solve, scarce_prices: Int64Array) 
 def _create_repair(topology: Topology, solve: Solve, scarce_prices: Int64Array) -> Repair:
     staging, was_feasible, limits = solve.task.staging, _is_nearly_balanced(solve), scarce_prices.max(1)
     sites = tuple(_sort_by_width(solve, np.array(staging.switching_sites, np.int64)).tolist())
-    max_turn_count = MAX_KEPT_TURN_COUNT if staging.relaxed_search is None else MAX_TURN_COUNT
+    is_short = staging.relaxed_search is None or solve.correction is not None
+    max_turn_count = MAX_SHORT_TURN_COUNT if is_short else MAX_TURN_COUNT
     limits = np.where(limits > 0, limits, limits.max())
     return Repair(
         sites,

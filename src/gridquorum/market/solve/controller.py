@@ -135,7 +135,7 @@ def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: F
             solve = replace(solve, search=search, postponed_task=task)
             return _end_solve(state, solve, block, findings)
         task = replace(defer_late_task(task, block.time_ms), revisions=(*task.revisions, revision))
-        if revision != Revision.COMMITMENT:
+        if revision != Revision.COMMITMENT and task.correction is None:
             # What a repair has shown held only under that constraint.
             task = replace(task, staging=replace(task.staging, ended_repair=None))
         return revise_solve(state, solve, block, task, is_continued=False)
