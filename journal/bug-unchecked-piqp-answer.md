@@ -18,3 +18,18 @@ smaller range of curvatures, changed nothing. The relaxation now fixes each vari
 **Cost:** Up to 20 more estimates, in the steps that reach PIQP and fail there.
 
 **Test:** `tests/site/test_solver.py`, `test_answers_are_checked_optima_where_piqp_is_inaccurate`.
+
+## A store that is empty but for rounding
+
+**Found by:** `python -m tests.oracle.differential --plant random --fault silent --first-seed 7111 --districts 1 --max-sites 14`, in the convex twin's sixth solve.
+
+**Symptom:** A site of 400 kW with ordinary steps got PIQP's result, which missed an equation by 59 kW. The agent would have withheld that bid as non-convex.
+
+**Cause:** Its heat store began with 3e-11 kWh, and the optimum left it empty. From every estimate, the active-set method released the store's level in one interval per iteration,
+so it needed over 50 iterations, and had 12. PIQP stopped at its own iteration limit. With 0 or 1e-9 kWh, the same steps succeed.
+
+**Wrong guess:** Rounding noise from too small a regularization. A hundred times as much changed nothing. Neither did 100 estimates.
+
+**Fix:** The attempts after PIQP have 192 iterations. The first attempt keeps 12, so a step that does not reach PIQP is unchanged. Of 300 perturbed copies of the step, a cold start failed on 249 with 12 iterations, and on none with 192.
+
+**Test:** `test_answers_are_checked_optima_for_a_store_that_is_empty_but_for_rounding`.

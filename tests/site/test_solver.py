@@ -6,10 +6,12 @@ import pytest
 from numpy.testing import assert_allclose
 from scipy import sparse
 
-from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.units import HEAT, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.solver import sequence
+from gridquorum.site.specification import Storage
+from tests.site.builders import create_planner
 from tests.site.random_sites import START_INTERVAL, create_random_forecast, create_random_site
 
 STEP_RULES = {
@@ -40,6 +42,18 @@ def run_rounds(problem, step_rule, round_count, has_binary_steps=False):
         plan = problem.solve_step(*request)
         power_w = plan.power_w
         yield request, plan
+
+
+def record_optima(monkeypatch):
+    """Return a list that gets the result of each attempt: the checked optimum, or None."""
+
+    def record_optimum(*arguments):
+        optima.append(solve_from_start(*arguments))
+        return optima[-1]
+
+    optima, solve_from_start = [], sequence.solve_from_start
+    monkeypatch.setattr(sequence, "solve_from_start", record_optimum)
+    return optima
 
 
 def solve_with_clarabel(program):
@@ -143,14 +157,26 @@ def test_piqp_gives_the_same_answers_when_the_estimates_fail(seed, monkeypatch):
     ],
 )
 def test_answers_are_checked_optima_where_piqp_is_inaccurate(seed, limit_ratio, step_rule, monkeypatch):
-    def record_optimum(*arguments):
-        optima.append(solve_from_start(*arguments))
-        return optima[-1]
-
-    optima, solve_from_start = [], sequence.solve_from_start
-    monkeypatch.setattr(sequence, "solve_from_start", record_optimum)
+    optima = record_optima(monkeypatch)
     problem = create_random_planner(seed, limit_ratio).create_problem(START_INTERVAL)
     history = SolveHistory(1, problem)
     for index, (request, plan) in enumerate(run_rounds(problem, step_rule, 12, has_binary_steps=True)):
         assert optima[-1] is not None
         assert history.try_add(index + 1, index, StepInput(*request), plan)
+
+
+@pytest.mark.parametrize("stored_kwh", [0.0, 3e-11, 1e-9])
+def test_answers_are_checked_optima_for_a_store_that_is_empty_but_for_rounding(stored_kwh, monkeypatch):
+    """Its level stays at the lower bound, where the active-set method releases one interval per iteration."""
+    optima = record_optima(monkeypatch)
+    battery = Storage("electricity", 330, 165, initial_kwh=165, efficiency=0.95, loss_per_hour=0.005)
+    heat_store = Storage("heat", 240, 120, initial_kwh=0, efficiency=0.95, cost_per_kwh=0.015)
+    for seed in range(20):
+        rng, planner = np.random.default_rng(seed), create_planner(battery, heat_store)
+        planner.record_state(1, START_INTERVAL, stored_kwh)
+        step_w, reference_w = 2 ** rng.integers(7, 15, VECTOR_SHAPE), rng.integers(0, 150_000, VECTOR_SHAPE)
+        step_w[HEAT], reference_w[HEAT] = 32768, 0
+        step_w[HEAT, 10:68] = 512
+        prices = np.rint(PRICE_SCALE * rng.normal([[0.65], [0.105]], 1e-4, VECTOR_SHAPE)).astype(np.int64)
+        planner.create_problem(START_INTERVAL).solve_step(reference_w, step_w, prices)
+        assert optima[-1] is not None

@@ -21,7 +21,6 @@ from gridquorum.site.solver.curvature import CurvatureRange
 
 TOLERANCE = 1e-5  # 0.01 W, for a row's residual and for the move that a gradient's error can cause.
 COST_TOLERANCE = 1e-4  # Per kWh. The cheapest device is chosen even if the outputs can barely move.
-MAX_ITERATION_COUNT = 12
 # An inconsistent active set yields huge multipliers, which release ever more variables.
 MAX_CHANGE_GROWTH_PERCENT = 150
 MIN_DIVERGENT_CHANGE_COUNT = 8
@@ -86,8 +85,8 @@ def solve_newton_system(program: KernelProgram, values: FloatArray) -> None:
     solve_system(program.matrix.band_width, program.band, program.multiplier_step)
 
 
-def solve_active_set(program: KernelProgram, iterate: Iterate) -> bool:
-    """Move `iterate`, which `hold_variables` has prepared, to the optimum. Fail unless that is quick."""
+def solve_active_set(program: KernelProgram, iterate: Iterate, max_iteration_count: int) -> bool:
+    """Move `iterate`, which `hold_variables` has prepared, to the optimum. Return whether that succeeded."""
     values, multipliers, sides = iterate
     matrix, gradient, weights, step = (
         program.matrix,
@@ -100,7 +99,7 @@ def solve_active_set(program: KernelProgram, iterate: Iterate) -> bool:
         gradient[index] = compute_gradient(program, index, values[index], multipliers)
         weights[index] = _compute_weight(program, index, sides[index])
     change_count, fewest_changes = -1, len(values)
-    for _ in range(MAX_ITERATION_COUNT):
+    for _ in range(max_iteration_count):
         if change_count and not factor_system(
             matrix, weights, program.curvatures.dual_regularization, program.band
         ):

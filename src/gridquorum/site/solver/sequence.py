@@ -28,6 +28,10 @@ from gridquorum.site.solver.reference import is_feasible, solve_with_piqp
 from gridquorum.site.solver.relaxation import relax_program
 
 MAX_ESTIMATE_COUNT = 10
+# Of the active-set method. Beyond these, a new estimate is usually faster.
+MAX_ITERATION_COUNT = 12
+# Its limit in the last attempts. A store that stays at a bound can need one iteration for each interval.
+MAX_FINAL_ITERATION_COUNT = 2 * HORIZON
 # How many vectors by variable, and by row apart from the band, `_solve_program` takes from its buffer.
 VARIABLE_BUFFER_COUNT = 5
 ROW_BUFFER_COUNT = 2
@@ -72,7 +76,7 @@ class SequenceSolver:
             base.bound_relaxations,
         )
         start = self.last or _create_cold_start(program)
-        optimum = solve_from_start(program, self._outputs, start, self.last is not None, MAX_ESTIMATE_COUNT)
+        optimum = solve_from_start(program, self._outputs, start, self.last is not None, MAX_ITERATION_COUNT)
         self.last = optimum or self._solve_from_piqp(program)
         return self.last
 
@@ -90,7 +94,9 @@ class SequenceSolver:
         start = Iterate(values, multipliers, np.sign(moved - np.clip(moved, program.lower, program.upper)))
         # PIQP may stop at its iteration limit, far from the optimum, so its point is only a start.
         for iterate, is_warm in ((start, True), (_create_cold_start(program), False)):
-            if optimum := solve_from_start(program, self._outputs, iterate, is_warm, MAX_ESTIMATE_COUNT):
+            if optimum := solve_from_start(
+                program, self._outputs, iterate, is_warm, MAX_FINAL_ITERATION_COUNT
+            ):
                 return optimum
         if not np.isfinite(values).all():
             raise ArithmeticError("PIQP returned values that are not finite")
@@ -104,7 +110,7 @@ def _create_cold_start(program: Program) -> Iterate:
 
 
 def solve_from_start(
-    program: Program, outputs: slice, start: Iterate, is_warm: bool, max_estimate_count: int
+    program: Program, outputs: slice, start: Iterate, is_warm: bool, max_iteration_count: int
 ) -> Iterate | None:
     """Return the checked optimum, or None. Unless `is_warm`, it begins with an estimate."""
     iterate = Iterate(start.values.copy(), start.multipliers.copy(), start.sides.copy())
@@ -123,7 +129,8 @@ def solve_from_start(
         outputs.start,
         outputs.stop,
         is_warm,
-        max_estimate_count,
+        MAX_ESTIMATE_COUNT,
+        max_iteration_count,
         *iterate,
         buffer,
         np.empty((2 * variable_count, BOUND_COLUMN_COUNT)),
@@ -149,6 +156,7 @@ def _solve_program(
     end_output: int,
     is_warm: int,
     max_estimate_count: int,
+    max_iteration_count: int,
     values: NewByVariable,
     multipliers: Annotated[FloatArray, Output(np.float64, "constraint")],
     sides: NewByVariable,
@@ -189,7 +197,7 @@ def _solve_program(
         if estimate_count == 0:
             copy_vector(values, point.values)
             copy_vector(multipliers, point.multipliers)
-        if (estimate_count or is_warm) and solve_active_set(program, iterate):
+        if (estimate_count or is_warm) and solve_active_set(program, iterate, max_iteration_count):
             is_solved[start] = 1
             break
 
