@@ -10,8 +10,9 @@ from tests.oracle.plant_optimum import MAX_GAP, solve_plant_optimum
 
 
 @mark_known_bug("journal/bug-rounding-misses-cost-target.md")
-def test_small_district_with_a_large_heat_pump_is_near_the_optimum():
-    driver = PlantDistrict(900010, Variant("random", max_site_count=30)).driver
+@pytest.mark.parametrize(("seed", "max_site_count"), [(900010, 30), (7121, 14)], ids=["heat pump", "boiler"])
+def test_small_district_with_a_large_unit_is_near_the_optimum(seed, max_site_count):
+    driver = PlantDistrict(seed, Variant("random", max_site_count=max_site_count)).driver
     if not driver.run_step("c").is_published:
         pytest.fail("the solve has failed")
     cost, _, inputs = measure_rows(driver)
