@@ -42,7 +42,7 @@ class Comparison(NamedTuple):
 
 def is_feasible(driver, imbalance_kw=0.0):
     try:
-        solve_central(driver.scenario, driver.describe_inputs(), imbalance_kw)
+        solve_central(driver.scenario, driver.describe_solved_inputs(), imbalance_kw)
     except InfeasibleError:
         return False
     return True

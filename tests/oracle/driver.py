@@ -106,6 +106,8 @@ class Driver:
         self.problems, self.previous_w, self.solve_end = [], None, None
         # By site: the first round of the latest solve that it has not answered, if it has stopped.
         self.stop_rounds = np.full(len(self.keys), np.inf)
+        # By index of a silent site: its last row, extended by its fallback, in the latest solve.
+        self.silent_rows_w = {}
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
 
     def run_step(self, step):
@@ -118,10 +120,13 @@ class Driver:
                 # A schedule trades only the intervals that have not begun by the block after it.
                 self._commit([], closes_round=False)
             self.state, self.time_ms = structs.replace(self.state, solve=None), roll_ms
-        faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
+        silent_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
+        fallbacks_w = {site: self.planners[site].compute_fallback(self.interval) for site in silent_sites}
+        self.silent_rows_w = {site: self._extend_row(site, power_w) for site, power_w in fallbacks_w.items()}
+        fallbacks = [self._sign_fallback(site, power_w) for site, power_w in fallbacks_w.items()]
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
         readings = self.meters.sign_readings(self.state, self.time_ms)
-        self._commit([*map(self._sign_fallback, faulty_sites), *restrictions, *readings], closes_round=False)
+        self._commit([*fallbacks, *restrictions, *readings], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
         parent = structs.replace(
             self.state, solve=None, is_repeat_due=is_repeat, is_outage_reported=step == "o"
@@ -160,7 +165,7 @@ class Driver:
         # Dropping one shift can move a peak charge to the next interval, so the rest are tested again.
         while is_dropped.any():
             # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
-            inputs = fix_commitments(self.scenario, self.describe_inputs(), commitments)
+            inputs = fix_commitments(self.scenario, self.describe_solved_inputs(), commitments)
             inputs.target_kw = shift_w / 1000 - signs * is_dropped * self.scenario.balance_tolerance_kw
             try:
                 is_scarce = is_dropped & (solve_central(self.scenario, inputs).prices * signs > min_price)
@@ -231,6 +236,13 @@ class Driver:
                 inputs.previous_kw[site.id] = self.previous_w[index] / 1000
         return inputs
 
+    def describe_solved_inputs(self):
+        """Return the inputs of the latest solve, which cannot dispatch a site that never answers."""
+        inputs = self.describe_inputs()
+        for site, row_w in self.silent_rows_w.items():
+            inputs.held_kw[self.scenario.sites[site].id] = row_w / 1000
+        return inputs
+
     def list_commitments(self, intervals=None):
         """Return where each unit and batch is on, by site id and device index; by default, in the plan."""
         sites, intervals = self.scenario.sites, intervals or range(self.interval, self.interval + HORIZON)
@@ -299,9 +311,13 @@ class Driver:
             execution_ms.append(elapsed_ms)
         self.solve_end, is_published = outcome.solve_end, outcome.solve_end.failure is None
         if is_published:
-            for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):
+            published = self.state.schedule.plan
+            for site, round_number in enumerate(published.rounds.tolist()):
                 if round_number and self.keys[site] is not None:
                     self.planners[site].adopt_plan(self.interval, plans[site, round_number])
+                elif self.keys[site] is not None:
+                    # Like an agent, a site without a bid follows the row at which it is held.
+                    self.planners[site].follow_row(self.interval, published.power_w[site], None)
         return outcome.solve_end.round_count, is_published, execution_ms, asked_shares
 
     def _draw_faults(self, round_number):
@@ -320,8 +336,13 @@ class Driver:
         is_late = (self.is_faulty | self.is_centre) & (self.fault == "late")
         return is_answering, self.random.integers(1, 4, count) * is_late
 
-    def _sign_fallback(self, site):
-        power_w = self.planners[site].compute_fallback(self.interval)
+    def _extend_row(self, site, fallback_w):
+        if (schedule := self.state.schedule) is None:
+            return fallback_w
+        row_w = schedule.plan.power_w[site, :, self.interval - schedule.plan.first_interval :]
+        return np.hstack((row_w, fallback_w[:, row_w.shape[1] :]))
+
+    def _sign_fallback(self, site, power_w):
         return self._sign(Fallback(site, self.height, self.interval, encode_power_vector(power_w)))
 
     def _sign(self, payload):

@@ -96,7 +96,7 @@ def run_plant_district(seed, solve_count, variant, limits, fault="none", round_m
 
 def judge_plant_solve(driver, verdict, limits):
     """Fill in `verdict` for the driver's last solve. Return the optimum, or None if there is none."""
-    scenario, inputs, violations = driver.scenario, driver.describe_inputs(), verdict.violations
+    scenario, inputs, violations = driver.scenario, driver.describe_solved_inputs(), verdict.violations
     if not verdict.is_published:
         optimum = _try_solve_optimum(scenario, inputs, limits)
         if optimum and optimum.cost is None:
