@@ -35,18 +35,28 @@ def iterate_positions(
     levels, isolated = _list_levels(members, site), _isolate_site(members, site)
     final_caps = {item.bill.interval: _list_caps(item.summary, levels) for item in intervals}
     fixed_caps: dict[int, Int64Array] = {}
+    # Those before each interval's latest trade. A provisional trade's cap is taken back with that trade.
+    earlier_caps: dict[int, Int64Array] = {}
+    no_caps = np.zeros((1 + len(levels), MARKET_COUNT), np.int64)
     positions: dict[int, Position] = {}
     trades = list(reversed(trades))
     for height, summary, bill in intervals:
         # A correction begins one interval before the plans that it follows.
         while trades and trades[-1].summary.first_interval <= bill.interval + (trades[-1].height < height):
             trade = trades.pop()
+            traded_intervals, is_begun = _list_traded_intervals(trade)
+            for interval in traded_intervals:
+                is_provisional = interval in positions and positions[interval].provisional is not None
+                if is_provisional and interval in traded_intervals[is_begun:]:
+                    fixed_caps[interval] = earlier_caps[interval]
+                earlier_caps[interval] = fixed_caps.get(interval, no_caps)
             caps = _fix_caps(levels, fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
             positions = _replay_trade(isolated, positions, trade, caps)
             if not members.has_leaf(site, trade.height):
                 positions = {key: structs.replace(item, row_count=0) for key, item in positions.items()}
         position = positions.pop(bill.interval, None)
         fixed_caps.pop(bill.interval, None)
+        earlier_caps.pop(bill.interval, None)
         # A grid connection's successor has taken over its trades.
         if isolated.grid_sites and bill.interval >= members.unmetered_intervals.get(site, bill.interval + 1):
             position = None
@@ -74,14 +84,20 @@ def _isolate_site(members: Members, site: int) -> Topology:
     return Topology(Members(genesis), quorum=1)
 
 
+def _list_traded_intervals(trade: Trade) -> tuple[range, bool]:
+    """Also return whether the first of them had begun."""
+    binding_interval, rest = trade.binding_interval, trade.row.rest
+    intervals = _create_plan(trade).list_traded_intervals(binding_interval)
+    if (interval := trade.summary.amended_interval) is not None:
+        intervals = range(max(interval, binding_interval), interval + 1)
+    return intervals, rest is not None and rest.start_ms // INTERVAL_MS == binding_interval
+
+
 def _replay_trade(
     isolated: Topology, positions: dict[int, Position], trade: Trade, caps: Int64Array
 ) -> dict[int, Position]:
     plan, binding_interval, rest = _create_plan(trade), trade.binding_interval, trade.row.rest
-    intervals = plan.list_traded_intervals(binding_interval)
-    if (interval := trade.summary.amended_interval) is not None:
-        intervals = range(max(interval, binding_interval), interval + 1)
-    is_begun = rest is not None and rest.start_ms // INTERVAL_MS == binding_interval
+    intervals, is_begun = _list_traded_intervals(trade)
     reverted = revert_trades(positions, intervals[is_begun:])
     traded = trade_plan(isolated, reverted, plan, binding_interval, caps, {})
     positions = mark_trades(plan, positions, reverted, reverted | {key: traded[key] for key in intervals})
