@@ -163,6 +163,11 @@ def test_slowly_oscillating_price_is_damped():
     assert [verdict for verdict in run_district(410031, 7, 40) if verdict.list_violations()] == []
 
 
+def test_damping_does_not_deny_the_certificate_while_the_grid_connection_misses_rounds():
+    verdicts = run_district(150006, 4, 40, "grid")
+    assert [verdict for verdict in verdicts if verdict.list_violations() or not verdict.is_certified] == []
+
+
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():
     assert [verdict for verdict in run_district(170171, 9, 40) if verdict.list_violations()] == []
 

@@ -60,7 +60,7 @@ CLOSING_SCALE_SHIFTS: Final = (3, 10)
 # The shift while late sites have over a quarter of a price's steps.
 LATE_CLOSING_SCALE_SHIFT: Final = 2
 MAX_STEP_COUNT: Final = 480
-# Damping slows the prices, which have far to move in these first steps of a search.
+# Damping slows the prices, which have far to move in these first steps, and after a round that is no step.
 UNDAMPED_STEP_COUNT: Final = 16
 MIN_STEP_SCALE: Final = 4
 # What a balancing step leaves of the step scale: if no site is late, and if one is.
@@ -118,6 +118,7 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
     search = record_reversals(search, observation)
     is_step = _is_step(search, round_input, observation)
     search = _adapt_weights(search, previous, round_input, observation, is_step)
+    search = replace(search, consecutive_step_count=(search.consecutive_step_count + 1) * is_step)
     if is_step:
         step_count = search.step_count + round_input.may_close
         search = replace(search, step_count=step_count, step_round=round_input.round)
@@ -188,7 +189,8 @@ def open_round(search: Search, is_full: bool = False) -> Search:
         observation = _observe_round(asked, round_input)
     pace = Pace.ANCHORED if search.phase == Phase.CLOSING else Pace.PLAIN
     if search.phase == Phase.SEARCHING and round_input.round > search.first_round:
-        pace = Pace.RELAXED if search.step_count < UNDAMPED_STEP_COUNT else Pace.DAMPED
+        is_damped = min(search.step_count, search.consecutive_step_count) >= UNDAMPED_STEP_COUNT
+        pace = Pace.DAMPED if is_damped else Pace.RELAXED
         pace = Pace.PLAIN if search.exchange.is_anchored else pace
     is_late = round_input.is_late[asked.sites]
     exchange = update_exchange(asked.exchange, observation, evaluation.step_scale, pace, is_late)

@@ -119,6 +119,8 @@ class Search(Struct, frozen=True, dict=True):
     step_count: int = 0
     step_round: int = 0
     resumed_step_count: int = 0
+    # How many of the latest rounds in a row were steps.
+    consecutive_step_count: int = 0
     # By zone: the lower limit for test 3 that failed closings have left.
     max_imbalance_w: Int64Array | None = None
     # In a warm search, the imbalance after the first round.
