@@ -19,16 +19,19 @@ The first rows each add to the one before. `n` is the square root of the site co
 | A new set in each round, of `n` by steps and `4 n / 3` by regrets; a full round after two full rounds' time | 1.63, 6.4 | 3.41, 3.6 |
 | `3 n` by regrets | 1.46, 4.2 | 2.94, 2.4 |
 | Once only the standing answers fail, the sites that fail test 1 instead of all; a full round after twice its bids | 1.42, 3.0 | 2.98, 2.0 |
-| **The chosen rules, before the last two rows of this table** | 1.24, 2.5 | 2.42, 1.7 |
-| ... without an eighth of the standing steps in the price's update | 1.42 against 1.29 in the prototype | 2.67, 1.9 |
-| ... without the weight of a step's share by its price's speed | 1.25, 2.6 | 2.80, 1.9 |
-| A smaller `n`, with 1/200 and at most a twentieth; closing by steps alone | 1.24, 1.5 without any full round for the bids | 2.42, 1.8 likewise |
-| **A full round after as many bids as it has, while test 1 or 2 fails** | 1.27, 3.6 | 2.39, 1.9 |
+| An eighth of the standing steps slows a price, and a step's share counts by its price's speed | 1.24, 2.5 | 2.42, 1.7 |
+| ... without the first of those | 1.42 against 1.29 in the prototype | 2.67, 1.9 |
+| ... without the second | 1.25, 2.6 | 2.80, 1.9 |
+| A smaller `n`, with 1/200 and at most a twentieth; closing by steps alone; no full round for the bids | 1.24, 1.5 | 2.42, 1.8 |
+| A full round after as many bids as it has, while test 1 or 2 fails | 1.27, 3.6 | 2.39, 1.9 |
+| **`n` with 1/100 again, and twice that from a cold start** | 1.27, 3.6 | 2.50, 2.0 |
 
-The medians fell from 1.70 to 1.04 s and from 3.85 to 1.82 s. The slowest fell from 4.7 to 3.8 s and from 9.1 to 6.2 s. The mean rounds were 19.7 and 27.0 before, and 20.8 and 18.3 after.
+The medians fell from 1.70 to 1.04 s and from 3.85 to 1.89 s. The slowest fell from 4.7 to 3.8 s and from 9.1 to 6.5 s. The mean rounds were 19.7 and 27.0 before, and 20.8 and 17.2 after.
 So an active round now advances a search about as far as a full one.
 
-The last row gains nothing here. Without it, a group that answers only full rounds was held, and the prices were 43% off in its test. It also bounds the loss where all sites are equally flexible, as in `tests/market/linear_sites.py`.
+I had tuned on warm solves only. Five cold ones took 18.6 s with 1/200, as they did under the former rules, and 13.0 s with the last row.
+
+The full round for the bids gains nothing here. Without it, a group that answers only full rounds was held, and the prices were 43% off in its test. It also bounds the loss where all sites are equally flexible, as in `tests/market/linear_sites.py`.
 There, 400 sites take 2.1 s against 1.5 s with full rounds, and 1,500 take 6.4 s against 4.3 s. Half of that number of bids gave 1.8 and 4.8 s.
 
 Selecting reads every site in each round. At 4,000 sites, an active round's execution took 11 ms instead of 6 on a busy machine. The model leaves that out.
@@ -47,7 +50,27 @@ Selecting reads every site in each round. At 4,000 sites, an active round's exec
 | Renewing the standing answers before the prices pass test 3 | No gain |
 | First references that already share the known imbalance | 1.29 and 2.57 s against 1.24 and 2.42 |
 | Half as many sites in closing | 3% faster, but closing failed five times in a row with equally flexible sites |
+| No full rounds from step 80 on | The cold solves took 13.2 s against 18.6 with 1/200. But a group that wins every selection then left a price 22% off in its test. |
 | Full rounds in the closing after a failed one | The slowest large solve took 7.5 s instead of 6.1. |
+
+## Other seeds
+These are whole sequences of solves, with the commands of [the manual](../docs/performance.md#rounds-at-scale). Two of the three large districts had been run once before the last row above, and showed the slow cold solves.
+
+| Solves | Rounds, before and after | Full rounds | Bids per site | Modelled s |
+| --- | --- | --- | --- | --- |
+| 30 warm ones of 200 to 400 sites, timed as 400 | 17.5, 19.0 | 15.2, 5.2 | 15.6, 8.6 | 1.74, 1.28 |
+| 6 outages of those | 49, 66 | 46, 20 | 46, 30 | 5.1, 4.5 |
+| 12 warm ones of 4,000 sites | 24.4, 22.7 | 5.6, 2.3 | 6.7, 4.5 | 5.7, 4.0 |
+| 3 cold ones of those | 81, 60 | 29, 13 | 32, 22 | 26, 18 |
+| 8 warm ones of 250 sites, a tenth of them late | 29.6, 27.1 | 26.6, 3.4 | 27.4, 10.1 | 2.3, 1.4 |
+| ... with a fifth of the bids lost instead | 15.8, 25.5 | 13.0, 4.6 | 14.0, 10.7 | 1.2, 1.4 |
+
+So the gain is 26% to 30% there, against 35% and 44% on the recorded solves. The first two rows were checked with the oracle, and had a cost gap of at most 0.024%. Its check of the prices failed in two districts.
+In the one with plant, the price that I traced was capped. In the nested one, six prices of the outage are 26% off, also with full rounds and without damping. The grid connection is 18 kW below the optimum's peak there, which is about the feeders' slack.
+
+## The first roll
+In a run of 400 sites with seed 44, the first roll took 32 rounds, and the next two took 7 and 8. The cold plan has the grid connection at its whole limit for nine hours. In the first roll, its first bid is 830 kW lower there, or 1.5%, as a margin would make it.
+So that roll moves some forty prices, one of them from 0.18 to 0.30. The search is not at fault, and without margins, as in `benchmarks.rounds`, a first roll is no slower than the others. Applying that margin in the cold solve was not tried.
 
 ## What remains
 A rigid site's bid shows only that its marginal value is the price that it was asked at. So if any price moves by over 1/64, nearly all sites must answer twice, which is 1.5 s at 4,000 sites in this model.

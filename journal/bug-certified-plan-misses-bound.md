@@ -47,7 +47,7 @@ A complete fix would give a site that has room a step large enough to resolve th
 After that, district 190107 ended 4.6% off, but with one of 45 shifts of 0.1 to 4.5 kW in its previous solve, four runs ended 5.7% to 9.7% off.
 
 ## Fix
-Every variant replayed 4,323 recorded solves of 12 to 40 sites from the same states: those of districts 410001 to 410120 and 420001 to 420250, and of the districts that had been hard before.
+Every variant replayed 4,323 recorded solves of 12 to 40 sites from the same states: those of districts 410001 to 410120 and 420001 to 420250, and of the districts that had been hard before, without four that credit cuts.
 The *long* solves are 460 of them that took 45 rounds or more, or had a price over 1.5% off.
 
 **A minimum step.** A request's step is at least 768 W divided by the price plus 0.04, so 1 W is at most 0.28 of the limit of test 1. A bid whose step does not resolve half of that limit counts as distant.
@@ -75,12 +75,15 @@ On all solves, the chosen rules take 22.2 rounds instead of 22.3, and 85 instead
 
 No test of bids can bound every price: one that is a small difference of many others multiplies their offsets by a factor that only the sites' equipment determines. So the bound of 5% remains a measured one.
 
-## Plans that a credit range cuts
-Four solves of these sets, and about one fresh solve in 1,500, miss the bounds by far, with every rule: 410033 (solves 3 and 4), 420058 (11) and 420203 (11). In the two districts that I traced, and in 430061 (5), a site's
-draw is at its credit range, and the schedule marks it as cut. In district 410033 that is 23.5 kW against the optimum's 936 kW. The oracle knows no such range. The plan is certified for the ranges as they are,
-and the site's bids cannot show a value beyond its range. No release widens it, since the resulting price is not unusual.
+**Two faults of the damping** showed only outside those solves.
 
-**Tests:** `test_small_step_hides_no_offset_as_rounding` and the two tests after it in `tests/oracle/test_differential.py`, and the last two of `tests/market/test_certificate.py`.
+- It rounded down, which kept a converged price in a cycle of one unit. With 2,684 MW of steps, one unit is 160 W, so the cold solve of `400:winter:503:flat` failed test 3 for 480 rounds. It now rounds towards 0, and that solve takes 76.
+- It went on while the grid connection missed 12 of every 30 rounds. Only 73 of 84 such solves were certified instead of 83, in 148 rounds instead of 50. It now needs 16 steps in a row, which gives 83 in 52 rounds.
+  So a search in which large sites keep missing rounds has neither the damping nor its test.
+
+Two runs of 2,400 fresh solves, from seeds 430001 and 440001, had no price over 4.7% off, apart from [plans that credit cuts](bug-credit-cuts-certified-plan.md).
+
+**Tests:** `test_small_step_hides_no_offset_as_rounding` and the three tests after it in `tests/oracle/test_differential.py`, and the last two of `tests/market/test_certificate.py`.
 
 ## Second reading of the three corrections
 | Correction | Right? | As strict? |

@@ -7,6 +7,7 @@ from gridquorum.market.core.columns import Axis, add_rows
 from gridquorum.market.solve import releases
 from gridquorum.market.solve.repeats import MAX_OVERDUE_REPEAT_COUNT
 from gridquorum.market.state import State, decode_snapshot, encode_state
+from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
 from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import (
@@ -166,6 +167,11 @@ def test_slowly_oscillating_price_is_damped():
 def test_damping_does_not_deny_the_certificate_while_the_grid_connection_misses_rounds():
     verdicts = run_district(150006, 4, 40, "grid")
     assert [verdict for verdict in verdicts if verdict.list_violations() or not verdict.is_certified] == []
+
+
+@mark_known_bug("no release widens a credit range that binds at a usual price")
+def test_credit_range_sets_no_price():
+    assert [verdict for verdict in run_district(410033, 4, 40) if verdict.list_violations()] == []
 
 
 def test_rounding_hides_no_lost_opportunity_at_a_scarcity_price():
