@@ -3,13 +3,12 @@
 from collections.abc import Mapping
 from typing import Final
 
-from gridquorum.equipment.config import SunSpecConfig
 from gridquorum.equipment.driver import Snapshot
 from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.network import Clock
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.site_limit import SiteLimiter
-from gridquorum.site.live.equipment.local_meter import LocalMeter
+from gridquorum.site.live.equipment.local_meter import LocalMeter, needs_sign_check
 from gridquorum.site.live.site import LiveSite
 
 # While the district has one of these, no correction can be relied on.
@@ -27,7 +26,7 @@ LEDGER_FAILURE_CODES: Final = frozenset(
 class LimitLoop:
     def __init__(self, site: LiveSite, clock: Clock) -> None:
         self._site, self._clock = site, clock
-        self._meter = LocalMeter(is_sign_known=not isinstance(site.setup.config.local_meter, SunSpecConfig))
+        self._meter = LocalMeter(is_sign_known=not needs_sign_check(site.setup.config.local_meter))
         self._limiter: SiteLimiter | None = None
         # The latest present set-points, and the monotonic time since which they have applied.
         self._present_kw: Mapping[str, float] = {}
