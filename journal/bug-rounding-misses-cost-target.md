@@ -10,6 +10,7 @@
 | `parks --first-seed 901001 --districts 48 --solves 3`, before the rule on scarce energy | 1.2% / 15% | |
 | `random --first-seed 900010 --districts 1 --solves 1 --max-sites 30` | 8.7% | 0.0% |
 | `random --first-seed 7121 --districts 1 --solves 2 --max-sites 14` | 6.6%, and 6.3% with `--fault silent` | 0.0% |
+| `random --first-seed 7107 --districts 1 --solves 1 --max-sites 14` | 8.2%, and 4.5% with `--fault silent` | 1.7% |
 
 **Causes.** Each site rounds at prices that hold only near the relaxed plan, and no stage compares the cost of two sets of decisions.
 
