@@ -10,7 +10,8 @@
 
 The corrected driver then led to [a wrong answer of the local solver](bug-unchecked-piqp-answer.md#a-store-that-is-empty-but-for-rounding), in seed 7111.
 
-**Not compared.** The driver stops at a retry. If it goes on in 7120, the second retry publishes after 20 s of simulated time. The oracle could not fit the devices to that plan, and the cause of that was not examined.
+**Not compared.** The driver stops at a retry. If it goes on in 7120, the second retry publishes after 20 s of simulated time. Its [cut rows](../docs/threat-model.md#infeasible-solves) leave no room for one batch, so that site's bid has no run.
+An agent's `follow_row` restores the whole run beyond the row. The driver's `adopt_plan` does not.
 
 **The other faults,** each on five districts of four solves: `random` and `parks` with seeds 931001 to 931005 and 931011 to 931015, and `generated` with the first five. The seeds follow the table's order. HiGHS had 0.7 s.
 No set-point, row, limit or certificate was wrong.
