@@ -29,6 +29,8 @@ MAX_REFUND_SHARE: Final = 1 / 16
 _MAX_LATENESS_SHARE: Final = 1.5
 # With f validators down the leader is honest, and each lost segment or slow machine delays the block.
 BARE_QUORUM_FACTOR: Final = 4
+# Covers scheduling noise on a local network.
+MIN_REPAIR_DELAY_MS: Final = 10.0
 # Ten faulty leaders in a row must not use up a solve's 60 s. Round trips and work add to the timeout.
 MAX_SCALE: Final = 16
 # A block that needed no scale at all shows that the timeouts came from an outage that is over.
@@ -127,6 +129,14 @@ class Pacemaker:
         """A block that was proposed before `due_ms` is charged no more than if it had been proposed then."""
         if self._due_ms is not None:
             self._due_ms = max(self._due_ms, due_ms)
+
+    @property
+    def repair_delay_ms(self) -> float:
+        """The longest wait for a message that another peer holds, before fetching it from that peer.
+
+        A bare quorum needs every link, so one retransmission timeout would delay the block.
+        """
+        return max(self.round_trip_ms / 2, MIN_REPAIR_DELAY_MS) if self.is_quorum_bare else inf
 
     def record_pending_work(self, work_ms: float) -> None:
         """What this validator has spent on the next block, which may cost ten times the previous one."""

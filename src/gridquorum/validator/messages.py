@@ -137,6 +137,12 @@ class BlockProposal(Record, frozen=True, tag=16):
     next_time_ms: Counter = 0
 
 
+class ProposalRequest(Record, frozen=True, tag=23):
+    """Asks a peer that has voted in `view` for its copy of the leader's BlockProposal."""
+
+    view: Counter
+
+
 class SyncRequest(Record, frozen=True, tag=17):
     """Asks for finalized blocks above a height, certificates from a view on, and unfinalized blocks."""
 
@@ -189,6 +195,7 @@ PeerMessage = (
     | Acknowledgement
     | Omission
     | BlockProposal
+    | ProposalRequest
     | SyncRequest
     | SyncResponse
     | HistoryRequest

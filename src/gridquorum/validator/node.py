@@ -55,6 +55,7 @@ from gridquorum.validator.voting.deferred_conflicts import DeferredConflicts
 from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.loss_recovery import LossRecovery
+from gridquorum.validator.voting.proposal_repair import ProposalRepair
 from gridquorum.validator.voting.proposals import Proposer
 from gridquorum.validator.voting.recovery import VoteRecovery, select_records
 from gridquorum.validator.voting.speculation import Speculator
@@ -120,6 +121,7 @@ class Node:
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
         self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
+        self._proposal_repair = ProposalRepair(simplex, self.voter, pacemaker, outbox)
         self.leader_monitor = LeaderMonitor(
             index, simplex, chain, dissemination, peers, pacemaker, self.proposer
         )
@@ -136,7 +138,7 @@ class Node:
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._prechecker = Prechecker(signatures, self.stage_times, clock, outbox)
-        self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
+        self._peer_service = PeerService(simplex, chain, store, dissemination, self.voter, limits, outbox)
         self.catch_up = CatchUp(nonce, simplex, chain, store, peers, pacemaker, limits, outbox, self._commit)
         self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
@@ -179,6 +181,7 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
+                    self._proposal_repair.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
             case Certificate() if self.loss_recovery.parent:
                 self.simplex.add_certificate(message)
@@ -189,9 +192,10 @@ class Node:
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
             case messages.BlockProposal():
-                self.stage_times.mark(Stage.PROPOSAL)
-                self.voter.receive(peer, message, now_ms)
-                self._speculator.receive(peer, message)
+                if self._proposal_repair.try_authenticate(peer, message):
+                    self.stage_times.mark(Stage.PROPOSAL)
+                    self.voter.receive(peer, message, now_ms)
+                    self._speculator.receive(self.committee.get_leader(message.context.view), message)
             case messages.Status():
                 self._record_status(peer, message, now_ms)
                 self.clock.record_status(peer, message, now_ms)

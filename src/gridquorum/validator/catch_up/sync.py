@@ -132,6 +132,8 @@ class CatchUp:
         # Without a proposal, there are no batches under way that a fetched block would duplicate.
         if is_certain and not has_proposal and not self._failure_count:
             delay_ms /= 4
+        if len(ahead) > simplex.committee.max_faulty:
+            delay_ms = min(delay_ms, pacemaker.repair_delay_ms)
         if is_far_behind:
             delay_ms = min(delay_ms, MAX_FAR_BEHIND_DELAY_MS)
         candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]

@@ -17,6 +17,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.batches.segments import split_batch_prefix
+from gridquorum.validator.catch_up.serving import PeerRequest
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import (
     ALL_PEERS_CPU_SHARE,
@@ -41,7 +42,6 @@ MAX_ADMITTED_PAUSE_S: Final = 1.0
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 # Handling these changes the consensus state, the chain or the store.
 _STATEFUL_TYPES: Final = (Vote, Certificate, messages.WitnessProof, *_RESPONSE_TYPES)
-_REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
 
 _VOTE_FIELDS: Final = (Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b"")
 _VOTE_FRAME_STARTS: Final = (
@@ -136,10 +136,7 @@ class PeerLinks:
         if isinstance(message, _RESPONSE_TYPES):
             self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
         # A peer that asks without reading would fill a send buffer that is sized for a snapshot.
-        if (
-            isinstance(message, _REQUEST_TYPES)
-            and self.connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES
-        ):
+        if isinstance(message, PeerRequest) and self.connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES:
             return
         try:
             self._node.receive_from_peer(peer, message)
