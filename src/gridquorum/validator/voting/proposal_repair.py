@@ -16,22 +16,27 @@ from gridquorum.validator.voting.voter import Voter
 class ProposalRepair:
     def __init__(self, simplex: Simplex, voter: Voter, pacemaker: Pacemaker, outbox: Outbox) -> None:
         self._simplex, self._voter, self._pacemaker, self._outbox = simplex, voter, pacemaker, outbox
-        # By peer, the view of the latest request, and the latest answer.
+        # By peer: the view of its latest vote without a proposal, that of the latest request, and its answer.
+        self._voted_views: dict[int, int] = {}
         self._requested_views: dict[int, int] = {}
         self._copies: dict[int, BlockProposal] = {}
 
     def record_vote(self, peer: int, statement: Statement) -> None:
-        """On a lossless link the proposal arrives before any vote for it, so nothing is requested."""
-        view = statement.view
-        if (
+        """Request the proposal once f + 1 peers can serve it. Without a loss it precedes their votes."""
+        view, simplex = statement.view, self._simplex
+        if not (
             self._pacemaker.is_quorum_bare
             and statement.kind == VoteKind.NOTARIZE
-            and self._requested_views.get(peer, 0) < view
-            and self._simplex.view <= view <= self._simplex.view + 1
+            and simplex.view <= view <= simplex.view + 1
             and self._voter.get_proposal(view) is None
         ):
-            self._requested_views[peer] = view
-            self._outbox.send(peer, ProposalRequest(view))
+            return
+        self._voted_views[peer] = view
+        voters = [index for index, voted_view in self._voted_views.items() if voted_view == view]
+        for index in voters if len(voters) > simplex.committee.max_faulty else ():
+            if self._requested_views.get(index, 0) < view:
+                self._requested_views[index] = view
+                self._outbox.send(index, ProposalRequest(view))
 
     def try_authenticate(self, sender: int, proposal: BlockProposal) -> bool:
         """Return whether `sender` is the leader of the proposal's view, or completes f + 1 equal copies."""
