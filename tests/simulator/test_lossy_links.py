@@ -22,8 +22,7 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
     assert 200 * steady.duration_ms / steady.round_count < 55_000
 
 
-@SLOWEST_LINK
-@pytest.mark.parametrize("validator_count", [13, 31])
+@pytest.mark.parametrize("validator_count", [13, pytest.param(31, marks=SLOWEST_LINK)])
 def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms(validator_count):
     """That is the floor of Linux before 6.15, unless `net.ipv4.tcp_rto_min_us` lowers it."""
     for seed in range(4):
