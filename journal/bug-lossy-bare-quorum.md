@@ -66,6 +66,25 @@ With loss, 13 validators take 272 ms a round if a retransmission timeout takes 8
 After the new solve controller and the entry filter, a round with 200 ms takes 283 ms with 13 validators, and 405 ms with 31. Both are from one solve of 13 rounds.
 The 283 ms were a lucky seed: with 13 validators, 20 of 24 seeds passed 300 ms, with a mean of 323 ms. After nested feeders and commitment stages it was 22 of 24, with 335 ms and a standard deviation of about 22 ms.
 
-**With real packets**, 400 sites and 31 validators [took 56 to 57 s](slow-links.md) in three runs with a floor of 20 ms, and timed out in a fourth on a contended host. With 200 ms they timed out after 182 rounds.
+That rise of 12 ms is not established. It appeared on seeds 0 to 7, where one seed had been picked for failing; on seeds 8 to 23 it was 7 ms, with a standard error of 9 ms.
+The suspect was the precheck of several batches as one table. The model charges it per signature, so it changes the random draws and not the mean cost. It was not measured alone, and was kept.
 
-**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms is expected to fail.
+**Repair from another peer.** A trace of 13 validators showed about three stalled links a round. A stall holds every later message of its link, but another peer nearly always has that message.
+So a bare quorum now [fetches it](../docs/protocol.md#lossy-links). Unlike forwarding and a second connection, that sends nothing until a message is overdue. Seconds for 200 rounds, from the second solve of
+
+    python -m tests.simulator.timing --modes pause --validators 13 --latency-ms 10 --loss-percent 2 --seeds 0:24
+
+| Step | Seeds | Mean, s | Standard error |
+| --- | --- | --- | --- |
+| Before | 24 | 67.0 | 1.0 |
+| Batches and certificates after half a round trip, and the leader fetches acknowledged batches | 1 | 62 | |
+| Instead of the leader's fetch, the proposal from each voter at once | 8 | 53.4 | 0.9 |
+| **The proposal only once `f + 1` have voted** | 24 | 56.1 | 0.6 |
+
+After the second step, five of the six slowest of 14 rounds waited for a proposal on one of the leader's links, and few for a batch that the leader lacked, so its fetch was dropped.
+Asking each voter at once also sent requests on lossless links, where a vote can overtake the proposal. The last row includes a change of the solve's rules, so its difference is not that of the condition alone.
+Three of its 24 seeds still take 60.2 to 61.4 s. The repair has not run on real packets.
+
+**With real packets**, before that repair, 400 sites and 31 validators [took 56 to 57 s](slow-links.md) in three runs with a floor of 20 ms, and timed out in a fourth on a contended host. With 200 ms they timed out after 182 rounds.
+
+**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`, and `tests/simulator/test_lossy_links.py`, whose test with 200 ms and 31 validators is expected to fail. `tests/simulator/test_link_repair.py` stalls single links.

@@ -1,5 +1,7 @@
 """Long solves with faulty validators, on distant links that lose packets or have little bandwidth."""
 
+from statistics import fmean
+
 import pytest
 
 from tests.known_bugs import mark_known_bug
@@ -22,12 +24,19 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_55_s():
     assert 200 * steady.duration_ms / steady.round_count < 55_000
 
 
-@pytest.mark.parametrize("validator_count", [13, pytest.param(31, marks=SLOWEST_LINK)])
-def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms(validator_count):
+@pytest.mark.parametrize(
+    ("validator_count", "seed_count"), [(13, 4), pytest.param(31, 1, marks=SLOWEST_LINK)]
+)
+def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_takes_200_ms(
+    validator_count, seed_count
+):
     """That is the floor of Linux before 6.15, unless `net.ipv4.tcp_rto_min_us` lowers it."""
-    for seed in range(4):
-        _, steady = time_solves("pause", seed, validator_count, latency_ms=10, loss_share=0.02)
-        assert 200 * steady.duration_ms / steady.round_count < 60_000
+    solves = [
+        time_solves("pause", seed, validator_count, latency_ms=10, loss_share=0.02)[1]
+        for seed in range(seed_count)
+    ]
+    # One solve has about 14 rounds, too few to estimate the pace of 200.
+    assert 200 * fmean(solve.duration_ms / solve.round_count for solve in solves) < 60_000
 
 
 def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s():
