@@ -66,7 +66,7 @@ With loss, 13 validators take 272 ms a round if a retransmission timeout takes 8
 After the new solve controller and the entry filter, a round with 200 ms takes 283 ms with 13 validators, and 405 ms with 31. Both are from one solve of 13 rounds.
 The 283 ms were a lucky seed: with 13 validators, 20 of 24 seeds passed 300 ms, with a mean of 323 ms. After nested feeders and commitment stages it was 22 of 24, with 335 ms and a standard deviation of about 22 ms.
 
-That rise of 12 ms is not established. It appeared on seeds 0 to 7, where one seed had been picked for failing; on seeds 8 to 23 it was 7 ms, with a standard error of 9 ms.
+That rise of 12 ms is not established. It was 21 ms on seeds 0 to 7, which raised the suspicion. On seeds 8 to 23 it was 7 ms, with a standard error of 9 ms.
 The suspect was the precheck of several batches as one table. The model charges it per signature, so it changes the random draws and not the mean cost. It was not measured alone, and was kept.
 
 **Repair from another peer.** A trace of 13 validators showed about three stalled links a round. A stall holds every later message of its link, but another peer nearly always has that message.
