@@ -83,7 +83,7 @@ So a bare quorum now [fetches it](../docs/protocol.md#lossy-links). Unlike forwa
 
 After the second step, five of the six slowest of 14 rounds waited for a proposal on one of the leader's links, and few for a batch that the leader lacked, so its fetch was dropped.
 Asking each voter at once also sent requests on lossless links, where a vote can overtake the proposal. The last row includes a change of the solve's rules, so its difference is not that of the condition alone.
-Three of its 24 seeds still take 60.2 to 61.4 s. The repair has not run on real packets.
+Three of its 24 seeds still take 60.2 to 61.4 s, and 31 validators take 67 s (one seed). The repair has not run on real packets.
 
 **With real packets**, before that repair, 400 sites and 31 validators [took 56 to 57 s](slow-links.md) in three runs with a floor of 20 ms, and timed out in a fourth on a contended host. With 200 ms they timed out after 182 rounds.
 
