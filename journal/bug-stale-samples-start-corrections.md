@@ -15,7 +15,7 @@ ages of up to 10 ms none. The meter guide now asks for the time at which the met
 
 **Fix:** A correction starts only if the [lower bound](error-bounds.md) of the flow passes the limit.
 
-**Later:** Drift had no such bound. With the default card and ages of up to 1 s, constant loads of 1,800 kW at 1, 3 and 8 sites had 19, 14 and 9 drift solves in an hour, and shifts of up to 22 kW.
-With ages of 0 they had none. Every plan balanced. It now has [its own bounds](noisy-drift.md).
+**Still open:** Drift has no such bound. With the default card and ages of up to 1 s, constant loads of 1,800 kW at 1, 3 and 8 sites had 19, 14 and 9 drift solves in an hour, and shifts of up to 22 kW.
+With ages of 0 they had none. Every plan balanced. `test_constant_load_starts_no_drift_solve` is expected to fail.
 
 **Tests:** `tests/market/test_stale_samples.py` and `tests/market/test_error_bounds.py`.

@@ -1,7 +1,6 @@
 """Times load steps through the meters' real signing policy and the ledger's real drift and trigger rules.
 
 python -m tests.market.drift_model [CASE ...] [--sites N] [--draw-mw N] [--trials N] [--seed N]
-    [--card-age-ms N] [--sample-age-ms N] [--update-period-ms N] [--guards-limit]
 
 Each meter is sampled once a second at its own phase. Consensus is a block every IDLE_BLOCK_INTERVAL_MS, and a
 solve takes SOLVE_MS. A step counts as scheduled once a solve that plans at least half of it has ended.
@@ -25,44 +24,19 @@ STEP_FRACTION, FORECAST_ERROR_FRACTION = 0.02, 0.03
 
 
 class DriftModel:
-    """The cards state `card_age_ms`. A sample has the register's last update before a random time up to
-    `sample_age_ms` ago, and updates are continuous or `update_period_ms` apart.
-    """
-
-    def __init__(
-        self,
-        site_count=400,
-        draw_kw=65_000,
-        seed=0,
-        fluctuation_fraction=0.0,
-        *,
-        card_age_ms=0,
-        sample_age_ms=0,
-        update_period_ms=0,
-        guards_limit=False,
-        forecast_error_fraction=FORECAST_ERROR_FRACTION,
-    ):
+    def __init__(self, site_count=400, draw_kw=65_000, seed=0, fluctuation_fraction=0.0):
         self.generator = np.random.default_rng(seed)
         weights = 1 / np.arange(2, 2 + site_count)
         self.loads_w = 1000 * np.rint(draw_kw * weights / weights.sum()).clip(1)
         scenario = create_scenario((self.loads_w / 1000).tolist(), limit_kw=draw_kw)
         sites = tuple(replace(site, feeder=None) for site in scenario.sites)
-        scenario = replace(scenario, sites=sites, meter_sample_age_ms=card_age_ms)
-        self.district = district = MeteredDistrict(scenario)
+        self.district = district = MeteredDistrict(replace(scenario, sites=sites))
         self._state = replace(market.create_state(district.genesis), solve_count=1)
         self._meters = [
             SimulatedMeter(keys.meter, district.genesis.fingerprint) for keys in district.keys.sites
         ]
         offsets_ms = self.generator.integers(0, READING_PERIOD_MS, site_count).tolist()
-        self._policies = [
-            SigningPolicy(
-                offset_ms, max_ages_ms=(card_age_ms,) * 4, guards_limit=guards_limit, is_site_meter=True
-            )
-            for offset_ms in offsets_ms
-        ]
-        self._age_generator, self._sample_age_ms = np.random.default_rng([seed, 1]), sample_age_ms
-        self._update_period_ms = update_period_ms
-        self._forecast_error_fraction = forecast_error_fraction
+        self._policies = list(map(SigningPolicy, offsets_ms))
         self._phases_ms = self.generator.integers(0, 1000, site_count)
         self._registers_wh = self.generator.uniform(0, 1e6, site_count)
         self._fluctuation_fraction = fluctuation_fraction
@@ -72,14 +46,13 @@ class DriftModel:
         self.reading_count, self.liar = 0, None
         # Each solve's end, and the sum of the honest sites' steps as it planned them.
         self.solves = []
-        self.max_shift_w = 0
         self._start_solve()
 
     def run(self, duration_s, stride_s=1):
         for _ in range(duration_s // stride_s):
             if not self.time_ms % INTERVAL_MS:
                 self._errors_w = self.loads_w * self.generator.normal(
-                    0, self._forecast_error_fraction, len(self.loads_w)
+                    0, FORECAST_ERROR_FRACTION, len(self.loads_w)
                 )
             if self.liar is not None and not self.time_ms % 5000:
                 self.steps_w[self.liar] = 0 if self.steps_w[self.liar] else 0.05 * self.loads_w.sum()
@@ -114,13 +87,10 @@ class DriftModel:
     def _sample_meters(self, stride_s):
         factors = self.generator.normal(1, self._fluctuation_fraction, len(self.loads_w))
         rates = (self.loads_w * factors + self._errors_w + self.steps_w) / HOUR_MS
-        ages_ms = self._age_generator.uniform(0, self._sample_age_ms, len(rates))
-        if self._update_period_ms:
-            ages_ms += (self.time_ms + self._phases_ms - ages_ms) % self._update_period_ms
-        values_wh = (self._registers_wh + rates * (self._phases_ms - ages_ms)).astype(np.int64).tolist()
+        values_wh = (self._registers_wh + rates * self._phases_ms).astype(np.int64).tolist()
         for site, time_ms in enumerate((self.time_ms + self._phases_ms).tolist()):
             for sample in self._policies[site].add_sample(Sample(time_ms, (values_wh[site], 0, 0, 0))):
-                self._entries.append((time_ms + SUBMISSION_MS, self._meters[site].sign_reading(*sample)))
+                self._entries.append((time_ms + SUBMISSION_MS, self._meters[site].sign_reading(*sample[:2])))
                 self.reading_count += 1
         self._registers_wh += 1000 * stride_s * rates
 
@@ -142,7 +112,7 @@ class DriftModel:
         district = self.district
         power_w = np.zeros((len(self.loads_w) + 1, 2, 96))
         power_w[:-1, 0] = self.loads_w[:, None]
-        self.max_shift_w = max(self.max_shift_w, np.abs(district.publish(power_w)).max())
+        district.publish(power_w)
         self._state = replace(self._state, rolled_interval=district.time_ms // INTERVAL_MS + 1)
         planned_w = district.state.balancing.drift.trigger.planned_power_w[:-1, 0]
         self.solves.append((district.time_ms + SOLVE_MS, self._sum_honest_w(planned_w - self._errors_w)))
@@ -184,31 +154,15 @@ CASES = (
 
 def main():
     parser = argparse.ArgumentParser()
-    parser.add_argument(
-        "cases", nargs="*", default=CASES, help=f"of {', '.join(CASES)}; or constant, idle or liar"
-    )
+    parser.add_argument("cases", nargs="*", default=CASES, help=f"of {', '.join(CASES)}; or idle, or liar")
     parser.add_argument("--sites", type=int, default=400)
-    parser.add_argument("--draw-mw", type=float, default=65)
+    parser.add_argument("--draw-mw", type=int, default=65)
     parser.add_argument("--fluctuation", type=float, default=0.0, help="of each site's load, per second")
-    parser.add_argument("--card-age-ms", type=int, default=0, help="the sample age that the cards state")
-    parser.add_argument("--sample-age-ms", type=int, default=0, help="the largest real age of a sample")
-    parser.add_argument("--update-period-ms", type=int, default=0, help="of the registers")
-    parser.add_argument("--guards-limit", action="store_true", help="sign as behind a shared limit")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     for case in arguments.cases:
-        model = DriftModel(
-            arguments.sites,
-            round(1000 * arguments.draw_mw),
-            arguments.seed,
-            arguments.fluctuation,
-            card_age_ms=arguments.card_age_ms,
-            sample_age_ms=arguments.sample_age_ms,
-            update_period_ms=arguments.update_period_ms,
-            guards_limit=arguments.guards_limit,
-            forecast_error_fraction=0 if case == "constant" else FORECAST_ERROR_FRACTION,
-        )
+        model = DriftModel(arguments.sites, 1000 * arguments.draw_mw, arguments.seed, arguments.fluctuation)
         summary = ""
         if case in CASES:
             delays_s = time_case(model, case, arguments.trials)
@@ -217,7 +171,6 @@ def main():
         else:
             model.liar = 1 if case == "liar" else None
             model.run(4 * 3600)
-            summary = f"shifts up to {model.max_shift_w / 1000:.1f} kW, "
         hours = (model.time_ms - model.district.start_ms) / HOUR_MS
         rates = (
             f"{len(model.solves) / hours:.0f} solves and {model.reading_count / hours / arguments.sites:.0f}"

@@ -6,8 +6,7 @@ The ledger takes a site's power from its last two readings. A meter therefore si
 - the last sample before a step in its power;
 - POWER_SPAN_MS after a boundary or a step, so that the last two readings show only the new power;
 - if its registers are coarse or its samples stale: when the bounds of its power (see `power_bounds.py`)
-  exclude those that it last signed, or are half as wide;
-- if it is a site's fine meter with jitter: when its span proves another power than the ledger assumes.
+  exclude those that it last signed, or are half as wide.
 
 The step threshold is relative. The steps that no meter reports then sum to at most that share of the
 district's throughput, over however many sites they are spread.
@@ -33,8 +32,6 @@ POWER_SPAN_MS: Final = 4_000
 STEP_FRACTION: Final = 0.0075
 # A correction aims this far below a limit, so the limit's meter must report any larger change.
 LIMIT_STEP_FRACTION: Final = 0.0025
-# A noisy site's meter signs once the ledger's estimate of its power would change by this much.
-NOISY_STEP_FRACTION: Final = 0.01
 # A small step needs a long window to exceed the registers' resolution. 1 ms selects the previous sample.
 STEP_WINDOWS_MS: Final = (1, POWER_SPAN_MS, 8_000, 16_000, 32_000)
 # Smaller steps spend an allowance, so that a fluctuating load settles at one reading per refill period.
@@ -60,7 +57,6 @@ class SigningPolicy:
     """`offset_ms` shifts the periodic readings, so that a district's meters do not all report at once.
 
     A meter that `guards_limit` needs no allowance, since every correction waits for its readings.
-    Unless it `is_site_meter`, it may be a limit's own, and signs no bounds that are narrower than its card's.
     """
 
     def __init__(
@@ -70,7 +66,6 @@ class SigningPolicy:
         resolutions_wh: Sequence[int] = (1,) * 2 * MARKET_COUNT,
         max_ages_ms: Sequence[int] = (0,) * 2 * MARKET_COUNT,
         guards_limit: bool = False,
-        is_site_meter: bool = False,
     ) -> None:
         self._offset_ms, self._period_ms, self._guards_limit = offset_ms, period_ms, guards_limit
         by_market = (map(max, values[::2], values[1::2]) for values in (resolutions_wh, max_ages_ms))
@@ -80,9 +75,6 @@ class SigningPolicy:
             for market, errors in enumerate(zip(*by_market, strict=True))
             if errors != (1, 0)
         }
-        self._is_site_meter = is_site_meter
-        # By market, for a fine meter: the power that the ledger has estimated from its readings.
-        self._reported_w: dict[int, int] = {}
         self._step_fraction = LIMIT_STEP_FRACTION if guards_limit else STEP_FRACTION
         self._large_step_w = 0 if guards_limit else LARGE_STEP_W
         self._allowance = TokenBucket(1 / SMALL_STEP_REFILL_MS, SMALL_STEP_BURST_COUNT)
@@ -124,7 +116,7 @@ class SigningPolicy:
                 selected.append(self._select(previous, is_step=measured_w > 0))
             if sample.time_ms - previous.time_ms >= POWER_SPAN_MS:
                 return [*selected, self._select(sample)]
-        elif (step_w or self._has_new_power(sample, bounds)) and self._may_sign(sample):
+        elif step_w and self._may_sign(sample):
             return [*selected, self._select(sample)]
         self._retain_sample(sample)
         return selected
@@ -160,53 +152,6 @@ class SigningPolicy:
                 return True
         return False
 
-    def _has_new_power(self, sample: Sample, bounds: dict[int, PowerBounds]) -> bool:
-        """Whether the span proves a step that the bounds of an earlier, shorter one have hidden."""
-        if not self._is_site_meter or sample.time_ms - self._samples[0].time_ms < POWER_SPAN_MS:
-            return False
-        for market, old_w in self._reported_w.items():
-            new = self._select_bounds(sample, market, bounds[market])
-            if new is not None:
-                change_w = new.update_estimate_w(old_w, self._measure_mean_w(sample, market)) - old_w
-                if abs(change_w) > NOISY_STEP_FRACTION * abs(old_w):
-                    return True
-        return False
-
-    def _measure_mean_w(self, sample: Sample, market: int) -> int:
-        first = self._samples[0]
-        return _compute_net_wh(first, sample)[market] * HOUR_MS // (sample.time_ms - first.time_ms)
-
-    def _select_bounds(self, sample: Sample, market: int, bounds: PowerBounds) -> PowerBounds | None:
-        """Return what a reading states instead of the card's `bounds`. Drift ignores a change within it."""
-        tracker = self._trackers[market]
-        if bounds.width_w < 0 or bounds == PowerBounds():
-            return None
-        if not tracker.is_fine:
-            return bounds
-        observed = tracker.estimate_bounds(sample.time_ms, _compute_net_wh(self._samples[0], sample)[market])
-        if observed is None:
-            return None
-        if self._is_site_meter:
-            narrowed = bounds.intersect(observed)
-            return narrowed if narrowed.width_w >= 0 else bounds
-        # Otherwise `bounds` are hardly narrower than the registers', and would hide a site's steps.
-        is_noisy = tracker.estimate_noise_wh(self._measure_mean_w(sample, market) / HOUR_MS) is None
-        return bounds if is_noisy else None
-
-    def _report_bounds(self, sample: Sample) -> dict[int, PowerBounds]:
-        """Return by market the bounds of the span up to `sample`, and update `_reported_w`."""
-        if not self._samples or sample.time_ms == self._samples[0].time_ms:
-            return {}
-        reported = {}
-        for market, tracker in self._trackers.items():
-            if (bounds := self._select_bounds(sample, market, tracker.bounds)) is not None:
-                reported[market] = bounds
-            if tracker.is_fine:
-                mean_w = self._measure_mean_w(sample, market)
-                old_w = self._reported_w.get(market, mean_w)
-                self._reported_w[market] = bounds.update_estimate_w(old_w, mean_w) if bounds else mean_w
-        return reported
-
     def _is_imprecise(self, market: int, bounds: PowerBounds, latest: PowerBounds) -> bool:
         """A correction acts on a limit's bounds. A site's matter only if its samples are really noisy.
 
@@ -229,14 +174,12 @@ class SigningPolicy:
     def _select(self, sample: Sample, is_step: bool = False) -> Sample:
         if self._trackers and self._samples and sample.time_ms > self._samples[-1].time_ms:
             self._retain_sample(sample)
-        reported = self._report_bounds(sample)
         self._anchor = self._samples[0] if self._samples else None
         self._samples, bounds_w, is_imprecise = [sample], list(NO_POWER_BOUNDS), False
         for market, tracker in self._trackers.items():
             tracker.begin_span(sample.time_ms)
-            if market in reported:
-                bounds_w[2 * market : 2 * market + 2] = reported[market]
             if tracker.signed_bounds != PowerBounds():
+                bounds_w[2 * market : 2 * market + 2] = tracker.signed_bounds
                 is_imprecise |= self._is_imprecise(market, tracker.signed_bounds, tracker.signed_bounds)
         due_ms = sample.time_ms + POWER_SPAN_MS
         # Every schedule steps at a boundary, so a site that keeps its power there has a step in its drift.
@@ -244,14 +187,6 @@ class SigningPolicy:
             # A short span would replace the bounds by wider ones.
             due_ms += is_imprecise * self._period_ms // 2
             due_ms += (self._offset_ms - due_ms) % self._period_ms
-            # The ledger assumes the new row until a span disproves it, and the policy does not know that row.
-            elapsed_ms = sample.time_ms % INTERVAL_MS
-            if (
-                self._is_site_meter
-                and 2 * elapsed_ms < READING_PERIOD_MS
-                and reported.keys() & self._reported_w
-            ):
-                due_ms = min(due_ms, sample.time_ms + elapsed_ms + POWER_SPAN_MS)
         self.due_ms = min(due_ms, (sample.time_ms // INTERVAL_MS + 1) * INTERVAL_MS)
         return sample._replace(power_bounds_w=tuple(bounds_w))
 
@@ -274,8 +209,6 @@ class SigningPolicy:
                 # Otherwise the bounds show a step sooner.
                 if (noise_wh := tracker.estimate_noise_wh(rate) if tracker else 1) is None:
                     continue
-                if tracker and tracker.is_fine and self._is_site_meter:
-                    noise_wh = max(noise_wh, tracker.get_max_reversal_wh())
                 error_wh = abs(later_wh - rate * span_ms)
                 rounding_wh = noise_wh * (1 + span_ms / reference_ms)
                 if error_wh > self._step_fraction * abs(rate) * tolerance_ms + rounding_wh:

@@ -3,9 +3,6 @@
 A sample is the register's value at some time up to `max_age_ms` before the sample's own, rounded to
 `resolution_wh`. Each pair of samples therefore bounds a constant power, and so does the intersection of all
 those bounds. That is tighter than the bounds of the first and last sample, which the ledger can compute.
-
-A card's age is a worst case, which would hide a step of 2% for a minute. A site's fine meter therefore states
-the bounds that its observed jitter allows, and none without jitter. Only drift relies on those.
 """
 
 from collections import deque
@@ -13,7 +10,6 @@ from itertools import pairwise
 from statistics import median_low
 from typing import Final, NamedTuple
 
-from gridquorum.protocol.registers import MIN_COARSE_AGE_MS, MIN_COARSE_RESOLUTION_WH, PROVED_CHANGE_FACTOR
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_POWER_W
 
 # Each new sample is compared with this many before it, and with the span's first.
@@ -21,10 +17,6 @@ MAX_PAIRED_SAMPLE_COUNT: Final = 64
 # The observed jitter is the JITTER_RANK-th largest of this many, so that a few load steps do not raise it.
 JITTER_SAMPLE_COUNT: Final = 32
 JITTER_RANK: Final = 5
-# A sample's error is the largest reversal among this many. See journal/noisy-drift.md.
-REVERSAL_SAMPLE_COUNT: Final = 64
-# Up to this jitter, the error of a span of 4 s is half of the default drift threshold.
-MAX_NEGLIGIBLE_JITTER_MS: Final = 10
 # A register that is updated less often can look steady between its updates.
 MAX_OBSERVED_AGE_MS: Final = 5_000
 # The times between this many changes of a register show how often its meter updates it.
@@ -45,16 +37,6 @@ class PowerBounds(NamedTuple):
         """The least absolute power within the bounds."""
         return max(self.lower_w, -self.upper_w, 0)
 
-    def clip_power_w(self, power_w: int) -> int:
-        return min(max(power_w, self.lower_w), self.upper_w)
-
-    def update_estimate_w(self, old_w: int, measured_w: int) -> int:
-        """Move `old_w` towards `measured_w`, as the ledger does (see `market/balancing/power_bounds.py`)."""
-        is_excluded = self.clip_power_w(measured_w) != measured_w
-        new_w = (self.lower_w + self.upper_w) // 2 if is_excluded else measured_w
-        change_w, proved_w = new_w - old_w, self.clip_power_w(old_w) - old_w
-        return old_w + min(change_w, PROVED_CHANGE_FACTOR * proved_w, key=abs)
-
     def intersect(self, other: "PowerBounds") -> "PowerBounds":
         return PowerBounds(max(self.lower_w, other.lower_w), min(self.upper_w, other.upper_w))
 
@@ -71,7 +53,6 @@ class PowerTracker:
 
     def __init__(self, resolution_wh: int, max_age_ms: int) -> None:
         self._resolution_wh, self._max_age_ms = resolution_wh, max_age_ms
-        self.is_fine = resolution_wh < MIN_COARSE_RESOLUTION_WH and max_age_ms < MIN_COARSE_AGE_MS
         # The times of the registers' latest changes.
         self._change_times_ms: deque[int] = deque(maxlen=CHANGE_COUNT)
         self._first = _Point(0, 0, 0)
@@ -79,9 +60,6 @@ class PowerTracker:
         # The latest step between two samples, in Wh per ms, and how far each step was from its predecessor.
         self._rate: float | None = None
         self._jitters_wh: deque[float] = deque(maxlen=JITTER_SAMPLE_COUNT)
-        # The last of those differences with its sign, and how much of each one the next has reversed.
-        self._last_jitter_wh = 0.0
-        self._reversals_wh: deque[float] = deque(maxlen=REVERSAL_SAMPLE_COUNT)
         self.bounds, self.signed_bounds = PowerBounds(), PowerBounds()
 
     def begin_span(self, time_ms: int) -> None:
@@ -107,11 +85,7 @@ class PowerTracker:
         last = self._points[-1] if self._points else self._first
         net_wh, span_ms = drawn_wh - last.drawn_wh - (supplied_wh - last.supplied_wh), time_ms - last.time_ms
         if self._rate is not None:
-            jitter_wh = net_wh - self._rate * span_ms
-            self._jitters_wh.append(abs(jitter_wh))
-            is_reversed = jitter_wh * self._last_jitter_wh < 0
-            self._reversals_wh.append(is_reversed * min(abs(jitter_wh), abs(self._last_jitter_wh)))
-            self._last_jitter_wh = jitter_wh
+            self._jitters_wh.append(abs(net_wh - self._rate * span_ms))
         self._rate, self.bounds = net_wh / span_ms, self.measure_bounds(time_ms, drawn_wh, supplied_wh)
         self._points.append(_Point(time_ms, drawn_wh, supplied_wh))
         if net_wh:
@@ -131,22 +105,6 @@ class PowerTracker:
             return None
         noise_wh = self._resolution_wh + 2 * sorted(self._jitters_wh)[-JITTER_RANK]
         return noise_wh if 2 * noise_wh < self._resolution_wh + abs(rate) * self._max_age_ms else None
-
-    def get_max_reversal_wh(self) -> float:
-        """A sample of another age makes two opposite changes of the rate. A load step makes only one."""
-        return max(self._reversals_wh, default=0.0)
-
-    def estimate_bounds(self, time_ms: int, net_wh: int) -> PowerBounds | None:
-        """Bound the span's mean power by the observed jitter. Return None if that is negligible."""
-        if len(self._jitters_wh) < 2 * JITTER_RANK:
-            return PowerBounds()
-        # The next sample may still reverse the last change.
-        jitter_wh = max(self.get_max_reversal_wh(), abs(self._last_jitter_wh))
-        span_ms = time_ms - self._first.time_ms
-        if jitter_wh <= 2 * self._resolution_wh + abs(net_wh) * MAX_NEGLIGIBLE_JITTER_MS / span_ms:
-            return None
-        error_wh = self._resolution_wh + round(jitter_wh)
-        return PowerBounds(*((net_wh + item) * HOUR_MS // span_ms for item in (-error_wh, error_wh)))
 
     def _compute_lower_w(self, energy_wh: int, span_ms: int) -> int:
         span_ms += self._max_age_ms if energy_wh > 0 else -self._max_age_ms

@@ -181,16 +181,11 @@ class MeterService:
         genesis, key = self._credentials.genesis, self._credentials.key.public_key
         offset_ms = int.from_bytes(key[:4]) % READING_PERIOD_MS
         # The role of a meter that was installed after the founding is unknown here.
-        is_site_meter = any(not card.is_grid_connection and card.meter.key == key for card in genesis.sites)
-        guards_limit = not is_site_meter or genesis.parameters.shared_limit.is_set
+        guards_limit = all(card.is_grid_connection or card.meter.key != key for card in genesis.sites)
+        guards_limit |= genesis.parameters.shared_limit.is_set
         card = self._card
         return SigningPolicy(
-            offset_ms,
-            READING_PERIOD_MS,
-            card.resolutions_wh,
-            card.max_sample_ages_ms,
-            guards_limit,
-            is_site_meter,
+            offset_ms, READING_PERIOD_MS, card.resolutions_wh, card.max_sample_ages_ms, guards_limit
         )
 
     def _record_sample_time(self, time_ms: int, now_ms: int) -> bool:

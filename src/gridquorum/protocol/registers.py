@@ -21,11 +21,6 @@ MAX_NARROW_RATING_W: Final = 1 << 32
 MAX_RESOLUTION_WH: Final = 1_000_000
 DEFAULT_SAMPLE_AGE_MS: Final = 1_000
 MAX_SAMPLE_AGE_MS: Final = HOUR_MS
-# From either of these on, the power of a short span is no estimate at all.
-MIN_COARSE_RESOLUTION_WH: Final = 10
-MIN_COARSE_AGE_MS: Final = 4_000
-# A noisy meter's estimated power changes by at most this multiple of the change that its bounds prove.
-PROVED_CHANGE_FACTOR: Final = 8
 # A register that is wrong for longer has been rolled back or reset.
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # What rounding to whole Wh can add to a step.

@@ -145,13 +145,10 @@ def count_drift(
     rows_w = positions[drift.interval].power_w[sites].astype(np.int64) if drift.interval in positions else 0
     power_w, powers = deviations_wms // lengths_ms[:, None], bound_powers(meter_table, sites, rows_w)
     # A coarse meter's deviation is expected to be its mean so far, less what may be an error.
-    # A fine meter's is expected to stay as it was.
     proved_qwh = powers.remove_errors_qwh(drift.counted_qwh[sites])
-    previous_w = drift.trigger.power_w[sites]
-    expected_w = np.where(powers.is_coarse, proved_qwh * INTERVAL_MS // elapsed_ms[:, None], previous_w)
-    power_w += powers.estimate_errors_w(expected_w - power_w)
+    power_w += powers.estimate_errors_w(proved_qwh * INTERVAL_MS // elapsed_ms[:, None] - power_w)
     power_w = is_current * drift.corrected_rows.estimate_deviations_w(
-        drift.interval, last_spans, power_w, previous_w
+        drift.interval, last_spans, power_w, drift.trigger.power_w[sites]
     )
     projected_qwh = drift.projected_qwh.copy()
     remaining_ms = (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)

@@ -18,14 +18,12 @@ from gridquorum.market.metering.meter_table import (
 )
 from gridquorum.market.metering.readings import list_last_spans
 from gridquorum.market.metering.usage import END_MS, START_MS, STEPS_WH, get_net_wh
-from gridquorum.protocol.registers import (
-    MIN_COARSE_AGE_MS,
-    MIN_COARSE_RESOLUTION_WH,
-    PROVED_CHANGE_FACTOR,
-    REGISTER_COUNT,
-)
+from gridquorum.protocol.registers import REGISTER_COUNT
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, MAX_POWER_W, QWH_PER_WH, Int64Array
 
+# From either of these on, the power of a short span is no estimate at all.
+MIN_COARSE_RESOLUTION_WH: Final = 10
+MIN_COARSE_AGE_MS: Final = 4_000
 # Keeps an energy times HOUR_MS within int64.
 _MAX_STEP_WH: Final = 1 << 40
 
@@ -40,24 +38,13 @@ class MeterPowers(NamedTuple):
     # How far the registers' energy in an interval may be from the true one.
     energy_errors_qwh: Int64Array
     is_coarse: Mask
-    # A fine meter's gateway signs bounds only if its samples are noisy.
-    is_noisy: Mask
 
     def estimate_errors_w(self, expected_errors_w: Int64Array) -> Int64Array:
-        """Return the estimate less `measured_w`. A fine meter without noise ignores `expected_errors_w`.
-
-        A noisy meter's estimate leaves the expected power by at most a multiple of what its bounds prove.
-        A step then counts in full, and bounds that are slightly too narrow change little.
-        """
-        lower_w, upper_w = self.lower_w - self.measured_w, self.upper_w - self.measured_w
-        max_change_w = PROVED_CHANGE_FACTOR * np.abs(
-            expected_errors_w.clip(lower_w, upper_w) - expected_errors_w
+        """Return the estimate less `measured_w`. Only a coarse meter's uses `expected_errors_w`."""
+        errors_w: Int64Array = (expected_errors_w * self.is_coarse).clip(
+            self.lower_w - self.measured_w, self.upper_w - self.measured_w
         )
-        # An estimate on a bound would often be excluded by the next span.
-        new_w = np.where((lower_w <= 0) & (upper_w >= 0), 0, (lower_w + upper_w) // 2)
-        limited_w = new_w.clip(expected_errors_w - max_change_w, expected_errors_w + max_change_w)
-        errors_w = (expected_errors_w * self.is_coarse).clip(lower_w, upper_w)
-        return np.where(self.is_noisy, limited_w, errors_w)
+        return errors_w
 
     def remove_errors_qwh(self, energy_qwh: Int64Array) -> Int64Array:
         """Return the part of an interval's `energy_qwh` that is no error of a coarse meter."""
@@ -65,13 +52,8 @@ class MeterPowers(NamedTuple):
         return np.asarray(energy_qwh - energy_qwh.clip(-errors_qwh, errors_qwh))
 
 
-def bound_powers(
-    table: Int64Array, meters: Int64Array, rows_w: Int64Array | int = 0, uses_fine_bounds: bool = True
-) -> MeterPowers:
-    """`table` has the columns of `metering/meter_table.py`, and `rows_w` the meters' scheduled powers.
-
-    A site's fine meter signs bounds by its observed jitter, which are not proof enough for a correction.
-    """
+def bound_powers(table: Int64Array, meters: Int64Array, rows_w: Int64Array | int = 0) -> MeterPowers:
+    """`table` has the columns of `metering/meter_table.py`, and `rows_w` the meters' scheduled powers."""
     spans = list_last_spans(table, meters)
     resolutions_wh, ages_ms, signed_w = (
         table[meters, column : column + REGISTER_COUNT].reshape(-1, MARKET_COUNT, 2)
@@ -93,8 +75,7 @@ def bound_powers(
         np.maximum(signed_w[..., 0], lower_w),
         np.minimum(signed_w[..., 1], upper_w),
     )
-    is_coarse = (resolutions_wh >= MIN_COARSE_RESOLUTION_WH) | (ages_ms >= MIN_COARSE_AGE_MS)
-    is_signed = (signed_lower_w <= signed_upper_w) & (spans[:, [END_MS]] > 0) & (is_coarse | uses_fine_bounds)
+    is_signed = (signed_lower_w <= signed_upper_w) & (spans[:, [END_MS]] > 0)
     lower_w, upper_w = np.where(is_signed, (signed_lower_w, signed_upper_w), (lower_w, upper_w))
     # A slow register shows no power between its updates.
     hidden_w = np.maximum(
@@ -105,9 +86,9 @@ def bound_powers(
     is_newer = is_signed & (lengths_ms <= ages_ms) & (-max_w < lower_w) & (upper_w < max_w)
     spread_qwh = (upper_w - lower_w).clip(max=MAX_POWER_W) * np.minimum(lengths_ms, ages_ms) // INTERVAL_MS
     age_errors_qwh = np.where(is_newer, np.minimum(spread_qwh, age_errors_qwh), age_errors_qwh)
+    is_coarse = (resolutions_wh >= MIN_COARSE_RESOLUTION_WH) | (ages_ms >= MIN_COARSE_AGE_MS)
     energy_errors_qwh = 2 * QWH_PER_WH * resolutions_wh * register_counts + age_errors_qwh
-    is_noisy = is_signed & ~is_coarse
-    return MeterPowers(measured_w, lower_w, upper_w, energy_errors_qwh, is_coarse, is_noisy)
+    return MeterPowers(measured_w, lower_w, upper_w, energy_errors_qwh, is_coarse)
 
 
 def _compute_lower_w(energy_wh: Int64Array, lengths_ms: Int64Array, ages_ms: Int64Array) -> Int64Array:

@@ -168,8 +168,7 @@ def _bound_site_powers(
     A fine meter's errors are small or cancel, and would let a limit's false meter alone invent a flow.
     """
     sites, power_w = np.array(inputs.topology.member_sites, np.int64), _get_site_powers(inputs, interval)
-    powers = bound_powers(inputs.metering.table, sites, uses_fine_bounds=False)
-    errors_w = np.zeros((*power_w.shape, 2), np.int64)
+    powers, errors_w = bound_powers(inputs.metering.table, sites), np.zeros((*power_w.shape, 2), np.int64)
     gaps_w = np.stack((power_w[sites] - powers.lower_w, powers.upper_w - power_w[sites]), -1)
     # After a correction, the estimate may be outside the bounds of an earlier span.
     errors_w[sites] = gaps_w.clip(

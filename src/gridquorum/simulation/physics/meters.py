@@ -116,7 +116,6 @@ class MeterFleet:
                 card.resolutions_wh,
                 card.max_sample_ages_ms,
                 guards_limit[meter] or scenario.shared_limit is not None,
-                is_site_meter=not guards_limit[meter],
             )
             for meter, card in enumerate(cards)
         ]
