@@ -50,6 +50,7 @@ Wrong guesses:
 - Probing everywhere at an extreme price made shed load look like free room. A boiler stopped, and a plan was 192% above the bound. The probes now pass the band only where an excess has persisted.
 - A standby engine behind a congested feeder valued its whole minimum load at that feeder's relaxed price, which its start removes. With the lowest price on its path, 12 districts with feeder limits went from 2.7% to 1.6%. Halving a marginal unit's value did as much there, but cost the parks 0.3 points.
 - Corrections relaxed and repaired like any solve. With too little relief they took 33 to 52 s, so they now have one short repair.
+- That repair could not resume at first. A stage with a small gap counted as feasible, so the repair ended unforced after 4 turns, a standby engine stayed off, and the interval ended at 1,033 kW with a limit of 1,000. It now resumes once, forced, within the same 32 turns.
 - A scarce shift was dropped before the kept decisions had been repaired, although an engine could have repaid it.
 - A relaxed stage that ended early hid that a trading limit was binding, and its price of 256 made every later price look ordinary.
 

@@ -12,6 +12,7 @@
 4. If kept decisions are still scarce after that, the relaxed prices are outdated, and all sites relax.
 5. New decisions that are still infeasible give way to the published ones, once. Then the repair resumes.
 6. A correction has one short repair, and then gives up relief instead. So its own interval has no cap.
+   If that repair has ended unforced and the stage after it does not balance, it first resumes, forced.
 7. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
 
 journal/commitment.md has the evidence for the constants.
@@ -79,11 +80,11 @@ def plan_repair(topology: Topology, solve: Solve) -> Task | None:
         staging = _record_relaxation(solve).move_on(StageKind.FIRM)
     elif ended is None:
         staging = _open_repair(solve, _create_repair(topology, solve, scarce_prices))
-    elif solve.correction is not None:
+    elif solve.correction is not None and (ended.is_forced or _is_nearly_balanced(solve)):
         return None
-    elif staging.relaxed_search is None:
+    elif solve.correction is None and staging.relaxed_search is None:
         staging = staging.move_on(StageKind.RELAX)
-    elif staging.may_keep:
+    elif solve.correction is None and staging.may_keep:
         staging = replace(staging.move_on(None), may_keep=False)
     elif ended.turn_count < ended.max_turn_count and solve.has_search_time():
         # The stage counts as some turns, which limits the stages.
