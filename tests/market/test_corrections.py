@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.gateway.timeline import Timeline
+from gridquorum.market.metering.usage import END_MS, cut_spans, get_net_wh, list_spans
 from gridquorum.market.solve import containment
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
@@ -66,6 +67,17 @@ def sum_lines(bill, *kinds):
     return sum(line.amount_micros for line in bill.lines if not kinds or line.kind in kinds)
 
 
+def sum_unbilled_deviations_qwh(district, interval):
+    """Return the members' metered minus scheduled electricity so far in the uncorrected `interval`."""
+    start_ms, total_qwh = interval * INTERVAL_MS, 0
+    for site in range(GRID):
+        spans = list_spans(district.state.metering.usage, [site])
+        metered_wh = get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))[:, 0].sum()
+        row_w = int(district.state.settlement.positions[interval].power_w[site, 0])
+        total_qwh += 4 * metered_wh - row_w * (spans[:, END_MS].max() - start_ms) // INTERVAL_MS
+    return total_qwh
+
+
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
 @pytest.mark.parametrize("at_minute", [15, 20, 27])
 def test_a_load_step_is_corrected_within_its_interval_and_traded(kind, at_minute):
@@ -88,13 +100,30 @@ def test_a_load_step_is_corrected_within_its_interval_and_traded(kind, at_minute
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
 def test_a_second_step_and_a_step_that_ends_are_accounted_for(kind):
     events = (create_step(200, 17, 30), create_step(300, 22, 26))
-    district = run_until(start_district(kind, (DEPOT, BATTERY), events=events), 31)
+    cancellations_w = []
+
+    def record_cancellation(block, transition):
+        """The block after a correction's confirmation shows its delay."""
+        schedule = transition.state.schedule
+        if schedule and block.height == schedule.reference.height + 2 and schedule.binding_correction:
+            correction = schedule.binding_correction
+            delay_ms = max(block.time_ms - correction.start_ms, 0)
+            changes_w = correction.expected_w[:GRID, 0] - schedule.plan.power_w[:GRID, 0, 0]
+            rest_ms = INTERVAL_MS - correction.start_ms % INTERVAL_MS
+            cancellations_w.append(int((changes_w * delay_ms // rest_ms).sum()))
+
+    district = start_district(kind, (DEPOT, BATTERY), events=events, on_block=record_cancellation)
+    run_until(district, 31)
     assert [end.failure for end in list_corrections(district)] == [None, None]
     assert list_imports_kw(district)[1] <= LIMIT_KW
     deviation_w = sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in district.bills[1][1][:GRID])
     assert deviation_w == pytest.approx(-300_000 * 4 / 15, abs=3000)
     account = district.state.balancing.drift.accounts[0]
-    assert account.drift_qwh == pytest.approx(deviation_w, abs=200)
+    # Drift counts against the published rows, but a bill's row includes the last correction's cancellation.
+    _, cancelled_w = cancellations_w
+    earlier_qwh = sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in district.bills[0][1][:GRID])
+    unbilled_qwh = sum_unbilled_deviations_qwh(district, district.time_ms // INTERVAL_MS)
+    assert account.drift_qwh == earlier_qwh + deviation_w + cancelled_w + unbilled_qwh
     assert abs(account.written_off_qwh) < 10  # The rounding of each span.
 
 
