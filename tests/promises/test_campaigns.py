@@ -11,6 +11,9 @@ from tests.promises.checker.verdict import PROMISES, judge_history
 pytestmark = pytest.mark.district
 
 MAX_FORGERY_ATTEMPT_COUNT = 6
+# An active set of a small generated district has about 8 sites, and a set above half of the sites makes the
+# round full. So 12 sites have no active round, even with `forces_active_sets`.
+ACTIVE_ROUNDS_SIZE = Size(24, 4)
 
 
 def run_and_judge(directory, size, *names, **options):
@@ -30,14 +33,20 @@ def check_solve_counts(verdict, published_count, failed_count=0):
     assert verdict.counts["failed solves"] == failed_count
 
 
+def has_active_round(solve):
+    """`solve` is of a district of ACTIVE_ROUNDS_SIZE."""
+    return solve.submission_count < ACTIVE_ROUNDS_SIZE.site_count * solve.round_count
+
+
 def list_flags(report):
     return {(flag.rule, flag.validator) for flag in report.flags}
 
 
 def test_leaders_crash_and_pause_at_each_phase_and_lose_their_disks(tmp_path):
-    report, verdict = run_and_judge(tmp_path, Size(12, 4), "phases", "outages")
+    report, verdict = run_and_judge(tmp_path, ACTIVE_ROUNDS_SIZE, "phases", "outages")
     assert [len(event.struck_validators) for event in report.events[:10]] == [1] * 10
     check_solve_counts(verdict, 17)
+    assert any(map(has_active_round, report.solves[1:]))
     assert list_flags(report) == set()
 
 

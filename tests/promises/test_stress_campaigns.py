@@ -3,15 +3,22 @@
 import pytest
 
 from tests.district.support import Size
-from tests.promises.test_campaigns import check_solve_counts, list_flags, run_and_judge
+from tests.promises.test_campaigns import (
+    ACTIVE_ROUNDS_SIZE,
+    check_solve_counts,
+    has_active_round,
+    list_flags,
+    run_and_judge,
+)
 
 pytestmark = pytest.mark.district
 
 
 def test_ledger_resumes_after_more_than_f_lost_disks(tmp_path):
-    report, verdict = run_and_judge(tmp_path, Size(12, 4), "lost_disks", solve_count=6)
+    report, verdict = run_and_judge(tmp_path, ACTIVE_ROUNDS_SIZE, "lost_disks", solve_count=6)
     assert [len(event.validators) for event in report.events] == [2, 1, 1]
     check_solve_counts(verdict, 6)
+    assert any(map(has_active_round, report.solves[1:]))
     assert list_flags(report) == set()
 
 
@@ -30,7 +37,7 @@ def test_solves_of_200_rounds_under_faults(tmp_path):
 
 
 def test_floods_in_active_rounds(tmp_path):
-    report, verdict = run_and_judge(tmp_path, Size(12, 4), "floods")
+    report, verdict = run_and_judge(tmp_path, ACTIVE_ROUNDS_SIZE, "floods")
     check_solve_counts(verdict, 14)
     # The first solve has no flood, and asks every site in every round.
-    assert all(solve.submission_count < 12 * solve.round_count for solve in report.solves[1:14])
+    assert [solve.solve for solve in report.solves[1:14] if not has_active_round(solve)] == []
