@@ -149,3 +149,51 @@ A load step took 47 s to reach a schedule, so a few faults would break the brief
 2. The work between the last bid and the vote: signatures in eight lanes, then execution.
 3. Requests before the previous block's remaining work, and cheaper batches and frames.
 4. On the WAN, the wait for the proposal, and the bytes.
+
+## After eight lanes and an active set in every round
+
+The runs on one machine were repeated at f593a3af, on another such machine, with the extra `simd`. [simd-signatures.md](simd-signatures.md) and [active-set-per-round.md](active-set-per-round.md) have each change's own gain. The limits are as above, and the same numbers of schedules passed the check.
+
+| Run | Round, mean ms | Factor above its limit | Rounds, median / most | Re-solve, median / slowest, s |
+| --- | --- | --- | --- | --- |
+| 400 sites | 69 | 5 or more, since an active round's limit is lower | 10 / 31 | 0.60 / 2.59 |
+| 4,000 sites | 193 | 6 | 7 / 49 | 1.42 / 8.25 |
+
+### 400 sites
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 2.4 | 9.2 | 18.3 |  |  |  |  |  |  | validator-0 in 6% |
+| Sites: first request received | 3.3 | 7.8 | 14.6 |  |  |  |  |  |  | sites-16 in 9% |
+| Sites: last bid sent | 13.0 | 22.9 | 28.8 | 3.8 | 0.4 | 0.2 | 0.0 | 2.5 | 2.4 | waiting +8.0, no core +3.9; sites-1 in 7% |
+| Validator: its sites' bids relayed | 20.6 | 32.4 | 39.4 | 7.2 | 0.9 | 2.7 | 0.0 | 3.1 | 3.1 | began late +8.4, computing +5.3; validator-0 in 10% |
+| Validator: all bids received | 24.5 | 36.1 | 45.2 | 2.6 | 0.2 | 0.0 | 0.0 | 0.2 | 0.8 | began late +14.6, waiting +2.6; validator-0 in 8% |
+| Validator: proposal received and executed | 58.7 | 65.8 | 72.8 | 23.6 | 1.0 | 0.2 | 0.0 | 0.9 | 7.6 | began late +6.0, waiting +4.0; validator-0 in 8% |
+| Validator: vote synced and sent | 63.9 | 71.2 | 78.7 | 1.6 | 0.0 | 3.0 | 0.0 | 0.2 | 0.1 | began late +11.0, no core +1.8; validator-15 in 6% |
+| Validator: next round opened | 71.1 | 77.9 | 87.2 | 4.0 | 1.0 | 0.3 | 0.0 | 0.2 | 2.0 | began late +12.7, computing +1.6; validator-0 in 6% |
+| Sites: rows held, from the solve's last block | 23.5 | 32.7 | 35.6 |  |  |  |  |  |  | sites-26 in 10% |
+
+218 rounds: mean 69 ms, p50 62, p99 136. A validator's event loop uses 43 ms of CPU time a round (42 to 47).
+
+### 4,000 sites
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 4.0 | 18.2 | 36.0 |  |  |  |  |  |  | validator-11 in 7% |
+| Sites: first request received | 8.5 | 21.6 | 31.6 |  |  |  |  |  |  | sites-16 in 8% |
+| Sites: last bid sent | 63.0 | 83.2 | 93.4 | 18.4 | 2.1 | 0.6 | 0.0 | 22.4 | 7.1 | no core +20.7, began late +5.0; sites-16 in 10% |
+| Validator: its sites' bids relayed | 50.8 | 74.6 | 93.9 | 17.3 | 2.2 | 2.8 | 0.0 | 14.7 | 7.2 | began late +16.5, no core +13.1; validator-2 in 8% |
+| Validator: all bids received | 69.4 | 94.6 | 117.1 | 10.8 | 0.4 | 0.0 | 0.0 | 4.4 | 2.2 | began late +25.8, computing +10.3; validator-21 in 7% |
+| Validator: proposal received and executed | 176.5 | 193.7 | 208.5 | 76.0 | 1.9 | 0.2 | 0.0 | 7.6 | 16.7 | waiting +10.7, computing +9.0; validator-0 in 9% |
+| Validator: vote synced and sent | 182.9 | 199.0 | 212.0 | 2.5 | 0.1 | 2.7 | 0.0 | 0.5 | 0.2 | began late +29.3, no core +2.3; validator-18 in 6% |
+| Validator: next round opened | 197.6 | 211.9 | 229.7 | 7.2 | 1.1 | 1.0 | 0.0 | 1.3 | 6.3 | began late +26.5, no core +6.0; validator-29 in 7% |
+| Sites: rows held, from the solve's last block | 87.0 | 92.6 | 96.4 |  |  |  |  |  |  | sites-17 in 17% |
+
+112 rounds: mean 193 ms, p50 149, p99 747. A validator's event loop uses 122 ms of CPU time a round (119 to 125).
+
+## What stands in the way
+- **The rounds of the slowest solve**: 31 and 49, which at today's round alone exceed the targets of 1.0 and 3.5 s.
+- **The 24 ms of CPU time between the last bid and the executed proposal** at 400 sites, and 76 ms at 4,000, although most rounds now ask few sites. The validators then wait another 8 to 17 ms for the proposal.
+- **A round's fixed costs.** A validator's loop is still busy for 43 of 69 ms. Frames, updates and votes were not changed.
+
+The separate machines and the city were not run again.
