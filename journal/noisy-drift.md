@@ -5,7 +5,7 @@
 **Cause.** Drift took a fine meter's last span as its power. `simulate-equipment` updates its registers a little less often than each 250 ms, so a few polls a minute see three updates instead of four.
 That is too rare for the gateway's ranked jitter. It took each for a step, and signed a span of 4 s that was 6% low. Updates each 253 ms give 251 false solves in 30 minutes in the model, and random ages of that size only 10.
 
-**Decision.** A site's meter signs bounds by its largest reversed change of rate, and the ledger keeps its estimate while they contain it. See [the manual](../docs/meters.md#samples-whose-age-varies).
+**Decision.** A site's meter signs bounds by its largest reversed change of rate, and the ledger keeps its estimate while they contain it. It was [reverted](#decision-reverted).
 
 ## Numbers
 

@@ -97,6 +97,7 @@ def test_standing_answers_are_certified_too_and_failing_ones_are_renewed_in_time
     run.asked_counts = []
     check_certified_plan(run)
     full_rounds = np.flatnonzero(np.array(run.asked_counts) == 400)
+    assert len(run.asked_counts) - len(full_rounds) > 30
     assert 3 < len(full_rounds) <= len(run.asked_counts) / 4
     # The first active rounds are far from the optimum, and each asks a fifth of the sites.
     assert np.diff(full_rounds)[:3].tolist() == [6, 6, 6]
@@ -246,3 +247,4 @@ def test_search_selects_its_sites_in_each_round_and_closing_keeps_them():
         if phase == next_phase and len(sites) < 400
     }
     assert changes == {(Phase.SEARCHING, True), (Phase.CLOSING, False)}
+    assert all(len(sites) < 400 for phase, sites in rounds if phase == Phase.CLOSING)
