@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.drift import SHIFTED_INTERVAL_COUNT
 from tests.promises.checker.ledger import isolate_column
 from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
@@ -57,6 +58,10 @@ def _check_terms(ledger, solve, shifts_w, verdict):
     # The target of a single-interval correction is 0 in the later intervals.
     targets_w = [np.transpose(in_force_w)]
     targets_w[0][0, 0] = wire.decode_vector(solve.shift)[0, 0]  # See `_check_added_shift`.
+    if solve.has_taken_in_drift and not solve.is_amendment:
+        # It plans that drift like an ordinary solve, from its second interval on.
+        targets_w.append(wire.decode_vector(solve.shift).copy())
+        targets_w[1][1, 0], targets_w[1][:, 1 + SHIFTED_INTERVAL_COUNT :] = in_force_w[0][1], 0
     if solve.is_amendment or not solve.is_published:
         targets_w.append(isolate_column(targets_w[0], 0))
     if not any(np.array_equal(wire.decode_vector(solve.shift), item) for item in targets_w):

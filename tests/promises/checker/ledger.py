@@ -46,6 +46,7 @@ class Solve:
     # The block that has last revised its terms, among them `shift`, and the first round with those terms.
     revision_height: int | None = None
     revision_round: int = 1
+    has_taken_in_drift: bool = False
 
     @property
     def terms_height(self):
@@ -137,6 +138,7 @@ class Ledger:
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
             solve.failure_interval = None if cause is None else header.outcome[2][5][1]
+            solve.has_taken_in_drift = header.has_ended_with_drift
             solve.is_retried = bool(is_retried and header.open_solve)
             if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED, wire.WITHDRAWN):
                 deadline_height = solve.deadline_height

@@ -18,6 +18,7 @@ READING_TAGS = (READING_TAG, SAMPLED_READING_TAG)
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED, WITHDRAWN, SUPERSEDED = range(6)
 CORRECTION = 3
+DRIFT_REVISION = 5
 HORIZON = DAY_INTERVAL_COUNT = 96
 INTERVAL_MS = 900_000
 REGISTER_MODULUS = 1 << 32
@@ -116,6 +117,11 @@ class Header:
         """The solve's number, round count and cause of failure, and whether it is retried; or None."""
         end = self.outcome[2]
         return end and (end[0], end[2], end[5] and end[5][3], end[6])
+
+    @property
+    def has_ended_with_drift(self):
+        """Whether the solve that ends here has taken in further drift. Before rules version 4, none did."""
+        return DRIFT_REVISION in next(iter(self.outcome[2][7:]), ())
 
     @property
     def schedule(self):
