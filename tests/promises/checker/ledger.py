@@ -138,7 +138,7 @@ class Ledger:
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
             solve.failure_interval = None if cause is None else header.outcome[2][5][1]
-            solve.has_taken_in_drift = header.has_ended_with_drift
+            solve.has_taken_in_drift |= header.has_ended_with_drift
             solve.is_retried = bool(is_retried and header.open_solve)
             if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED, wire.WITHDRAWN):
                 deadline_height = solve.deadline_height
@@ -148,6 +148,8 @@ class Ledger:
             )
         if header.open_solve:
             solve = self.solves[header.open_solve[0]]
+            # A correction takes over the drift of the solve that gives way to it.
+            solve.has_taken_in_drift |= bool(header.solve_end and header.solve_end[2] == wire.SUPERSEDED)
             if header.revision_round != solve.revision_round:
                 solve.revision_height, solve.revision_round = header.height, header.revision_round
                 solve.shift = header.open_solve[2]
