@@ -2,7 +2,7 @@
 
 ## Problem
 A search ended when an *estimate* of its error was small. The estimate was no bound, so each miss had added a rule: a strict time, a confirmation time, targets that widened with the steps, a count of accurate steps, and a halving of the steps after a failed closing.
-Those rules expired with time, because otherwise one tiny site could hold a solve open. So the same bids passed or failed by the speed of the rounds: one district had a price [26% off with rounds of 300 ms](bug-long-search-misses-bounds.md).
+Those rules expired with time, because otherwise one tiny site could hold a solve open. So the same bids passed or failed by the speed of the rounds: one district had a price [26% off with rounds of 300 ms](bugs/bug-long-search-misses-bounds.md).
 A plan that had run out of time also looked like any other.
 
 ## Options
@@ -31,12 +31,12 @@ The *small set* is 400 recorded solves of the stressed districts 120001 to 12005
 | A price may double in a round | 23.9 | 18/71 | None |
 | Test 1 relative to the price or 0.06, instead of their sum | 24.0 | 18/71 | None |
 
-The last row followed a run of 2,400 fresh solves, in which one price near 0.06 was 5.1% off. Another 2,400 then had no miss but three [cut rows](bug-losses-cut-honest-draw.md), which the estimate's rules have too.
+The last row followed a run of 2,400 fresh solves, in which one price near 0.06 was 5.1% off. Another 2,400 then had no miss but three [cut rows](bugs/bug-losses-cut-honest-draw.md), which the estimate's rules have too.
 Their warm solves took 19 rounds in the median and 88 at the 99th percentile, against a target of 18 and 60.
 
 - **No clipping of the price.** The prototype moved the mean into the interval in which test 1 holds, which needs a sort. Without that, every test is a sum over the sites, so it splits among threads and between asked and standing sites.
-- **The first round at a bound proves nothing.** When a load fell to 0, the search ended in the round in which the boiler reached its bound, at a price of -0.21. The [price reset](bug-no-load-price-overshoots.md) needs one more round to see that nobody moves. Test 3 now covers two rounds.
-- **An imbalance that nobody answers is evidence.** The prototype certified 0.20 for a shortage of 4 kW that cost 0.50 to remove, and 0.59 for a surplus of 100 W at a tariff of 0.20, since both were within the tolerance. That rule also closed [the small shortage](bug-small-shortage-left-unpriced.md), with no change to the comparison.
+- **The first round at a bound proves nothing.** When a load fell to 0, the search ended in the round in which the boiler reached its bound, at a price of -0.21. The [price reset](bugs/bug-no-load-price-overshoots.md) needs one more round to see that nobody moves. Test 3 now covers two rounds.
+- **An imbalance that nobody answers is evidence.** The prototype certified 0.20 for a shortage of 4 kW that cost 0.50 to remove, and 0.59 for a surplus of 100 W at a tariff of 0.20, since both were within the tolerance. That rule also closed [the small shortage](bugs/bug-small-shortage-left-unpriced.md), with no change to the comparison.
   A limit of `V / 1024` on the imbalance at the maximum price did the same on the small set, but for 2.0 more rounds and a p99 of 100.
 - **A converged site stands still too.** The price reset took that for a price that no cost supports, and then spent 30 rounds finding it again. Without any reset the p99 fell from 79 to 73. The rule about reversals gains all of that.
 - **The traded value is no bound on the cost.** It was 1.7 times the cost in district 61375, where the grid connection alone could gain 0.23%, and 6.5 times at a price of -58 in district 61422. So the regrets' limit is halved, and a scarcity price counts 1/256 instead of 1/32.
@@ -63,7 +63,7 @@ The tail is an outage after which one or two prices lie on a nearly vertical par
 
 ## False bids
 A site's offset counts for at most the price's scale. Otherwise a site of 100 W could fail test 2 with a marginal value of 1,000. Test 1 already limits the room of such sites to a quarter of the tolerance, so the bound loses only their own regret.
-That closed [the noisy site](bug-noisy-site-prevents-range-retry.md). A site with more room can still keep a search open, since it looks like an honest site that is moving.
+That closed [the noisy site](bugs/bug-noisy-site-prevents-range-retry.md). A site with more room can still keep a search open, since it looks like an honest site that is moving.
 
 ## Balancing after the deadline
 | Option | Result |

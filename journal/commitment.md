@@ -58,4 +58,4 @@ Wrong guesses:
 
 Capping only the bills would have changed trades, statements, the audit and the checker. The cap applies to the published prices instead, as the limits on relief prices and overdue prices do, and the search's own prices stay in the warm start.
 
-The first version took the usual prices from the bills. A lying supplier's capped price of 0.60 then became usual, and its cap rose to 1.30 within the hour. They now follow the relaxed prices. journal/bug-lies-between-stages.md has the rules that were tried against lying buyers.
+The first version took the usual prices from the bills. A lying supplier's capped price of 0.60 then became usual, and its cap rose to 1.30 within the hour. They now follow the relaxed prices. journal/bugs/bug-lies-between-stages.md has the rules that were tried against lying buyers.

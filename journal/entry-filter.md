@@ -1,6 +1,6 @@
 # Discarding entries at execution
 
-**Problem.** Every validator stored every ordered entry, so [one faulty validator](bug-faulty-validator-fills-disks.md) could add 125 GB a day at 400 sites. Three prototypes had refused whole batches before the vote,
+**Problem.** Every validator stored every ordered entry, so [one faulty validator](bugs/bug-faulty-validator-fills-disks.md) could add 125 GB a day at 400 sites. Three prototypes had refused whole batches before the vote,
 and in each one key's debt delayed other keys.
 
 **Design.** Execution first filters the block by the replicated state; [the manual](../docs/storage.md#what-a-block-keeps) has the rules. Three choices carry it.

@@ -37,7 +37,7 @@ Polling 64 devices took 7% and 14% of a core in two runs, and 4 devices 1%.
 ## Counters
 
 My first plan stored a count of overflows in a file of its own, which a crash could put out of step with the chain. Signing the continued value makes the last reading that state.
-An overflow counts only if the card's rating allows the step, so a reset stays a fall. [A lost directory](bug-overflow-count-lost.md) still loses the count.
+An overflow counts only if the card's rating allows the step, so a reset stays a fall. [A lost directory](bugs/bug-overflow-count-lost.md) still loses the count.
 
 A card's `serial` is free text, and need not be what a device reports. So the first reported serial number is pinned instead.
 

@@ -1,7 +1,7 @@
 # Corrections act on error bounds
 
 **Problem.** A correction projected the power of a meter's last span, which is 4 s long after a boundary or a step. A sample that is 1 s old is then a quarter of the power, and a register in kWh is 900 kW.
-[Stale samples](bug-stale-samples-start-corrections.md) started corrections below a limit. The special case for [coarse meters](bug-coarse-meters-start-corrections.md) prevented that, but hid real steps for a minute.
+[Stale samples](bugs/bug-stale-samples-start-corrections.md) started corrections below a limit. The special case for [coarse meters](bugs/bug-coarse-meters-start-corrections.md) prevented that, but hid real steps for a minute.
 
 **Decision.** A card states each register's resolution and sample age, so a span bounds its power. The lower bound triggers a correction, and the middle sizes it. A surplus is returned once the upper bound shows it.
 

@@ -3,7 +3,7 @@
 ## Problem
 A bill is final two minutes after its interval, and five mechanisms repair it afterwards: estimates, spike
 transfers, provisional rulings, premium refunds and waiting peaks. Each decides from the readings so far, so
-shares of rent differ by up to 33% with the order of arrival (`bug-shares-depend-on-arrival.md`), and other known
+shares of rent differ by up to 33% with the order of arrival (`bugs/bug-shares-depend-on-arrival.md`), and other known
 issues come from glitches that only hindsight can tell from real energy.
 
 Real markets bill provisionally and then recompute. The final run does that once per day, as a pure function of

@@ -75,4 +75,4 @@ and bare quorums never waited, so this change gains nothing in either target. It
 ## What failed
 
 - **Forwarding each certificate to three peers while the quorum is bare.** With 31 validators the median round went from 285 to 280 ms, and with 13 nothing changed. A lost proposal or batch delays the slowest vote, which no certificate can replace.
-- **Duplicating votes and proposals on a second connection** was not built. [An earlier model](bug-lossy-bare-quorum.md) gained 30 ms a round from it, so it is the next step for lossy links.
+- **Duplicating votes and proposals on a second connection** was not built. [An earlier model](bugs/bug-lossy-bare-quorum.md) gained 30 ms a round from it, so it is the next step for lossy links.

@@ -17,7 +17,7 @@ The local solver needs rows that link only consecutive intervals, and its band g
 | 16 groups *at one time*, packed into lanes (chosen) | The same overnight. With arrivals all day the gap falls from 11.3 to 5.7%, and the median step rises from 1.6 to 9 ms. |
 | 32 or 48 lanes | Over a day of rolls, 32 give 2.9% instead of 6.1% overnight. But 288 plans with arrivals all day did not end within the benchmark's 70 s, nor did any case with 48. |
 
-These are means of `benchmarks.fleet --seeds 0 1 2`. I had guessed a gap of 1 to 3% for 16 groups; that holds for 40 vehicles (1.7%), not for 200 that all differ. See `bug-merged-vehicles-cost-more.md`.
+These are means of `benchmarks.fleet --seeds 0 1 2`. I had guessed a gap of 1 to 3% for 16 groups; that holds for 40 vehicles (1.7%), not for 200 that all differ. See `bugs/bug-merged-vehicles-cost-more.md`.
 
 ## Dividing the row
 

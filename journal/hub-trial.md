@@ -36,7 +36,7 @@ The installation took 61 s and 824 MB. From there to the first schedule, the tut
 | Fallback limit | 40 kW held through a step of 150 kW |
 | All validators, the broker and the meters' link lost | A new schedule 7 s after the validators' restart |
 | Depot's agent killed | Reconnecting chargers kept their transactions, and got profiles again. Restarted ones lost them cleanly. |
-| Local meter with the wrong sign | Corrected after 17 polls; [since fixed](bug-local-meter-wrong-sign.md) |
+| Local meter with the wrong sign | Corrected after 17 polls; [since fixed](bugs/bug-local-meter-wrong-sign.md) |
 | Bill of an interval with most of these faults | 470 kW of 480 kW on average, at the congestion price only. Statements recomputed without a difference, and the audit passed. |
 | Escape codes, newlines and HTML from a device or an id tag | Quoted in `probe` and in the log |
 | 22 edits of configs | 17 were refused or failed `probe`, with the key or register named. Five are valid configs, such as a set-point register too small for its device, or an adder per MWh. |
@@ -49,8 +49,8 @@ The installation took 61 s and 824 MB. From there to the first schedule, the tut
 
 ## Left as it is, and now in the manual
 
-- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when the other devices had little left. It is a [known issue](bug-corrections-count-on-ignoring-device.md).
-- A meter that began 2:40 into an interval gave a first load forecast of 296 kW for 360 kW. A bill counts as measured with a reading within 3 minutes of each boundary. Skipping every first bill would delay all new sites by a quarter-hour. It is a [known issue](bug-first-load-forecast-low.md).
+- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when the other devices had little left. It is a [known issue](bugs/bug-corrections-count-on-ignoring-device.md).
+- A meter that began 2:40 into an interval gave a first load forecast of 296 kW for 360 kW. A bill counts as measured with a reading within 3 minutes of each boundary. Skipping every first bill would delay all new sites by a quarter-hour. It is a [known issue](bugs/bug-first-load-forecast-low.md).
 - Three dumps of an SMA Sunny Boy have no revert timer, and one of a SolarEdge no control model, so the agent refuses to control them.
 
 ## Not tested

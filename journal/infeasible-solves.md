@@ -1,6 +1,6 @@
 # Who may fail a solve
 
-The stakes below were replaced by [a rule on the meter's history](bug-liars-stop-planning.md).
+The stakes below were replaced by [a rule on the meter's history](bugs/bug-liars-stop-planning.md).
 
 ## Problem
 The retry at the metered range had two faults that pull in opposite directions.

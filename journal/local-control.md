@@ -4,8 +4,8 @@
 
 Local control had grown one rule for each reported fault: a surcharge on heat above the repeated row, a first solve that
 fixed the set-points of a supplier's loads, another that kept a CHP with a ramp idle, and a tracking step of 0.1 W for a
-supply. Two faults remained: [the idle CHP](bug-local-control-stops-own-boiler.md) and
-[an idle heat store](bug-local-control-leaves-store-idle.md). Each rule was really a statement that one goal outranks
+supply. Two faults remained: [the idle CHP](bugs/bug-local-control-stops-own-boiler.md) and
+[an idle heat store](bugs/bug-local-control-leaves-store-idle.md). Each rule was really a statement that one goal outranks
 another.
 
 ## Decision

@@ -1,7 +1,7 @@
 # A report on market power
 
 ## Problem
-A supplier that the district depends on gains by a [false cost or a faked derating](bug-market-power.md), and no
+A supplier that the district depends on gains by a [false cost or a faked derating](bugs/bug-market-power.md), and no
 payment rule can tell it from an honest one. Auditors had only raw bids to find such conduct.
 
 ## Options

@@ -224,7 +224,7 @@ A least-squares fit of each meter's shape removed a quarter of the honest suspec
 of 10%, its error is still half of the step, because the baseline's error does not average out. Equal gaps in both markets point to the check meter, but a tenth of the thieves
 have them too, and a tamperer can choose one market.
 
-The rule stayed, until [a later fix](bug-honest-suspects-held.md) let collateral take the place of most holds. Every other row lets a thief escape the hold by bidding what its meter shows, which also saves it the deviation fee. Holding only the gap beyond a suspect's collateral would delay
+The rule stayed, until [a later fix](bugs/bug-honest-suspects-held.md) let collateral take the place of most holds. Every other row lets a thief escape the hold by bidding what its meter shows, which also saves it the deviation fee. Holding only the gap beyond a suspect's collateral would delay
 the honest holds by a day or two, which is still before most inspections. Naming by shape, as 8a07f2c did, would let a check meter's owner frame a site, since that meter sees the
 site's deviations. So names stay with the district's balance and the audit.
 

@@ -51,7 +51,7 @@ A default needs a closed billing period. A day of solves would have made the arc
 ## Running districts of earlier releases
 
 An approved upgrade names the next rules version, so one of 0.2.0 names version 3. If 0.4.0 accepted that too, the
-owners' approval would no longer fix which rules follow. It would also have to keep the [second start of 0.2.0](bug-later-upgrade-split.md),
+owners' approval would no longer fix which rules follow. It would also have to keep the [second start of 0.2.0](bugs/bug-later-upgrade-split.md),
 110 lines that patch a released program. Such a district therefore upgrades twice, and `validator upgrade` says so. Release
 0.1.0 records no approval, so its direct upgrade needs no code of its own beyond what it had, and stays.
 

@@ -62,7 +62,7 @@ The differential first subtracted the slack's value, and so passed. It now repor
 **False schedules that were none.** In 17 solves the oracle called a published plan infeasible. Its rows for unlimited sides, at 1e9 kW, made Clarabel diverge. It now omits them.
 
 With late, missing and restarting sites (60 solves each) there was no violation. With a tenth of the sites silent, 16 of 60 solves failed, and the oracle found each infeasible with those sites' held rows. Tight nested limits
-leave little room for [a silent site](bug-silent-member-fills-feeder.md). In 120 random districts with load steps below a ring and a busbar, every metered mean kept every limit.
+leave little room for [a silent site](bugs/bug-silent-member-fills-feeder.md). In 120 random districts with load steps below a ring and a busbar, every metered mean kept every limit.
 
 At 400 sites the generated tree needs as many rounds as one level: 7 to 37 against 8 to 41 in 24 warm solves each. Summing the pools with one numpy call for each parent cost 2.8 ms per round, and a kernel costs 1.1 ms.
 Clearing the tree takes 3.1 ms per round, against 0.9 ms for one level. [Performance](../docs/performance.md) has the wall times.

@@ -43,4 +43,4 @@ In one live run with the default threshold, the hub still opened 6 drift solves 
 
 ## Decision: reverted
 Commit cd015ffb has this design, and the next change of these files removes it. It lets a real step of one site take 85 s, where the former rule took 10 s. A needless solve costs a second, and a missed step breaks the brief.
-It also raised the solves of fluctuating loads from 26 to 45 in 30 minutes. So the [needless solves](bug-stale-samples-start-corrections.md) remain a known issue, and the example keeps its higher threshold.
+It also raised the solves of fluctuating loads from 26 to 45 in 30 minutes. So the [needless solves](bugs/bug-stale-samples-start-corrections.md) remain a known issue, and the example keeps its higher threshold.

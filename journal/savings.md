@@ -20,4 +20,4 @@ companies the sum was 7,518.81 against 7,518.59. Alone they paid 7,743.09, and t
 
 A wrong guess was that every member would gain. In that park the battery and the energy centre gain 250, and the 18 others
 pay up to 1.3% more, because the baseline exceeds the 2,200 kW connection for free. The report gives the limit
-beside both peaks, and [now prices the excess](bug-savings-baseline-overloads-connection.md).
+beside both peaks, and [now prices the excess](bugs/bug-savings-baseline-overloads-connection.md).

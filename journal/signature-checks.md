@@ -18,7 +18,7 @@ processes, their sockets and their restarts are gone (650cb2e), and the executin
 
 ## Standing bids
 
-The shared checks of this section were removed when [execution began to check every accepted bid](bug-forged-bid-accepted.md).
+The shared checks of this section were removed when [execution began to check every accepted bid](bugs/bug-forged-bid-accepted.md).
 
 | Option | Verdict |
 | --- | --- |

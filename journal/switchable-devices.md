@@ -58,7 +58,7 @@ The columns are changes as above. *Nested* is 24 districts of 12 to 30 sites, an
 | The first option, and excess prices up to the scarce price only | -3.3 | | | | 6.0 |
 
 The first option alone found nearly the optimal pattern, and the repair then destroyed it. The fourth was better on nested feeders, but forced a start at a loss on a unit that merely took a tariff's peak, and jumped from no
-run to the whole period where the output was flat. [Some misses remain](bug-rounding-misses-cost-target.md).
+run to the whole period where the output was flat. [Some misses remain](bugs/bug-rounding-misses-cost-target.md).
 
 ## Reports of a start or stop
 

@@ -2,9 +2,9 @@
 
 ## The problem
 
-A quorum that started from snapshots forked the ledger and lost saved entries, unless a validator with later blocks connected within 2 s ([the bug](bug-backups-fork-beside-slow-peer.md)).
-The earlier fix inferred a restore from inode times. It grew to 255 lines over six bugs, could not see a snapshot at all, and [let `chmod -R` halt a stopped quorum](bug-renamed-backup-forks.md).
-After a real loss, the owners created `accept-loss`, and the old epoch went on. That [needed the keys of the backup's committee](bug-accepted-loss-needs-destroyed-key.md), and left clients on the lost branch.
+A quorum that started from snapshots forked the ledger and lost saved entries, unless a validator with later blocks connected within 2 s ([the bug](bugs/bug-backups-fork-beside-slow-peer.md)).
+The earlier fix inferred a restore from inode times. It grew to 255 lines over six bugs, could not see a snapshot at all, and [let `chmod -R` halt a stopped quorum](bugs/bug-renamed-backup-forks.md).
+After a real loss, the owners created `accept-loss`, and the old epoch went on. That [needed the keys of the backup's committee](bugs/bug-accepted-loss-needs-destroyed-key.md), and left clients on the lost branch.
 
 The bug's own argument had the missing concept: a rollback and a power loss look the same only "as long as no client with a later proof reaches" the quorum. Agents and meters hold such proofs all the time.
 

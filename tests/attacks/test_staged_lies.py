@@ -17,7 +17,7 @@ from tests.known_bugs import mark_known_bug
 COST_PER_KWH = 0.25
 ENGINE = Generator("electricity", 1000, COST_PER_KWH, min_on_kw=100)
 RIVAL = replace(ENGINE, cost_per_kwh=0.28, start_cost=50)
-LIES_BUG = "journal/bug-lies-between-stages.md"
+LIES_BUG = "journal/bugs/bug-lies-between-stages.md"
 
 
 def create_plant_scenario(*rival_devices):

@@ -25,7 +25,8 @@ def compute_first_bill(first_reading_s):
 
 
 @pytest.mark.parametrize(
-    "first_reading_s", [0, pytest.param(160, marks=mark_known_bug("journal/bug-first-load-forecast-low.md"))]
+    "first_reading_s",
+    [0, pytest.param(160, marks=mark_known_bug("journal/bugs/bug-first-load-forecast-low.md"))],
 )
 def test_first_load_forecast_is_the_power_since_the_first_reading(root, first_reading_s):
     bill = replace(compute_first_bill(first_reading_s), interval=START - 1)

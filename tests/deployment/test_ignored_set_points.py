@@ -16,7 +16,7 @@ from tests.known_bugs import mark_known_bug
 BATTERY_TABLE = '[equipment.battery]\ntype = "sunspec"\nhost = "127.0.0.1"\n'
 BATTERY_INDEX = 1
 POLL_PERIOD_S = 10
-KNOWN_BUG = mark_known_bug("journal/bug-corrections-count-on-ignoring-device.md")
+KNOWN_BUG = mark_known_bug("journal/bugs/bug-corrections-count-on-ignoring-device.md")
 
 
 def solve_bid(site, price_per_kwh, remainder=None):

@@ -24,6 +24,6 @@ def test_parks_publish_set_points_that_their_plant_can_follow():
             assert not list_broken_rules(device, state, scenario.forecast, driver.interval, power_kw)
 
 
-@mark_known_bug("journal/bug-repair-misses-feasible-plan.md")
+@mark_known_bug("journal/bugs/bug-repair-misses-feasible-plan.md")
 def test_hardest_parks_publish_in_their_first_solve():
     assert all(run_park(seed)[1] == [True] for seed in (25, 115, 246, 365))

@@ -9,7 +9,7 @@ from tests.oracle.plant_districts import PlantDistrict, Variant
 from tests.oracle.plant_optimum import MAX_GAP, solve_plant_optimum
 
 
-@mark_known_bug("journal/bug-rounding-misses-cost-target.md")
+@mark_known_bug("journal/bugs/bug-rounding-misses-cost-target.md")
 @pytest.mark.parametrize(("seed", "max_site_count"), [(900010, 30), (7121, 14)], ids=["heat pump", "boiler"])
 def test_small_district_with_a_large_unit_is_near_the_optimum(seed, max_site_count):
     driver = PlantDistrict(seed, Variant("random", max_site_count=max_site_count)).driver

@@ -1,41 +1,0 @@
-# The start of a first queue was billed twice
-
-**Found by** the meter tester, a model. The fix for [a gap in a first queue](bug-first-queue-with-gap-is-discarded.md) had introduced it.
-
-**How it showed.** A new meter with a right clock delivered 105 minutes late. Without its second reading it was billed 360 kWh for 300, and after a power cut of 45 minutes, 298 for 210.
-
-**Cause.** A gap passed for a step of the clock if it had little energy or, after the first reading, if the rating allowed its energy in two minutes. The spans moved forward, and the time before them kept its estimate.
-
-**Fix.** A reading that was already over 15 minutes late when its predecessor arrived shows a queue, so its signed time stands (`clock_checks.py`).
-
-**Failed attempt.** Two stricter conditions for a step [dropped a corrected clock's energy](bug-corrected-clock-loses-energy.md), and were undone.
-
-**Second fix.** An idle gap that ends less than 15 minutes before the queue arrives has the readings and arrivals of a slow clock that was just corrected. Only the signer can tell them apart. Its chain file now keeps the clock's offset from monotonic time, and the first reading after a gap is a `ReadingAfterGap`, which states the step. The ledger uses that only before the clock is confirmed, when a meter can sign any times anyway, and only if the rating allows the energy in the remaining time.
-
-**Cost.** A new type of entry, which the scanner leaves to msgspec and the archive stores whole.
-
-**Still open.** No monotonic clock spans a reboot, and the gateway cannot measure the clock that dates old samples. The ledger then still infers the step, and any rule bills one of the two cases wrongly. A false step forward that is undone within a first queue still moves the readings before it.
-
-**Tests.** `tests/meter/test_first_queue.py`, whose cases with a reboot and with old samples are expected to fail; `test_first_queue_with_a_gap_is_billed_in_full_at_any_load` and the test after it in `tests/market/test_metering.py`.
-
-**How it was closed.** Signed times now [stand](meter-admission.md), and nothing infers a clock's step. Both tests pass. The twin, a wrong clock, keeps its total if a record states the opening registers, which the other tests of that file now do.
-
-**A regression, and its fix.** That record is optional. Without it, a clock that started 30 minutes behind was billed 540 kWh, where a right clock is billed 640: the first 30 minutes lost their estimate of 100 kWh.
-Its test expected the physical 720 kWh, which no rule can bill, since nothing has measured the 180 kWh before the first reading.
-
-| Option | Why not |
-| --- | --- |
-| Infer the step on the ledger | An idle gap has the same readings. |
-| Sign the step, as 0.3.0 did, and shift the pages | The pages would depend on the order of arrival, and `statement` would have to repeat the shift. |
-| Drop the misdated readings | It discards measured energy before the first timely reading. |
-| **Correct the times before the first submission** | Chosen. Each interval gets its true energy, for a clock that is behind or ahead, and after any start without a link. |
-
-`meter/clock_history.py` keeps the clock's offsets from the monotonic clock until a validator has answered, and the queue is then signed again. A submitted reading is never corrected: its copy would follow
-higher registers, and look like a rollback. For the same reason the true offset is durable before the queue changes.
-
-**Inherent.** No monotonic clock dates the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap, so their times stand, and only opening registers keep their total.
-Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
-
-## When the time counts as known
-The first version connected and submitted once any validator had answered a status request. Two tests with real processes failed. Only a quorum's answers correct a clock, so with fewer the wrong times were submitted.
-And validators that await witnesses answer no status request, so a restarted meter never testified. The client now connects at once, and the readings wait until one validator has the time that the service uses.

@@ -1,21 +1,0 @@
-# Samples that are up to a second old start corrections below a limit
-
-**Found by:** the clients tester, a model.
-
-**Symptom:** A site drew a constant 1,590 kW under a limit of 1,600 kW. Its meter and the grid's were exact, but each value was
-up to 1 s older than its time, as when a gateway polls a meter that refreshes once a second. In 31 minutes there were 13
-corrections and 65 drift solves, and the load was cut to as little as 818 kW. The ages were independent, which is the worst case.
-
-**Cause:** A flow is projected from the last two readings, which are 4 s apart after a boundary or a step, so 1 s is 25%
-of the power. The gateway also takes each error for a step. A correction follows every high projection, and no low one undoes it.
-
-**Attempt:** A longer `POWER_SPAN_MS`, for 995 kW under a limit of 1,000 kW. In an hour there were 11 corrections with 4 s,
-7 with 16 s and 5 with 32 s, so it does not help enough, and it delays real ones. With 4 s, ages of up to 50 to 250 ms caused one correction, and
-ages of up to 10 ms none. The meter guide now asks for the time at which the meter took the value.
-
-**Fix:** A correction starts only if the [lower bound](error-bounds.md) of the flow passes the limit.
-
-**Still open:** Drift has no such bound. With the default card and ages of up to 1 s, constant loads of 1,800 kW at 1, 3 and 8 sites had 19, 14 and 9 drift solves in an hour, and shifts of up to 22 kW.
-With ages of 0 they had none. Every plan balanced. `test_constant_load_starts_no_drift_solve` is expected to fail.
-
-**Tests:** `tests/market/test_stale_samples.py` and `tests/market/test_error_bounds.py`.
