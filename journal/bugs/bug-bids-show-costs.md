@@ -18,5 +18,5 @@ since the published prices give over half of it.
 **Not attempted:** Secure aggregation, with proofs of range and convexity for 80,000 vectors of 192 values per solve,
 would keep both demands. It is another protocol, and was neither built nor measured.
 
-**Test:** `tests/privacy/test_site_traffic.py`, `test_validator_cannot_estimate_a_cost_within_ten_percent`, is expected to
-fail.
+**Test:** `tests/privacy/test_site_traffic.py`, `test_bids_reveal_the_masked_cost_and_the_same_one_after_a_restart`. It is a
+[limit of the design](../../docs/limits.md#validators-can-infer-marginal-costs).

@@ -19,4 +19,4 @@ so that correction plans the whole day. It plans one interval only if a whole da
 **Failed attempt:** A steeper cost for leaving the later rows. At 100 times, the rolls still lacked 7 kW. At 10,000 times they went on, but a step that only the battery could cover cost 284 instead of 65.
 A store cannot tell whether a limit needs its later rows.
 
-**Test:** `tests/market/test_correction_retries.py`, `test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need`. `test_rolls_continue_after_a_correction_has_drained_a_battery` is expected to fail.
+**Test:** `tests/market/test_correction_retries.py`, `test_correction_sheds_a_process_before_it_drains_a_battery_that_rolls_need`. The rest is a [limit of the design](../../docs/limits.md#an-overload-beyond-the-stored-energy).

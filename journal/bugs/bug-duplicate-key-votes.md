@@ -15,4 +15,4 @@ No complete fix is possible. Two processes that reach different peers each look 
 
 **Test.** `test_unreachable_port_and_duplicate_key_are_reported` checks that the copy does not vote.
 
-What remains is shown by `test_copy_that_cannot_reach_the_cards_address_does_not_vote`, which is expected to fail.
+What remains is a [limit of the design](../../docs/limits.md#a-validators-key-in-two-processes).

@@ -19,8 +19,8 @@ The final run [charges a shell](bug-phantom-supply-pays.md) whose meter shows no
 **An outage after the cut** was still free. The exemption only asked whether the meter had ever shown what the cut left, which was 10 kW of 400, and the plant had run before its outage.
 A cut now excuses a site only while it also keeps bidding the cut row. One that withdraws that too pays what it would have paid without the cut, as does an honest plant that fails.
 
-**Inherent:** A plant of 10 kW that has sold 400 kW, and follows its cut row, has the entries of the honest one. Ranges by interval would avoid the cut, but
-change every request and the site's solver, and were not built.
+**Still open:** A plant of 10 kW that has sold 400 kW, and follows its cut row, has the entries of the honest one. Ranges by interval would avoid the cut, but
+change every request and the site's solver, and were not built. `test_surplus_in_one_interval_leaves_the_supply_that_is_sold_for_another` is expected to fail.
 
 **Test:** `tests/market/test_standby_plant.py`, `test_false_surplus_cuts_only_the_liar`, `test_cut_excuses_no_part_of_a_later_outage` and
 `test_imposed_cut_of_supply_is_marked_and_not_charged`.

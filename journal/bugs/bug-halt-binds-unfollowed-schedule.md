@@ -24,4 +24,4 @@ its bills say so. The new trade and the deviation back to the old row have the s
 **Cost.** In such an interval every deviation is free, not only that between the two rows. The minute keeps faulty leaders from causing it, so a shorter
 halt still costs its fee. A bill's `scheduled_w` can be a row that its site has not seen, and drift is counted against that row.
 
-**Test.** `tests/market/test_unfollowed_schedules.py`, `test_halt_after_a_confirmation_costs_no_fee_whichever_row_the_sites_follow`. `test_halt_binds_the_row_that_a_site_has_followed` is expected to fail.
+**Test.** `tests/market/test_unfollowed_schedules.py`, `test_halt_after_a_confirmation_costs_no_fee_whichever_row_the_sites_follow`. The rest is a [limit of the design](../../docs/limits.md#a-halt-just-after-a-publication).

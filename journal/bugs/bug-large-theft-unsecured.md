@@ -10,4 +10,4 @@
 
 **Since holds became payout blocks,** no suspect and no named site is asked to pay before a ruling. The block has no cap, so a thief can withdraw nothing that the gap needs, but nothing beyond its deposit is collected. That is less than the hold secured for a named thief, and a prompt ruling is the remedy.
 
-**Tests.** `tests/market/test_honest_members.py`: `test_gap_beyond_a_suspects_deposit_is_secured` and the test after it. Both are expected to fail.
+**Tests.** `tests/market/test_honest_members.py`: `test_bypass_has_the_readings_of_a_false_check_meter_and_opens_a_case_that_bills_nobody` shows the twins, so this is a [limit of the design](../../docs/limits.md#theft-beyond-the-deposit).

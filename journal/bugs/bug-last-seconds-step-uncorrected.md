@@ -13,4 +13,4 @@ That was not adopted: it switches all flexibility for a second or two, and has n
 The step adds at most 1.3% of its size to the mean. A correction that lacks more than a solve's tolerance needs a retry, which takes about 3 s more:
 a step of 900 kW, 14 s before the end, left a feeder at 1,004 kW beside 390 kW of relief.
 
-**Test.** `test_step_in_the_last_15_seconds_is_corrected` is expected to fail for 9 s.
+**Test.** `test_step_in_the_last_15_seconds_is_corrected`. A later step is a [limit of the design](../../docs/limits.md#a-load-step-in-the-last-seconds).

@@ -44,6 +44,6 @@ A program that withdraws supply with neither a notice nor a request is held at i
 **Tests.** `tests/market/test_containment.py`, `test_need_that_was_declared_and_metered_pays_no_deviation_fee`, `test_shell_fails_no_solve_whatever_its_credit`, `tests/audit/test_cut_rows.py`, and
 `test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule` with the default collateral.
 
-What remains is shown by `test_lie_within_the_metered_range_fails_no_solve`, which is expected to fail.
+What remains is a [limit of the design](../../docs/limits.md#a-false-need).
 
 A cut could also [unbalance a held site's row](bug-cut-unbalances-held-row.md), which is fixed.

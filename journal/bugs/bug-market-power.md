@@ -28,4 +28,4 @@ A site that bids only while a solve closes also gains, by up to 795 in [the atta
 **What an auditor can do.** [`audit market`](../market-report.md) shows a false cost or a derating beside the supplier's own history, and an adjustment can amend its bills.
 
 **Tests.** These lies are limits of the design, so `tests/attacks/test_profitable_lies.py` asserts that a false cost has an honest plant's bills, and bounds each gain. The utility's invoice returns what a false tariff gains.
-`test_real_outage_pays_for_no_failed_solve` is expected to fail.
+The manual's [limits](../../docs/limits.md#a-real-outage-pays-like-a-faked-one) name the test that bounds a real outage's charge.

@@ -22,4 +22,4 @@ and after its return it paid 51 as `failed_solve` and 27 for deviations from row
 and the ledger does not know a site's devices.
 
 **Tests.** `tests/market/test_missed_solves.py`: `test_silent_member_on_a_congested_feeder_fails_no_roll`,
-`test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns`, and `test_silent_generator_on_a_congested_feeder_fails_no_roll`, which is expected to fail.
+`test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns`, and the test of the [limit that remains](../../docs/limits.md#a-silent-site-that-a-feeder-needs).

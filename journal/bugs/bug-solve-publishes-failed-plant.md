@@ -25,7 +25,7 @@ At first a withdrawal counted for only 15 s. With the limit removed, 32 false wi
 if they came before 30 s, and after 62 s for one at 36 s. So the limit is now 30 s, when the solve becomes overdue, unless [the restart could not finish](bug-late-withdrawal-times-out.md).
 
 **Still open.** A withdrawal now [revises](../solve-revisions.md) the open solve, for up to 45 s. A plant that fails later is published, until the next solve. No limit can end that: a withdrawal in the last seconds either is ignored, or leaves no time for a plan, and any site could then
-fail every slow solve at no cost. The last case of `test_solve_does_not_publish_bids_that_were_withdrawn_late` is expected to fail.
+fail every slow solve at no cost. It is a [limit of the design](../../docs/limits.md#a-plant-that-fails-late-in-a-solve).
 
 **Test.** `tests/market/test_unfollowed_schedules.py`, and the restored
 `test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step`.

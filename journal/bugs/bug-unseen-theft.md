@@ -19,6 +19,6 @@ The first two twins need the loads to stay as they are. Once they vary, the step
 with clocks up to 30 s behind, five honest days of 400 sites had 10 findings instead of 1. Giving the new sample half of the weight also found it, and added no finding there. It found no more of 578 thefts in the study,
 and still learns four times as much of a timing error, so it was not taken.
 
-**Tests.** `tests/market/test_unseen_theft.py` has each theft, expected to fail, and its twin.
+**Tests.** `tests/market/test_unseen_theft.py` has each theft and its twin.
 
-**How it was closed.** A meter's card now [states its resolution](../meter-admission.md), so an idle register no longer passes for a coarse one: `test_theft_beside_an_idle_meter_opens_a_case_within_two_hours` passes, and its twin opens no case. The other three thefts have the readings of honest meters, so they remain known issues, and their tests stay expected to fail.
+**How it was closed.** A meter's card now [states its resolution](../meter-admission.md), so an idle register no longer passes for a coarse one: `test_theft_beside_an_idle_meter_opens_a_case_within_two_hours` passes, and its twin opens no case. The first two thefts are a [limit of the design](../../docs/limits.md#theft-within-the-meters-tolerance). The theft of heat remains a known issue, with a test that is expected to fail, since founding and joining could require a check meter for heat.

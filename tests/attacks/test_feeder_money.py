@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.health.ledger import diagnose_ledger
+from gridquorum.market.credit.ranges import record_redispatch
 from gridquorum.market.topology.feeder_limits import compute_limits
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.client_messages import LedgerStatus
@@ -15,7 +16,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.protocol.payloads import MAX_RESTRICTION_LEAD_COUNT, FeederRestriction
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MAX_POWER_W
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, MAX_POWER_W
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
@@ -31,6 +32,8 @@ from tests.attacks.payments import compute_payments
 from tests.attacks.provoked_corrections import ASKED_PRICE, ATTACKS, Attack, run_attack
 from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, SCARCITY_CAP, TARIFF, run_district, sum_lines
+from tests.known_bugs import mark_known_bug
+from tests.market.district import District
 from tests.market.final_days import finalize_days
 from tests.market.metered_district import START, START_INTERVAL
 from tests.market.test_error_bounds import set_cards
@@ -237,6 +240,17 @@ def test_silent_site_gains_nothing_when_a_correction_trades_its_attributed_flow_
     honest, attacked = (run_attack("feeder", attack, 70) for attack in attacks)
     assert attacked.correction_count > 2
     assert (honest.costs - attacked.costs)[:2].sum() < 6 * ASKED_PRICE
+
+
+@pytest.mark.parametrize(
+    "market", [ELECTRICITY, pytest.param(HEAT, marks=mark_known_bug("only electricity is recorded"))]
+)
+def test_deviation_that_a_later_correction_trades_back_counts_as_resold(market):
+    credit, rows_w = District().state.credit.ranges, np.zeros((3, 1, MARKET_COUNT), np.int64)
+    rows_w[1, 0, market] = 300_000
+    for row_w in rows_w:
+        credit = record_redispatch(credit, 0, row_w, 0 * row_w, {})
+    assert credit.redispatches[0].compute_resold_w(rows_w[-1]).sum() == 300_000
 
 
 @pytest.mark.parametrize("name", ["site meter", "both meters", "real step", "limit meter, silent site"])

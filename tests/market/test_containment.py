@@ -13,7 +13,6 @@ from gridquorum.protocol.outcome import ScheduleSummary
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.attacks.payments import deliver_positions
-from tests.known_bugs import mark_known_bug
 from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
 from tests.market.final_days import finalize_days
 from tests.market.limited_district import FLEXIBLE_SITE, PLANT, create_limited_scenario
@@ -307,14 +306,22 @@ def check_store_like_liars_pay(offer_w, sign, sold_w):
     assert 100_000 <= charged_w[3:5].sum() == charged_w.sum() <= 200_000
 
 
-@mark_known_bug("a false need within the metered range has the entries of a real one")
-def test_lie_within_the_metered_range_fails_no_solve():
-    """SITE needs half of its metered peak, which is also all the supply, and bids the peak."""
+def test_lie_within_the_metered_range_keeps_the_last_schedule_and_pays_once_it_is_metered():
+    """SITE needs half of its metered peak, which is also all the supply, and bids the peak.
+
+    A real need has the same bids. The readings that follow show only the half.
+    """
     district = create_radial_district()
     give_history(district)
     district.lower_w[2, 0] = -METERED_W // 2
-    failures = []
     for bid_w in (METERED_W // 2, METERED_W):
         district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = bid_w
-        failures.append(run_with_retries(lambda: run_with_notices(district), 2).failure)
-    assert failures == [None, None]
+        failure = run_with_retries(lambda: run_with_notices(district), 2).failure
+        assert (failure is None) == (bid_w < METERED_W)
+    assert SITE in failure.sites
+    assert (district.state.schedule.plan.power_w[SITE, 0] == METERED_W // 2).all()
+    final = finalize_days(deliver_positions(district.state))
+    amounts_micros = np.array([final.sum_lines(site, LineKind.FAILED_SOLVE) for site in district.sites])
+    cap_micros_per_kwh = district.state.roster.parameters.billing.price_cap_micros_per_kwh
+    assert np.flatnonzero(amounts_micros).tolist() == [SITE]
+    assert amounts_micros[SITE] * QWH_PER_KWH / cap_micros_per_kwh == pytest.approx(METERED_W / 2, rel=0.1)

@@ -21,7 +21,6 @@ from gridquorum.site.specification import (
     SiteSpecification,
     Storage,
 )
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import LIMIT_KW, PLANT, create_limited_scenario, list_imports_kw
 from tests.market.test_corrections import create_step, list_corrections, run_until
 
@@ -107,11 +106,20 @@ def test_battery_that_later_intervals_need_still_keeps_the_current_limit(delta_k
     assert list_imports_kw(district)[0] <= LIMIT_KW
 
 
-@mark_known_bug("the correction takes energy without which the later intervals are infeasible")
-def test_rolls_continue_after_a_correction_has_drained_a_battery():
-    scenario = create_peak_scenario(create_step(550, 10, 15))
+def test_overload_beyond_a_batterys_energy_keeps_the_current_limit_and_fails_the_roll():
+    """The load passes the limit by more energy than the battery holds, so no schedule can keep it."""
+    step = create_step(550, 10, 15)
+    scenario = create_peak_scenario(step)
     scenario.forecast.columns["price"] = np.tile(np.linspace(0.1, 0.3, 96), 3)
-    assert run_step(scenario, 10, 16).state.schedule.plan.first_interval == scenario.start_interval + 2
+    planned_excess_kwh = (scenario.forecast.columns["load"] - LIMIT_KW).clip(0).sum() / 4
+    excess_kwh = planned_excess_kwh + step.delta_kw * step.duration_minutes / 60
+    assert excess_kwh > scenario.sites[1].devices[0].capacity_kwh
+    district = run_step(scenario, 10, 16)
+    assert list_imports_kw(district)[0] <= LIMIT_KW
+    failure = district.solve_ends[-1].failure
+    assert (failure.cause, failure.feeder_name) == (FailureCause.INFEASIBLE, "feeder")
+    assert failure.interval < scenario.start_interval + 16
+    assert district.state.schedule.plan.first_interval < scenario.start_interval + 2
 
 
 @pytest.mark.parametrize("has_missed_heat_rows", [False, True])

@@ -17,16 +17,24 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import HORIZON, MINUTE_MS
-from gridquorum.simulation.events import DeviceOutage
+from gridquorum.simulation.events import DeviceOutage, LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import ConnectionLimits, Generator, Storage
 from tests.attacks.attack_run import ObservedDistrict
-from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, delay_readings, run_district, sum_lines
-from tests.known_bugs import mark_known_bug
+from tests.attacks.test_money import (
+    HOSPITAL,
+    PLANT,
+    PRICE_CAP,
+    create_scenario,
+    delay_readings,
+    run_district,
+    sum_lines,
+)
 from tests.market import metered_district, plant_district
 from tests.market.final_days import finalize_days
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
 from tests.market.test_reconciliation import LOADS_KW, attack, check_owes_only_own_lines, start_district
+from tests.market.test_unseen_theft import list_energies_wh
 
 
 @pytest.mark.parametrize("reading_delay_ms", [0, 5 * MINUTE_MS], ids=["timely readings", "late readings"])
@@ -47,10 +55,12 @@ def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch, r
     assert final.sum_lines(HOSPITAL, LineKind.DEVIATION_ADDER) == 0
 
 
-@mark_known_bug("a real outage has the entries of a faked one")
-def test_real_outage_pays_for_no_failed_solve():
+def test_real_outage_pays_at_most_its_shortage_at_the_price_cap_for_each_failed_interval():
+    """A plant that is switched off has the same entries. The district lacks 700 kW in three intervals."""
     outage = DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=30)
-    assert sum_lines(run_district(create_scenario(1500), 4, outage), PLANT, LineKind.FAILED_SOLVE) == 0
+    district = run_district(create_scenario(1500), 4, outage)
+    assert 0 < sum_lines(district, PLANT, LineKind.FAILED_SOLVE) <= 3 * 700 / 4 * PRICE_CAP * 1e6
+    assert sum_lines(district, HOSPITAL, LineKind.FAILED_SOLVE) == 0
 
 
 @pytest.mark.parametrize("reading_period_ms", [15 * MINUTE_MS, 3 * MINUTE_MS], ids=["bids", "corrections"])
@@ -152,10 +162,10 @@ def test_false_check_meter_asks_no_site_to_pay_although_its_gap_exceeds_their_de
         check_owes_only_own_lines(district, site)
 
 
-def check_bypass_is_secured(metered_kw, bypass_kw, paid_micros=10**11):
+def check_bypass_is_secured(metered_kw, bypass_kw):
     """Site 0 meters and bids `metered_kw`, by interval, and draws `bypass_kw` more from interval 8 on."""
     district = ExactDistrict(0)
-    batch = PaymentBatch(1, 1, (Payment(0, paid_micros),))
+    batch = PaymentBatch(1, 1, (Payment(0, 10**11),))
     assert district.commit([district.sign(batch, keys.owner) for keys in district.keys.validators[:2]]) == []
     power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
     power_w[0, 0], power_w[1, 0] = 1000 * metered_kw, 450_000
@@ -187,14 +197,38 @@ def test_gap_beyond_a_suspects_base_collateral_cannot_be_withdrawn():
     check_bypass_is_secured(np.full(HORIZON, 20), 750)
 
 
-@mark_known_bug("a suspect may be honest, so a case asks it for no money")
-def test_gap_beyond_a_suspects_deposit_is_secured():
-    check_bypass_is_secured(np.full(HORIZON, 20), 750, paid_micros=0)
+def run_gap(gap_kw, is_theft):
+    """Site 0 meters 200 kW and bypasses `gap_kw`, or else its feeder's check meter reads that much high.
+
+    The other feeder is so large that the gap is within the tolerance of the grid's meter.
+    """
+    loads_kw = [200, 1500, 800, 100_000]
+    scenario = metered_district.create_scenario(loads_kw)
+    *sites, large_site, grid = scenario.sites
+    district = metered_district.MeteredDistrict(
+        replace(scenario, sites=(*sites, replace(large_site, feeder="other"), grid))
+    )
+    district.publish()
+    district.run(4)
+    if is_theft:
+        district.physics.start_event(LoadStep(("site-0",), "electricity", gap_kw, at_minute=0))
+        district.physics.meters[0].adversaries.append(ScaledMeter(200 / (200 + gap_kw)))
+    else:
+        grid_error = gap_kw / sum(loads_kw)
+        assert grid_error < district.roster.parameters.metering.meter_tolerance_ppm / 1e6
+        district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1 + gap_kw / sum(loads_kw[:-1])))
+        district.physics.meters[len(loads_kw)].adversaries.append(ScaledMeter(1 + grid_error))
+    return district, list_energies_wh(district)
 
 
-@mark_known_bug("a site whose load and connection are too small for a gap is no suspect")
-def test_bypass_that_exceeds_the_connection_is_secured():
-    check_bypass_is_secured(np.full(HORIZON, 200), 900)
+@pytest.mark.parametrize("gap_kw", [150, 900], ids=["within the connection", "beyond the connection"])
+def test_bypass_has_the_readings_of_a_false_check_meter_and_opens_a_case_that_bills_nobody(gap_kw):
+    (district, stolen_wh), (_, honest_wh) = (run_gap(gap_kw, is_theft) for is_theft in (True, False))
+    assert np.abs(stolen_wh - honest_wh).max() <= 2
+    assert [flag.rule for flag in district.flags] == ["feeder_gap"]
+    assert district.get_gap_micros() == pytest.approx(2 * gap_kw * 0.2 * 1e6, rel=0.01)
+    for site in range(3):
+        check_owes_only_own_lines(district, site)
 
 
 def test_idle_meter_hides_no_bypass_on_its_feeder():

@@ -15,7 +15,6 @@ from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
 from gridquorum.site.specification import CurtailableLoad
-from tests.known_bugs import mark_known_bug
 from tests.market import test_drift
 from tests.market.limited_district import (
     BATTERY,
@@ -52,13 +51,20 @@ def test_limit_out_of_reach_is_relieved_and_then_reported():
     assert (end.failure.feeder_name, end.failure.imbalance_w) == ("feeder", pytest.approx(103_000, abs=3000))
 
 
-@pytest.mark.parametrize(
-    "remaining_s", [15, pytest.param(9, marks=mark_known_bug("a reading and a solve take about 12 s"))]
-)
-def test_step_in_the_last_15_seconds_is_corrected(remaining_s):
+def run_late_step(remaining_s):
+    """Return the interval's mean import after a step of 300 kW in its last `remaining_s`."""
     district = start_district("grid", (DEPOT, BATTERY), events=(create_step(300, 30 - remaining_s / 60),))
     district.run_until(29.7)
-    assert list_imports_kw(run_until(district, 31, spacing_s=1))[1] <= LIMIT_KW + 1
+    return list_imports_kw(run_until(district, 31, spacing_s=1))[1]
+
+
+def test_step_in_the_last_15_seconds_is_corrected():
+    assert run_late_step(15) <= LIMIT_KW + 1
+
+
+@pytest.mark.parametrize("remaining_s", [9, 11])
+def test_step_that_is_too_late_for_a_correction_adds_at_most_13_thousandths_of_its_size(remaining_s):
+    assert run_late_step(remaining_s) <= LIMIT_KW + 0.013 * 300
 
 
 def test_correction_uses_all_flexibility_that_it_needs():

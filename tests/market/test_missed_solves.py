@@ -9,7 +9,6 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent, SiteSlow
 from gridquorum.site.specification import ConnectionLimits, CurtailableLoad, Generator, Storage
-from tests.known_bugs import mark_known_bug
 from tests.market.limited_district import (
     FLEXIBLE_SITE,
     LIMIT_KINDS,
@@ -123,9 +122,10 @@ def test_solve_without_any_bid_ends_early_and_is_repeated_with_every_site():
     assert district.state.schedule.plan.first_interval == district.state.rolled_interval
 
 
-def start_congested_district(kind, silence, rise_kw=5.0, neighbour_devices=(), device=PROCESS):
+def start_congested_district(kind, silence, rise_kw=5.0, neighbour_devices=(), device=PROCESS, columns=()):
     """The flexible site takes what the plant leaves of the limit. The plant's load rises on the next day."""
     scenario = create_limited_scenario(kind, [device], events=silence)
+    scenario.forecast.columns.update(columns)
     scenario.forecast.columns["load"] = np.where(np.arange(3 * HORIZON) <= HORIZON, 500.0, 500.0 + rise_kw)
     plant = replace(scenario.sites[0], devices=(create_load(1, profile="load"), *neighbour_devices))
     return in_process.InProcessDistrict(replace(scenario, sites=(plant, *scenario.sites[1:])))
@@ -161,14 +161,22 @@ def test_fallback_is_cut_only_by_the_overload_and_only_until_its_site_returns(ki
     assert list_final_failures(district) == []
 
 
-@mark_known_bug("no retry may raise a silent site's supply")
-def test_silent_generator_on_a_congested_feeder_fails_no_roll():
-    silence = SiteSilent(sites=("flexible",), at_minute=5)
-    district = start_congested_district(
-        "feeder", (silence,), 60, [create_load(600)], Generator("electricity", 400, 0.6)
-    )
-    district.run_until(16)
-    assert list_final_failures(district) == []
+def test_silent_generator_that_a_feeder_needs_stops_the_planning_until_it_returns():
+    """The next day needs 160 kW of it. The ledger is the same whether it has 150 or 400 kW."""
+    silence, roots = SiteSilent(sites=("flexible",), at_minute=5, duration_minutes=15), set()
+    for later_kw in (150, 400):
+        generator = Generator("electricity", "capacity", 0.6)
+        capacity_kw = np.where(np.arange(3 * HORIZON) <= HORIZON, 400.0, later_kw)
+        district = start_congested_district(
+            "feeder", (silence,), 60, [create_load(600)], generator, {"capacity": capacity_kw}
+        )
+        district.run_until(16)
+        roots.add(district.state.root)
+        assert [failure.feeder_name for failure in list_final_failures(district)] == ["feeder"]
+    assert len(roots) == 1
+    district.run_until(21)
+    assert len(list_final_failures(district)) == 1
+    assert district.state.schedule.plan.first_interval == district.state.rolled_interval
 
 
 @pytest.mark.parametrize("round_number", [3, 4, 5])

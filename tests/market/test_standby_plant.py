@@ -13,6 +13,7 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import CurtailableLoad, Generator
 from tests.attacks.test_money import sum_lines
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_grid_site,
     create_load,
@@ -89,6 +90,14 @@ def test_imposed_cut_of_supply_is_marked_and_not_charged():
     assert district.bills[1][1][STANDBY].metered_wh[ELECTRICITY] < -40_000
     assert sum_lines(district, STANDBY, LineKind.WITHDRAWN_SUPPLY) == 0
     assert sum_lines(district, STANDBY, LineKind.DEVIATION_ADDER, bills=slice(1, 2)) == 0
+
+
+@mark_known_bug("a range applies to every interval, so the cut also withdraws the supply for the peak")
+def test_surplus_in_one_interval_leaves_the_supply_that_is_sold_for_another():
+    """A plant that is too small for the peak could otherwise have its sale cancelled without a charge."""
+    district = start_standby_district(min_kw=200, sheddable_kw=600, peak_intervals=[1])
+    change_forecast(district, 5, WORKS, "load", 30)
+    assert get_max_supply_kw(district) == pytest.approx(400, abs=30)
 
 
 @pytest.mark.parametrize("has_outage", [False, True])

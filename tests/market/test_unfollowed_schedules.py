@@ -10,7 +10,6 @@ from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district
-from tests.known_bugs import mark_known_bug
 from tests.market.district import District
 from tests.market.metered_district import START_INTERVAL
 
@@ -61,10 +60,7 @@ def test_withdrawals_are_few_and_leave_time_to_search_and_keep_the_deadline(dela
     assert (end.solve, end.failure, district.state.is_solve_requested) == (solve, None, True)
 
 
-@pytest.mark.parametrize(
-    "delay_ms",
-    [16_000, 29_000, 31_000, pytest.param(46_000, marks=mark_known_bug("no time is left to search"))],
-)
+@pytest.mark.parametrize("delay_ms", [16_000, 29_000, 31_000])
 def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
     """The withdrawn bid is the last one that site 1 sends."""
     district = District()
@@ -74,6 +70,21 @@ def test_solve_does_not_publish_bids_that_were_withdrawn_late(delay_ms):
     end = district.outcome.solve_end or district.run_solve(lambda: district.create_bids(excluded=[1]))
     assert (end.solve, end.failure) == (2, None)
     assert district.get_rows()[1].is_held
+
+
+def test_withdrawal_without_time_to_search_is_planned_by_the_next_solve():
+    district = District()
+    district.run_solve()
+    district.open_solve()
+    withdraw_after(district, 46_000)
+    end = district.outcome.solve_end or district.run_solve(lambda: district.create_bids(excluded=[1]))
+    assert (end.solve, end.failure, end.revisions) == (2, None, ())
+    assert district.get_schedule_w()[1].any()
+    published_ms = district.time_ms
+    district.lower_w[1] = district.upper_w[1] = 0
+    assert district.run_solve().failure is None
+    assert not district.get_schedule_w()[1].any()
+    assert district.time_ms - published_ms < 60_000
 
 
 def run_long_solve(round_ms, withdrawal_ms, later_round_ms=None):
@@ -169,12 +180,6 @@ def test_halt_after_a_confirmation_costs_no_fee_whichever_row_the_sites_follow(m
         lines = [line for line in bills[PLANT].lines if line.kind not in (LineKind.RENT, LineKind.BALANCING)]
         assert sum(line.amount_micros for line in lines) == pytest.approx(followed_w * price / 4000, rel=0.01)
     assert len(roots) == 1
-
-
-@mark_known_bug("the ledger is the same whether or not a site has seen the confirmation")
-def test_halt_binds_the_row_that_a_site_has_followed(monkeypatch):
-    _, followed_w, _, bills = run_halt(monkeypatch, is_confirmation_seen=False)
-    assert bills[PLANT].scheduled_w[0] == pytest.approx(followed_w, abs=2000)
 
 
 def test_halt_long_after_a_confirmation_waives_no_fee(monkeypatch):

@@ -1,4 +1,4 @@
-"""A meter that reads a quarter too low must open a case. Each theft that opens none has an honest twin."""
+"""A meter that reads a quarter too low opens a case, unless honest meters could give the same readings."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,27 +10,12 @@ from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.known_bugs import mark_known_bug
 from tests.market import plant_district
-from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.test_late_readings import GRID, ExactDistrict
 
 SITE_COUNT, LOAD_KW = 10, 500
 FLAT_LOADS, CHANGED_LOADS = np.ones(SITE_COUNT), np.array([1, 1, *[-2, 2] * 4])
 THIEF_GAINS = np.array([0.75, *[1] * (SITE_COUNT + 1)])
-
-
-def start_district():
-    """Site 0 has a tenth of the feeder. Its theft is found within two hours if it begins later by itself."""
-    district = MeteredDistrict(create_scenario([LOAD_KW] * SITE_COUNT, **NOISE))
-    district.publish()
-    return district
-
-
-@mark_known_bug("a gap within the meters' tolerance is found only as a change")
-def test_theft_from_the_first_reading_opens_a_case():
-    district = start_district()
-    district.physics.meters[0].adversaries.append(ScaledMeter(0.75))
-    district.run(HORIZON)
-    assert district.flags
 
 
 def change_loads(district, factors):
@@ -39,16 +24,6 @@ def change_loads(district, factors):
     power_w[:-1, 0] = 1000 * LOAD_KW * np.array(factors)[:, None]
     district.publish(power_w)
     district.run(int(district.time_ms >= district.start_ms))
-
-
-@mark_known_bug("honest meters' gains could explain a small step at a change in the mix of loads")
-def test_theft_that_begins_with_a_change_in_the_mix_of_loads_opens_a_case():
-    district = start_district()
-    district.run(8)
-    change_loads(district, CHANGED_LOADS)
-    district.physics.meters[0].adversaries.append(ScaledMeter(0.75))
-    district.run(HORIZON - 1)
-    assert district.flags
 
 
 def start_heat_district():

@@ -173,8 +173,3 @@ def test_mask_is_on_by_default_in_a_large_district_only():
     factors = [derive_cost_factor(site, MIN_MASKING_SITE_COUNT, key) for key in keys]
     assert 0.95 <= min(factors) < 0.955 and 1.045 < max(factors) <= 1.05
     assert derive_cost_factor(site, MIN_MASKING_SITE_COUNT - 1, KEY) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="a bid shows the cost with which the site plans")
-def test_validator_cannot_estimate_a_cost_within_ten_percent():
-    assert infer_curtailment_cost(0.05) != pytest.approx(0.5, rel=0.1)

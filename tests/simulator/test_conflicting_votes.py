@@ -10,7 +10,6 @@ from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.port_probe import PortProbe
-from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers.progress import check_progress
 from tests.simulator.losses import lose_disks
 from tests.simulator.scripting import drop_messages, get_kind, heal_network, run_to_height
@@ -69,13 +68,18 @@ def test_only_a_joint_recoverys_nullify_vote_is_excused(create_cluster, kinds, n
     assert submit_evidence.call_args_list == ([] if is_excused else [mock.call(*votes)])
 
 
-@mark_known_bug("a failed probe and f reports also occur without a copy, behind a router and beside liars")
-def test_copy_that_cannot_reach_the_cards_address_does_not_vote(create_cluster):
+@pytest.mark.parametrize(("report_count", "is_voting"), [(1, True), (2, False)], ids=["f", "f + 1"])
+def test_copy_that_cannot_reach_the_cards_address_votes_until_f_plus_one_peers_report_it(
+    create_cluster, report_count, is_voting
+):
+    """The only holder of a key also has a failed probe and `f` reports, behind a router and beside liars."""
     cluster = create_cluster()
     run_to_height(cluster, 2)
     host = cluster.hosts[3]
-    peer, probe = host.node.peers.by_index[0], PortProbe(host.node, host.key, HealthTracker(host.node))
-    peer.status = replace(peer.status, is_receiver_duplicated=True)
+    probe = PortProbe(host.node, host.key, HealthTracker(host.node))
+    for index in range(report_count):
+        peer = host.node.peers.by_index[index]
+        peer.status = replace(peer.status, is_receiver_duplicated=True)
     with mock.patch.object(probe, "_try_connect", return_value=False):
         asyncio.run(probe._probe_own_address())
-    assert not host.node.simplex.is_voting
+    assert host.node.simplex.is_voting == is_voting
