@@ -25,7 +25,7 @@ def _has_recovered(host):
         node
         and node.simplex.is_voting
         and not node.vote_log.is_term_sync_due
-        and host.index not in host.cluster.votes.suspected_indexes
+        and host not in host.cluster.votes.suspected_hosts
         and not node.store.get_gap()
         and host.cluster.ledger.check_history(host)
     )

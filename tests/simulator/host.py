@@ -161,7 +161,7 @@ class Host:
                 self.cluster.network.close(link)
 
     def handle_peer_message(self, peer, message):
-        if isinstance(message, Greeting) and self.index in self.cluster.votes.suspected_indexes:
+        if isinstance(message, Greeting) and self in self.cluster.votes.suspected_hosts:
             self.greetings.append((peer, message))
         self._handle_input(self.node.receive_from_peer, peer, message)
 
@@ -218,8 +218,8 @@ class Host:
             return
         if not self.node.recovery.is_ready:
             self._close_sessions()
-        elif self.index in self.cluster.votes.suspected_indexes and self in self.cluster.hosts:
-            # A replaced validator keeps its index, but the suspected disk is its successor's.
+        elif self in self.cluster.votes.suspected_hosts and self in self.cluster.hosts:
+            # The votes under a replaced validator's index include its successor's.
             self.cluster.votes.judge_rollback(self)
         wake_ms = self._call_node(self.step_node)
         if self.node is None:

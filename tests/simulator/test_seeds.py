@@ -17,6 +17,7 @@ from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.forger import Forger
 from tests.simulator.adversaries.invalid_proposer import InvalidProposer
 from tests.simulator.adversaries.lying_peer import LyingPeer
+from tests.simulator.adversaries.twin import Twin
 from tests.simulator.checkers import CheckError
 from tests.simulator.disk_faults import roll_back_disk, wipe_disk
 from tests.simulator.planted_bugs import PLANTED_BUGS
@@ -82,6 +83,11 @@ def test_seed_passes(validator_count, seed):
 @pytest.mark.parametrize("host_classes", ADVERSARIES, ids=lambda host_classes: host_classes[0].__name__)
 def test_adversary_as_first_leader_is_survived(host_classes):
     assert run_seed(0, 4, adversaries={0: host_classes}).coverage["schedules"] >= 1
+
+
+def test_twin_is_not_judged_for_the_rollback_of_the_other_one():
+    cluster = run_seed(0, 4, faults=[roll_back_disk], adversaries={0: [Twin, Twin]})
+    assert cluster.coverage["damaged_disks"] > 0
 
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)

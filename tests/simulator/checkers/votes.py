@@ -17,8 +17,8 @@ class VoteChecker:
         self.views = set()
         # By validator, then by kind and view.
         self.statements = defaultdict(dict)
-        # Validators whose disk may have been rolled back, until they next consider it current.
-        self.suspected_indexes = set()
+        # Hosts whose disk may have been rolled back, until they next trust it. Twins share only an index.
+        self.suspected_hosts = set()
         # Set once the validators that have lost votes and the Byzantine ones are a quorum together.
         self.may_end_any_term = False
         self._cluster = cluster
@@ -55,7 +55,7 @@ class VoteChecker:
 
     def record_damage(self, host, may_go_unnoticed):
         if may_go_unnoticed:
-            self.suspected_indexes.add(host.index)
+            self.suspected_hosts.add(host)
         else:
             views = [view for _, view in self.statements[host.index]]
             term = self._committee.get_term(max(views, default=-1))
@@ -66,7 +66,7 @@ class VoteChecker:
 
         That is excused only if a quorum has greeted it, and no honest greeting has shown such a vote.
         """
-        self.suspected_indexes.remove(host.index)
+        self.suspected_hosts.remove(host)
         own_votes = host.node.simplex.own_votes
         # Earlier votes of a successor's seat are its predecessor's.
         floor = max(host.node.store.voting_floor, host.initial_committee.first_view)
