@@ -130,8 +130,13 @@ class Charger:
 
 
 class ChargerClient:
-    def __init__(self, session, setup, clock):
-        self._session, self.setup, self.clock = session, setup, clock
+    def __init__(self, session, setup, clock, depot=None):
+        self._session, self.setup, self.clock, self._depot = session, setup, clock, depot
+
+    async def wait_for_acceptance(self, connector_name, limit_w):
+        """The agent validates an answer on a thread, so no later message shows that it has done so."""
+        session = self._depot.connectors[connector_name].session
+        await wait_until(lambda: session.accepted and abs(1000 * session.accepted.power_kw - limit_w) <= 1)
 
     def read_password(self, charger_id):
         return (self.setup.state_directory / PASSWORD_DIRECTORY_NAME / charger_id).read_bytes().strip()
@@ -164,10 +169,11 @@ async def run_agent(path, clock):
     async with AsyncExitStack() as stack:
         site = stack.enter_context(closing(LiveSite(setup, MemorySolveStore(), clock)))
         session = await stack.enter_async_context(create_session())
-        agent = asyncio.gather(OcppGateway(site, setup.config.ocpp, clock).run(), site.keep_time())
+        gateway = OcppGateway(site, setup.config.ocpp, clock)
+        agent = asyncio.gather(gateway.run(), site.keep_time())
         try:
             await wait_until(lambda: agent.done() or is_listening(setup.config.ocpp.port))
-            yield site, ChargerClient(session, setup, clock)
+            yield site, ChargerClient(session, setup, clock, gateway._depot)
         finally:
             agent.cancel()
             with suppress(asyncio.CancelledError):

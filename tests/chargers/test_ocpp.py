@@ -197,8 +197,7 @@ def test_others_make_room_for_a_charger_that_exceeds_its_limit(tmp_path):
         await a.wait_for_limit(100_000)
         await b.wait_for_limit(20_000)
         # The agent must read the acceptance before the clock jumps past the grace time.
-        await b.send_power(20)
-        await asyncio.sleep(0.1)
+        await client.wait_for_acceptance("b", b.get_limit())
         client.clock.time_ms += 31_000
         await b.send_power(20.5)
         assert site.get_status().problems == {}
