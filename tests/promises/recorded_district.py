@@ -47,10 +47,10 @@ class RecordedDistrict(InProcessDistrict):
         check_accounts(district, ledger, SignedEntries(district, ledger), documents, days, timeline, verdict)
         return verdict
 
-    def judge_schedules(self, plant_defect=lambda ledger: None):
+    def judge_schedules(self, plant_defect=lambda ledger: None, max_height=None):
         """No site may lie, and the silent ones are excused in every solve."""
         district, verdict = wire.District(decode(encode(self.district.genesis))), Verdict()
-        ledger = UncertifiedLedger(district, self._reads, verdict)
+        ledger = UncertifiedLedger(district, self._reads[:max_height], verdict)
         plant_defect(ledger)
         silences = [event for event in self._scenario.events if isinstance(event, SiteSilent)]
         silent_sites = {self._site_indexes[site] for silence in silences for site in silence.sites}

@@ -4,8 +4,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
-from tests.promises.checker.drift import SHIFTED_INTERVAL_COUNT
-from tests.promises.checker.ledger import isolate_column
+from tests.promises.checker.correction_shifts import check_later_shifts
 from tests.promises.checker.offers import compute_offered_range_w, is_within_range
 from tests.promises.checker.positions import list_traded_intervals
 from tests.promises.checker.timeline import HONEST_SITE_MODES
@@ -26,7 +25,8 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             _check_amendment(ledger, solve, verdict)
         if solve.is_correction:
             verdict.count("corrected")
-            _check_terms(ledger, solve, shifts_w, verdict)
+            _check_start_time(ledger, solve, verdict)
+            check_later_shifts(district, ledger, solve, shifts_w, rows_w, verdict)
             _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict)
             _check_shift_size(district, solve, rows, signed, shifts_w, rows_w, verdict)
             if solve.first_height == solve.deadline_height:
@@ -48,24 +48,12 @@ def check_corrections(district, ledger, signed, timeline, verdict):
             )
 
 
-def _check_terms(ledger, solve, shifts_w, verdict):
+def _check_start_time(ledger, solve, verdict):
     remaining_ms = (solve.first_interval + 1) * wire.INTERVAL_MS - ledger.get_header(
         solve.first_height
     ).time_ms
     if not MIN_REMAINING_MS <= remaining_ms <= wire.INTERVAL_MS:
         verdict.fail("corrected", f"solve {solve.number} began {remaining_ms} ms before its interval's end")
-    in_force_w = [shifts_w.get(solve.first_interval + column, (0, 0)) for column in range(wire.HORIZON)]
-    # The target of a single-interval correction is 0 in the later intervals.
-    targets_w = [np.transpose(in_force_w)]
-    targets_w[0][0, 0] = wire.decode_vector(solve.shift)[0, 0]  # See `_check_added_shift`.
-    if solve.has_taken_in_drift and not solve.is_amendment:
-        # It plans that drift like an ordinary solve, from its second interval on.
-        targets_w.append(wire.decode_vector(solve.shift).copy())
-        targets_w[1][1, 0], targets_w[1][:, 1 + SHIFTED_INTERVAL_COUNT :] = in_force_w[0][1], 0
-    if solve.is_amendment or not solve.is_published:
-        targets_w.append(isolate_column(targets_w[0], 0))
-    if not any(np.array_equal(wire.decode_vector(solve.shift), item) for item in targets_w):
-        verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
 
 
 def _check_added_shift(district, solve, rows, signed, shifts_w, planned_shifts_w, verdict):

@@ -33,7 +33,8 @@ class Solve:
     first_height: int
     # The first height of the infeasible solve whose deadline a retry shares, or else `first_height`.
     deadline_height: int
-    is_correction: bool
+    trigger: int
+    target_time_ms: int
     # None while the solve is open.
     last_height: int | None = None
     round_count: int = 0
@@ -46,7 +47,12 @@ class Solve:
     # The block that has last revised its terms, among them `shift`, and the first round with those terms.
     revision_height: int | None = None
     revision_round: int = 1
-    has_taken_in_drift: bool = False
+    # The blocks that have advanced `target_time_ms`.
+    drift_heights: tuple = ()
+
+    @property
+    def is_correction(self):
+        return self.trigger == wire.CORRECTION
 
     @property
     def terms_height(self):
@@ -138,18 +144,18 @@ class Ledger:
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
             solve.failure_interval = None if cause is None else header.outcome[2][5][1]
-            solve.has_taken_in_drift |= header.has_ended_with_drift
             solve.is_retried = bool(is_retried and header.open_solve)
             if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED, wire.WITHDRAWN):
                 deadline_height = solve.deadline_height
         if header.open_solve and header.open_solve[0] not in self.solves:
             self.solves[header.open_solve[0]] = Solve(
-                *header.open_solve, header.height, deadline_height, header.opens_correction
+                *header.open_solve, header.height, deadline_height, header.trigger, header.target_time_ms
             )
         if header.open_solve:
             solve = self.solves[header.open_solve[0]]
-            # A correction takes over the drift of the solve that gives way to it.
-            solve.has_taken_in_drift |= bool(header.solve_end and header.solve_end[2] == wire.SUPERSEDED)
+            if header.target_time_ms > solve.target_time_ms:
+                solve.target_time_ms = header.target_time_ms
+                solve.drift_heights += (header.height,)
             if header.revision_round != solve.revision_round:
                 solve.revision_height, solve.revision_round = header.height, header.revision_round
                 solve.shift = header.open_solve[2]

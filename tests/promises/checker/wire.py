@@ -17,8 +17,7 @@ RULING_TAG, SAMPLED_READING_TAG, TARIFF_TAG = 22, 26, 31
 READING_TAGS = (READING_TAG, SAMPLED_READING_TAG)
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED, WITHDRAWN, SUPERSEDED = range(6)
-CORRECTION = 3
-DRIFT_REVISION = 5
+ROLL, CORRECTION = 0, 3
 HORIZON = DAY_INTERVAL_COUNT = 96
 INTERVAL_MS = 900_000
 REGISTER_MODULUS = 1 << 32
@@ -109,19 +108,19 @@ class Header:
         return next(iter(self.outcome[1][10:]), 1)
 
     @property
-    def opens_correction(self):
-        return self.outcome[1][1] == CORRECTION
+    def trigger(self):
+        return self.outcome[1][1]
+
+    @property
+    def target_time_ms(self):
+        """The time up to which the open solve's shift includes the drift. 0 before rules version 4."""
+        return next(iter(self.outcome[1][11:]), 0)
 
     @property
     def solve_end(self):
         """The solve's number, round count and cause of failure, and whether it is retried; or None."""
         end = self.outcome[2]
         return end and (end[0], end[2], end[5] and end[5][3], end[6])
-
-    @property
-    def has_ended_with_drift(self):
-        """Whether the solve that ends here has taken in further drift. Before rules version 4, none did."""
-        return DRIFT_REVISION in next(iter(self.outcome[2][7:]), ())
 
     @property
     def schedule(self):
@@ -198,6 +197,7 @@ class District:
         self.tolerance_w = genesis[6][0]
         self.starting_prices = [price * 1_000_000 >> PRICE_BITS for price in genesis[6][7]]
         self.feeder_loss_ppm = genesis[6][11][2]
+        self.shift_cap_ppm = genesis[6][11][4]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
         self.deposit_micros_per_kw = genesis[6][11][9]
         # The parameters of later releases follow those of the first, by name.
