@@ -1,11 +1,11 @@
 """Each limit of docs/limits.md names a test that exists and is not expected to fail."""
 
 import re
-from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[2]
+from tests.docs.pages import ROOT
+
 _, *LIMITS = (ROOT / "docs" / "limits.md").read_text().split("\n### ")
 DECORATED_TEST = re.compile(r"\n\n\n((?:@.*\n(?:[ )].*\n)*)*)(?:async )?def (test_\w+)")
 

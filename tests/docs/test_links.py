@@ -1,11 +1,11 @@
 """Every link between the project's pages, and every page that a source file names, must exist."""
 
 import re
-from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[2]
+from tests.docs.pages import ROOT
+
 DIRECTORY_NAMES = ("benchmarks", "deploy", "docs", "journal", "src", "tests")
 TEXT_SUFFIXES = (".js", ".md", ".py", ".service", ".toml", ".yml")
 FENCED_CODE = re.compile(r"^ *```.*?^ *```", re.DOTALL | re.MULTILINE)

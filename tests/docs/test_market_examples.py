@@ -2,7 +2,6 @@
 
 import re
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -21,23 +20,11 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, PRICE_SCALE, VECTOR_SHAPE
+from tests.docs.pages import read_section, read_table
 from tests.final_run.districts import REFERENCE_PRICES, District, record_intervals, start_ledger
 from tests.market.district import create_genesis
 
-TEXT = (Path(__file__).parents[2] / "docs" / "market.md").read_text()
 BAKERY, OFFICE, GRID = range(3)
-
-
-def read_section(title):
-    return re.split(r"\n#+ ", TEXT.split(f"# {title}\n")[1])[0]
-
-
-def read_table(title):
-    """Return the section's rows by their first cell, without the header."""
-    rows = [
-        line.strip("| ").split(" | ") for line in read_section(title).splitlines() if line.startswith("|")
-    ]
-    return {name.strip("`"): cells for name, *cells in rows[2:]}
 
 
 def format_amount(amount_micros):
@@ -62,7 +49,7 @@ def test_interval(title, last_price, metered_wh):
     lines = compute_own_lines(terms, np.array([[metered_wh, 85_000]]), np.array([False]))
     amounts_micros = {"trade": position.traded_micros[0, ELECTRICITY]}
     amounts_micros |= {kind.name.lower(): amounts[0] for kind, _, amounts in lines if amounts[0]}
-    assert {name: cells[-1] for name, cells in read_table(title).items()} == {
+    assert {name: cells[-1] for name, cells in read_table("market", title).items()} == {
         name: format_amount(amount_micros) for name, amount_micros in amounts_micros.items()
     }
 
@@ -108,7 +95,7 @@ def test_day():
     kinds = {line.kind for bill in ledger.bills for line in bill.lines}
     amounts_micros = {kind.name.lower(): [provisional[kind], *ledger.sum_lines(kind)] for kind in kinds}
     amounts_micros["Total"] = [provisional.total(), *ledger.sum_lines()]
-    assert read_table("A day") == {
+    assert read_table("market", "A day") == {
         name: list(map(format_amount, row)) for name, row in amounts_micros.items()
     }
     assert [bill.energies[ELECTRICITY].weight_wh for bill in ledger.bills[:GRID]] == [7_220_000, 2_400_000]
@@ -116,15 +103,17 @@ def test_day():
 
 def test_rent():
     rent_micros = 4 * compute_rent_micros(GridTerms(200_000, 0, 600_000, 0), 500_000, -600_000)
-    assert f"has a rent of {format_amount(rent_micros)}." in read_section("Prices")
+    assert f"has a rent of {format_amount(rent_micros)}." in read_section("market", "Prices")
 
 
 def test_default():
     shortfalls_micros, exposure = np.array([5000 - 2000, 0, 0]) * 10**6, Exposure(np.zeros(3, np.int64), {})
     allocation = allocate_default(exposure, shortfalls_micros, np.array([2, 3, 1]), 600 * 10**6)
     lines_micros = allocation.charges_micros - allocation.write_offs_micros
-    assert read_table("Defaults") == {"default": list(map(format_amount, lines_micros))}
+    assert read_table("market", "Defaults") == {"default": list(map(format_amount, lines_micros))}
 
 
 def test_every_line_is_explained():
-    assert {kind.name.lower() for kind in LineKind} <= set(re.findall(r"`(\w+)`", read_section("All lines")))
+    assert {kind.name.lower() for kind in LineKind} <= set(
+        re.findall(r"`(\w+)`", read_section("market", "All lines"))
+    )

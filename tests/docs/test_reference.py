@@ -1,4 +1,4 @@
-"""The reference must name every command and parameter."""
+"""The reference must name every command and parameter, and have the constants of the code."""
 
 import re
 from pathlib import Path
@@ -12,6 +12,7 @@ from gridquorum.protocol.parameters import (
     MeteringParameters,
     SharedLimitParameters,
 )
+from tests.docs import constants
 
 REFERENCE_NAMES = set(
     re.findall(r"`([\w -]+)`", (Path(__file__).parents[2] / "docs" / "reference.md").read_text())
@@ -29,3 +30,7 @@ def test_reference_names_every_parameter():
     assert {
         name for record in records for name in record.__struct_fields__
     } - REFERENCE_NAMES == INDIRECT_NAMES
+
+
+def test_constants_are_current():
+    assert constants.PAGE_PATH.read_text() == constants.generate_page(), "run python -m tests.docs.constants"
