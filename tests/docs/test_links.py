@@ -57,6 +57,11 @@ def test_broken_link_is_found(tmp_path, target):
     assert list_broken_targets(path) == [target]
 
 
-def test_readme_links_to_every_page():
-    targets = {target.partition("#")[0] for target in RELATIVE_LINK.findall(read_prose(ROOT / "README.md"))}
-    assert {f"docs/{path.name}" for path in (ROOT / "docs").glob("*.md")} <= targets
+@pytest.mark.parametrize(
+    ("index_name", "pattern"), [("README.md", "docs/*.md"), ("journal/README.md", "*.md")]
+)
+def test_index_links_to_every_page(index_name, pattern):
+    index_path = ROOT / index_name
+    names = {target.partition("#")[0] for target in RELATIVE_LINK.findall(read_prose(index_path))}
+    listed_paths = {index_path.parent / name for name in names} | {index_path}
+    assert set(index_path.parent.glob(pattern)) - listed_paths == set()
