@@ -259,7 +259,7 @@ There the slowest solve took 30.4 s, and the longest wait for a block with an ho
 ## A share per key is no limit on forty keys
 
 Each client's key could take 5% of a core, and the floods used one key. With the owner keys of 40 sites that read the schedule in a loop, two of
-three running validators were so busy that 31 s passed between two blocks, and the campaign never finished. The brief allows that many liars.
+three running validators were so busy that 31 s passed between two blocks, and the campaign never finished. The promises allow that many liars.
 
 | Option | Verdict |
 | --- | --- |

@@ -13,7 +13,7 @@ was compared with an optimum. Times between blocks are from the headers of one v
 | 3 (seed 402) | A narrower window for readings in a solve; overdue rounds stay active | Published: 35 rounds, 67 s | All six published: 68, 47, 29, 41, 19 and 41 s, in 12 to 24 rounds |
 
 Each run changed several things at once, so their own gains are not known. The targets are a median of 7 s and a p99 of 15 s. The first roll missed the
-60 s of the brief too: it published before its deadline in block time, and its rows took the rest.
+promised 60 s too: it published before its deadline in block time, and its rows took the rest.
 
 ## What broke
 - **Keepalive probes.** A site probed each of its 11 connections every second. An idle validator received 44,000 packets a second, and its tunnel and kernel took

@@ -42,5 +42,5 @@ False solves remain before a meter has seen its first missed update, and in some
 In one live run with the default threshold, the hub still opened 6 drift solves in the 65 s after `start`, and none in the next 55 s. Its devices change their power at `start`, and the meters refine their bounds in that minute. How many of the six were real was not traced.
 
 ## Decision: reverted
-Commit cd015ffb has this design, and the next change of these files removes it. It lets a real step of one site take 85 s, where the former rule took 10 s. A needless solve costs a second, and a missed step breaks the brief.
+Commit cd015ffb has this design, and the next change of these files removes it. It lets a real step of one site take 85 s, where the former rule took 10 s. A needless solve costs a second, and a missed step breaks a promise.
 It also raised the solves of fluctuating loads from 26 to 45 in 30 minutes. So the [needless solves](bugs/bug-stale-samples-start-corrections.md) remain a known issue, and the example keeps its higher threshold.

@@ -22,7 +22,7 @@ Five schedules of each run of 400 sites passed the central check, and one of 4,0
 
 ## Time against the limit
 
-The limit of a round counts only what no design that keeps the brief can avoid, along the critical path:
+The limit of a round counts only what no design that keeps the promises can avoid, along the critical path:
 
 - Each validator spends 20 us on each bid: 13.5 for its signature in eight lanes, 2.5 for handling and 4 for execution. Its 300 frames cost 3 ms. That is 11 ms at 400 sites. With libsodium at 60 us it is 30 ms.
 - A site spends 0.2 ms on its local step and signature.
@@ -136,7 +136,7 @@ So they are slower machines that keep catching up, while a quorum goes on. They 
 
 **The number of rounds is the largest loss at scale.** Release 0.2.0 took a median of 8 rounds at 4,000 sites and 9 at 40,000, with other seeds ([forty-thousand-sites.md](forty-thousand-sites.md)); the certificate takes 23 and 32.
 In the city every fourth round is full, and takes 2.4 to 3.9 s; the others take 0.2 to 1.7. **Both the roll and the drift solve ran out of search time, and were provisional.** A certified plan followed after 49 and 75 s.
-A load step took 47 s to reach a schedule, so a few faults would break the brief's 60 s. The cold solve took 60 s, the start 219 s, and a validator peaked at 4.4 GB.
+A load step took 47 s to reach a schedule, so a few faults would break the promised 60 s. The cold solve took 60 s, the start 219 s, and a validator peaked at 4.4 GB.
 
 ## Wrong guesses
 

@@ -24,7 +24,7 @@ An earlier fix remains for undetected rollbacks. After the greeting timeout, a v
 1. At height 5, a quorum loses its power and the other `f` validators crash. Later the quorum starts again.
 2. At height 5, that quorum's disks are snapshotted. The ledger reaches height 20, the other `f` are cut off, and at the same later time the quorum starts from its snapshots.
 
-The quorum has the same disks, clocks and messages in both, as long as no client with a later proof reaches it. In the first run the brief requires it to resume, so it resumes in the second too. Only state that the snapshot does not cover could tell them apart, such as a hardware counter or the owner's knowledge. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../../docs/validator-guide.md#restoring-a-backup), `touch last-run`, supplies that knowledge.
+The quorum has the same disks, clocks and messages in both, as long as no client with a later proof reaches it. In the first run the ledger must resume, so it resumes in the second too. Only state that the snapshot does not cover could tell them apart, such as a hardware counter or the owner's knowledge. The same holds for an older disk that is put back, and for a backup without the marker. The [documented step](../../docs/validator-guide.md#restoring-a-backup), `touch last-run`, supplies that knowledge.
 
 **Tests.** `tests/deployment/test_copied_directory.py`, `tests/validator/test_greeting_wait.py`, and `test_detected_copies_wait_for_the_validator_with_later_blocks` in `tests/simulator/test_joint_recovery.py`. There, `test_quorum_from_backups_does_not_vote_before_a_slow_peer_connects` rolls back whole disks, and is expected to fail.
 

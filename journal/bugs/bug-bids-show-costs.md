@@ -5,7 +5,7 @@
 **Cause:** A bid x is the site's best answer to the price p, the reference z and the step d, all of which validators
 compute. Where no bound binds, the site's marginal cost at x is therefore exactly p - (z - x) / d.
 
-**Why no fix is possible while validators read the bids:** The brief has them reject at commit each value that is out
+**Why no fix is possible while validators read the bids:** The requirements have them reject at commit each value that is out
 of bounds, replayed or inconsistent with that site's meter history, so each reads each site's vector. The convexity
 check needs all bids of a solve to fit one convex cost. So whatever the site does, the operator learns the marginal cost
 that it plans with, at every power that it bids. That cost can differ from the true one only by making the schedule

@@ -9,7 +9,7 @@
 **Why it is open:** The step's energy exceeds what the feeder and the battery can supply, so the limit is passed either now or later. Reserving the energy would [leave a large overload beside a charged battery](bug-correction-gives-up-beside-battery.md). No rule keeps both the current limit and the later plans.
 
 In the test, the load passes the limit by 206 kWh before the battery can charge again, and the battery holds 180 kWh. So either the current interval passes the limit,
-which `test_battery_that_later_intervals_need_still_keeps_the_current_limit` forbids for the same loads, or a later one does, and the brief then allows no schedule.
+which `test_battery_that_later_intervals_need_still_keeps_the_current_limit` forbids for the same loads, or a later one does, and the promises then allow no schedule.
 Where there is other relief, a correction that plans the whole day uses it, and the rolls go on (`tests/market/test_random_districts.py`).
 
 **A feasible case is fixed.** The corrections tester, a model, found it. Another site's missed heat rows made the correction plan a single interval, since its row exceeded its bid range. The battery then valued its energy

@@ -1,6 +1,6 @@
 # A block accepted a bid with an invalid signature
 
-**Found by** a comparison of the manual with the district's brief, by a model.
+**Found by** a comparison of the manual with the district's requirements, by a model.
 
 **Symptom.** A site gave its faulty relay a bid with a false signature and true MACs. The round counted it, so it moved that round's prices, and the site could later deny it.
 

@@ -1,6 +1,6 @@
 # Drift in late readings was never repaid
 
-**Found by** a comparison of the manual with the district's brief, by a model. The manual stated it as a limit.
+**Found by** a comparison of the manual with the district's requirements, by a model. The manual stated it as a limit.
 
 **Symptom.** If a meter's readings arrived after their interval's bill, the next bill charged the deviation, but no shift repaid it. It was not even published as written off. A site that was cut off for half an hour left all of that time's error with the utility.
 

@@ -8,7 +8,7 @@ the credit for its own draw.
 
 **Cause.** A real need and a false one have the same bids. [Stakes](../infeasible-solves.md) split the harm between the two, and removed neither.
 
-**Fix.** The district's brief decides: values inconsistent with a site's meter history are refused.
+**Fix.** The district's requirements decide: values inconsistent with a site's meter history are refused.
 
 - Stakes are gone. `market/solve/containment.py` plans up to four retries: without excesses, without the bids of suspended or unannounced sites, and without the
   ranges' margins. The last two restore the rules of 0.1.0 that its deleted tests assert.

@@ -103,7 +103,7 @@ def test_day():
 
 def test_rent():
     rent_micros = 4 * compute_rent_micros(GridTerms(200_000, 0, 600_000, 0), 500_000, -600_000)
-    assert f"has a rent of {format_amount(rent_micros)}." in read_section("market", "Prices")
+    assert f"has a rent of {format_amount(rent_micros)}." in read_section("market", "Congestion rent")
 
 
 def test_default():
