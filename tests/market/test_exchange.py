@@ -176,14 +176,14 @@ def test_convexity_check_matches_python_integers(bits):
     assert find_non_convex(answers, earlier).tolist() == expected
     is_checked = np.ones(60, bool)
     sites = np.arange(60)
-    history = AnswerHistory(np.zeros(60, np.int64)).append(sites, earlier, is_checked)
+    history = AnswerHistory.create(60).append(sites, earlier, is_checked)
     width_w = np.abs(answers.power_w.astype(np.int64) - earlier.power_w).max((1, 2))
     assert history.find_violations(sites, sites, answers, width_w).tolist() == expected
 
 
 def test_history_keeps_each_sites_last_accepted_answers():
     random = np.random.default_rng(3)
-    history, accepted_rounds = AnswerHistory(np.zeros(20, np.int64)), [[] for _ in range(20)]
+    history, accepted_rounds = AnswerHistory.create(20), [[] for _ in range(20)]
     for round_number in range(1, 30):
         sites = np.flatnonzero(random.random(20) < random.choice([0.3, 1]))
         is_accepted = random.random(len(sites)) < sites / 19

@@ -55,9 +55,8 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
 
 def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
     """Return the index of each of `sites` in the distinct `sorted_sites`, or -1."""
-    rows = np.full(max(sorted_sites.max(initial=0), sites.max(initial=0)) + 1, -1)
-    rows[sorted_sites] = np.arange(len(sorted_sites))
-    return rows[sites]
+    rows = sorted_sites.searchsorted(sites)
+    return np.where(np.append(sorted_sites, -1)[rows] == sites, rows, -1)
 
 
 def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Array:

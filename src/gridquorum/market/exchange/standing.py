@@ -1,6 +1,7 @@
 """Splits an exchange into the rows of some sites and the sums of the others, whose answers stand.
 
 The rows form an exchange of their own, whose target and feeder limits are less what the others draw.
+A new selection copies only the vectors of the sites that a round has asked since the last full one.
 """
 
 from typing import Annotated, Any, Final
@@ -10,11 +11,12 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
-from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows
+from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows, find_rows
+from gridquorum.market.exchange.answer_layers import AnswerLayer, gather_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Observation, Requests
 from gridquorum.market.exchange.weights import PRICE_FLOOR, Weights, compute_steps
-from gridquorum.market.exchange.zones import ArrayT
+from gridquorum.market.exchange.zones import ArrayT, Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
@@ -24,79 +26,148 @@ MAX_SPEED_BITS: Final = 7
 _WHOLE_SHARE: Final = 1 << 40
 
 
-class StandingSites(Struct, frozen=True):
-    """The sites that the open round does not ask."""
+class SiteColumns(Struct, frozen=True):
+    """Of all sites: what an exchange and its answers have by site, except for the vectors."""
 
-    # Of all sites, when the asked ones were selected.
+    zones: Zones
+    width_w: Int64Array
+    weights: Weights
+    step_bits: StepBits
+    request_bits: StepBits
+    has_bid: Mask
+
+
+class StandingSites(Struct, frozen=True):
+    """The sites that the open round does not ask. Each has answered, so its answer is also its reference."""
+
+    # When the asked sites were selected.
+    columns: SiteColumns
+    # The last full round's answers, and any later ones of the standing sites.
+    layers: tuple[AnswerLayer, ...]
+    # By site: whether it stands at its answer in the first layer.
+    is_unrenewed: Mask
+    # By zone: the sums of the standing vectors, and of their magnitudes.
+    flow_w: Int64Array
+    volume_w: Int64Array
+    total_w: Int64Array
+
+    def list_layers(self) -> list[tuple[AnswerLayer, Mask]]:
+        """Return each layer with the mask of its rows that stand."""
+        first, *later = self.layers
+        return [(first, self.is_unrenewed), *((item, np.ones(len(item.sites), np.bool_)) for item in later)]
+
+
+class AskedRows(Struct, frozen=True):
+    """The exchange and the answers of a round's sorted `sites`. In a full round, `standing` is None."""
+
+    sites: Int64Array
     exchange: Exchange
     answers: Answers
-    is_standing: Mask
-    # Of the standing sites. The second is by zone.
-    total_w: Int64Array
-    volume_w: Int64Array
+    standing: StandingSites | None
 
-    def merge_exchange(self, active: Exchange, sites: Int64Array) -> Exchange:
-        """The inverse of `split_exchange`."""
-        full, requests = self.exchange, active.requests
+    @property
+    def layers(self) -> tuple[AnswerLayer, ...]:
+        """They have the last answers of all sites."""
+        return *(self.standing.layers if self.standing else ()), AnswerLayer(self.sites, self.answers)
 
-        def merge_rows(rows: ArrayT, active_rows: ArrayT) -> ArrayT:
+    def merge_columns(self) -> SiteColumns:
+        asked, has_bid = self.exchange, self.answers.has_bid
+        if self.standing is None:
+            steps = asked.step_bits, asked.requests.step_bits
+            return SiteColumns(asked.zones, asked.width_w, asked.weights, *steps, has_bid)
+
+        def merge_rows(rows: ArrayT, asked_rows: ArrayT) -> ArrayT:
             merged = rows.copy()
-            merged[sites] = active_rows
+            merged[self.sites] = asked_rows
             return merged
 
-        reference_w = merge_rows(full.requests.reference_w, requests.reference_w)
-        request_bits = merge_rows(full.requests.step_bits, requests.step_bits)
-        return replace(
-            active,
-            requests=Requests(requests.zone_prices, reference_w, request_bits),
-            zones=full.zones,
-            width_w=full.width_w,
-            weights=Weights(*map(merge_rows, astuple(full.weights), astuple(active.weights))),
-            step_bits=merge_rows(full.step_bits, active.step_bits),
-            total_step_w=active.total_step_w + active.standing_step_w,
-            standing_step_w=full.standing_step_w,
+        old = self.standing.columns
+        return SiteColumns(
+            old.zones,
+            old.width_w,
+            Weights(*map(merge_rows, astuple(old.weights), astuple(asked.weights))),
+            merge_rows(old.step_bits, asked.step_bits),
+            merge_rows(old.request_bits, asked.requests.step_bits),
+            merge_rows(old.has_bid, has_bid),
         )
 
+    def include_all_sites(self) -> "AskedRows":
+        if self.standing is None:
+            return self
+        columns, asked = self.merge_columns(), self.exchange
+        sites = np.arange(len(columns.width_w))
+        answers = gather_answers(self.layers, sites)
+        reference_w = self._select_references(sites, answers)
+        exchange = replace(
+            asked,
+            requests=Requests(asked.requests.zone_prices, reference_w, columns.request_bits),
+            zones=columns.zones,
+            width_w=columns.width_w,
+            weights=columns.weights,
+            step_bits=columns.step_bits,
+            total_step_w=asked.total_step_w + asked.standing_step_w,
+            standing_step_w=np.zeros_like(asked.standing_step_w),
+        )
+        return AskedRows(sites, exchange, answers, None)
 
-def split_exchange(
-    exchange: Exchange, answers: Answers, sites: Int64Array
-) -> tuple[Exchange, Answers, StandingSites]:
-    """Return the exchange and the answers of `sites`. The other arguments are of all sites."""
-    zones, requests, rows = exchange.zones, exchange.requests.select(sites), answers.select(sites)
-    row_zones = replace(zones, site_zones=zones.site_zones[sites])
-    flow_w = zones.split_total(answers.total_w, answers.power_w)
-    standing_w = flow_w - row_zones.sum_rows(rows.power_w)
-    total_step_w = row_zones.sum_steps(exchange.step_bits[sites])
-    active = replace(
-        exchange,
-        requests=requests,
-        zones=zones.select(sites, standing_w),
-        width_w=exchange.width_w[sites],
-        weights=Weights(*(values[sites] for values in astuple(exchange.weights))),
-        step_bits=exchange.step_bits[sites],
-        total_step_w=total_step_w,
-        standing_step_w=exchange.total_step_w - total_step_w,
-    )
-    is_standing = np.ones(len(exchange.width_w), np.bool_)
-    is_standing[sites] = False
-    # The standing sites have answered their references, so their answers can serve as those.
-    exchange = replace(exchange, requests=replace(exchange.requests, reference_w=answers.power_w))
-    volume_w = zones.sum_magnitudes(answers.power_w, is_standing)
-    return active, rows, StandingSites(exchange, answers, is_standing, standing_w.sum(0), volume_w)
+    def select_sites(self, columns: SiteColumns, sites: Int64Array) -> "AskedRows":
+        """Return the rows of the sorted `sites`. `columns` is the result of `merge_columns`."""
+        asked, answers = self.exchange, gather_answers(self.layers, sites)
+        zones = replace(columns.zones, site_zones=columns.zones.site_zones[sites])
+        standing, step_bits = (
+            self._exclude_sites(columns, AnswerLayer(sites, answers), zones),
+            columns.step_bits[sites],
+        )
+        reference_w, total_step_w = self._select_references(sites, answers), zones.sum_steps(step_bits)
+        exchange = replace(
+            asked,
+            requests=Requests(asked.requests.zone_prices, reference_w, columns.request_bits[sites]),
+            zones=columns.zones.select(sites, standing.flow_w),
+            width_w=columns.width_w[sites],
+            weights=Weights(*(values[sites] for values in astuple(columns.weights))),
+            step_bits=step_bits,
+            total_step_w=total_step_w,
+            standing_step_w=asked.total_step_w + asked.standing_step_w - total_step_w,
+        )
+        return AskedRows(sites, exchange, answers, standing)
+
+    def _select_references(self, sites: Int64Array, answers: Answers) -> Int64Array:
+        """`answers` are those of `sites`."""
+        reference_w, rows = answers.power_w.copy(), find_rows(self.sites, sites)
+        reference_w[rows >= 0] = self.exchange.requests.reference_w[rows[rows >= 0]]
+        return reference_w
+
+    def _exclude_sites(self, columns: SiteColumns, excluded: AnswerLayer, zones: Zones) -> StandingSites:
+        """Return all other sites than those of `excluded`, which are in `zones`."""
+        sums_w = _sum_vectors(self.exchange.zones, self.answers) - _sum_vectors(zones, excluded.answers)
+        first, *later = layers = self.layers
+        is_standing, is_renewed = np.ones(len(first.sites), np.bool_), np.zeros(len(first.sites), np.bool_)
+        is_standing[excluded.sites] = False
+        for layer in later:
+            is_renewed[layer.sites] = True
+        if self.standing is not None:
+            sums_w += self.standing.flow_w, self.standing.volume_w
+        (sites,) = (is_standing & is_renewed).nonzero()
+        layers = (first, AnswerLayer(sites, gather_answers(layers, sites))) if len(sites) else (first,)
+        return StandingSites(columns, layers, is_standing & ~is_renewed, *sums_w, sums_w[0].sum(0))
 
 
-def compute_step_shares(exchange: Exchange, observation: Observation) -> Int64Array:
+def _sum_vectors(zones: Zones, answers: Answers) -> Int64Array:
+    """Return by zone the flows, and the volumes."""
+    power_w = answers.power_w
+    return np.array((zones.split_total(answers.total_w, power_w), zones.sum_magnitudes(power_w)))
+
+
+def compute_step_shares(columns: SiteColumns, exchange: Exchange, observation: Observation) -> Int64Array:
     """Return each site's shares of its pool's steps, to a power of two, summed over markets and intervals.
 
     A share counts more where the imbalance of `observation` moves the price faster.
     """
-    zones, prices = exchange.zones, exchange.requests.zone_prices
-    step_bits = compute_steps(
-        exchange.width_w, exchange.weights.logarithms, exchange.step_scale, prices, zones
-    )
+    zones, prices = columns.zones, exchange.requests.zone_prices
+    step_bits = compute_steps(columns.width_w, columns.weights.logarithms, exchange.step_scale, prices, zones)
     speeds = SPEED_DIVISOR * np.abs(observation.imbalance_price) // (np.abs(prices) + PRICE_FLOOR)
     total_bits = compute_step_bits(observation.congestion.sum_pool(zones.sum_steps(step_bits)))
-    total_bits += MAX_SPEED_BITS - compute_step_bits(speeds).clip(max=MAX_SPEED_BITS)
+    total_bits += MAX_SPEED_BITS - np.minimum(compute_step_bits(speeds), MAX_SPEED_BITS)
     shares = np.empty(len(step_bits), np.int64)
     _sum_step_shares(0, len(shares), zones.site_zones, step_bits, total_bits, shares)
     return shares

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.certificate import find_wide_sites
-from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
+from gridquorum.market.exchange.standing import SiteColumns, compute_step_shares
 from gridquorum.market.exchange.update import Observation
 from gridquorum.market.solve.search_state import Evaluation, Phase, Search
 from gridquorum.market.solve.site_tracker import MAX_ACTIVE_ROUND_COUNT
@@ -51,46 +51,51 @@ def choose_asked_sites(search: Search, evaluation: Evaluation) -> Search:
         return include_all_sites(search)
     if search.standing is not None and evaluation.site_regrets is None:
         return search
-    round_input, full = evaluation.input, include_all_sites(search)
+    round_input, columns = evaluation.input, search.rows.merge_columns()
     is_unanswered = np.zeros(search.site_count, np.bool_)
     is_unanswered[search.sites] = round_input.answered_rounds[search.sites] < round_input.round
-    sites = _select_sites(full, evaluation, evaluation.observation, is_unanswered)
+    sites = _select_sites(search, columns, evaluation, evaluation.observation, is_unanswered)
     if not 0 < 2 * len(sites) <= search.site_count:
-        return full
-    exchange, answers, standing = split_exchange(full.exchange, full.answers, sites)
-    return replace(full, sites=sites, exchange=exchange, answers=answers, standing=standing)
+        return include_all_sites(search)
+    return search.replace_rows(search.rows.select_sites(columns, sites))
 
 
 def include_all_sites(search: Search) -> Search:
-    if (standing := search.standing) is None:
-        return search
-    return replace(
-        search,
-        sites=np.arange(search.site_count),
-        exchange=standing.merge_exchange(search.exchange, search.sites),
-        answers=standing.answers.replace_rows(search.sites, search.answers),
-        standing=None,
-    )
+    return search if search.standing is None else search.replace_rows(search.rows.include_all_sites())
 
 
 def _select_sites(
-    full: Search, evaluation: Evaluation, observation: Observation, is_unanswered: Mask
+    search: Search,
+    columns: SiteColumns,
+    evaluation: Evaluation,
+    observation: Observation,
+    is_unanswered: Mask,
 ) -> Int64Array:
-    exchange, round_input, regrets = full.exchange, evaluation.input, evaluation.site_regrets
-    is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
-    is_selected = np.asarray(is_congested[exchange.zones.site_zones, range(MARKET_COUNT)].any(1))
+    round_input, regrets = evaluation.input, evaluation.site_regrets
     # An offer answers only the rounds that ask its site.
-    is_selected |= is_unanswered | round_input.is_at_offer
-    is_selected |= find_wide_sites(exchange.width_w[..., 0]).any(1)
+    is_selected = is_unanswered | round_input.is_at_offer
+    if columns.zones.feeders:
+        is_congested = np.asarray(observation.congestion.find_feeder_pools().any(2))
+        is_selected |= is_congested[columns.zones.site_zones, range(MARKET_COUNT)].any(1)
+    is_selected |= find_wide_sites(columns.width_w[..., 0]).any(1)
     if regrets is not None and evaluation.needs_renewal:
         is_selected |= regrets.distant_counts > 0
-    site_count, (divisor, min_divisor) = full.site_count, SELECTION_DIVISORS
-    count = (isqrt(site_count) + site_count // divisor) * (COLD_SELECTION_FACTOR if full.is_cold else 1)
+    site_count, (divisor, min_divisor) = search.site_count, SELECTION_DIVISORS
+    count = (isqrt(site_count) + site_count // divisor) * (COLD_SELECTION_FACTOR if search.is_cold else 1)
     count = min(count, max(site_count // min_divisor, 1))
-    shares = compute_step_shares(exchange, observation)
-    ranks = shares if regrets is None or full.phase != Phase.SEARCHING else regrets.ranks
+    shares = compute_step_shares(columns, search.exchange, observation)
+    ranks = shares if regrets is None or search.phase != Phase.SEARCHING else regrets.ranks
     for scores, score_count in ((shares, count), (ranks, REGRET_SELECTION_FACTOR * count)):
-        candidates = np.flatnonzero(~is_selected)
-        ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
-        is_selected[ranking[:score_count]] = True
-    return np.flatnonzero(is_selected & ~round_input.is_contained)
+        (candidates,) = (~is_selected).nonzero()
+        is_selected[candidates[_find_highest(scores[candidates], score_count)]] = True
+    return (is_selected & ~round_input.is_contained).nonzero()[0]
+
+
+def _find_highest(scores: Int64Array, count: int) -> Mask:
+    """Return the `count` highest of `scores`. Of equal ones, the first have priority."""
+    if len(scores) <= count:
+        return np.ones(len(scores), np.bool_)
+    threshold = np.partition(scores, -count)[-count]
+    is_highest: Mask = scores > threshold
+    is_highest[(scores == threshold).nonzero()[0][: count - np.count_nonzero(is_highest)]] = True
+    return is_highest

@@ -100,7 +100,7 @@ class BidTable(Struct, frozen=True):
             accepted_rounds=zeros,
             is_relaxed=zeros > 0,
             violation_counts=zeros,
-            history=AnswerHistory(zeros),
+            history=AnswerHistory.create(len(held_w)),
             rounds={},
             sites=np.arange(len(held_w)),
             answers=held,
@@ -342,7 +342,8 @@ class Admission:
         self._answered_rounds[accepted.sites] = accepted.rounds
         self._accepted_rounds[accepted.sites] = self._round
         self._is_relaxed[accepted.sites] = accepted.is_relaxed
-        answers.assign(~is_replaced, table.answers.select(~is_replaced))
+        if len(kept_rows := (~is_replaced).nonzero()[0]):
+            answers.assign(kept_rows, table.answers.select(kept_rows))
         self._history, self._answers = self._history.append(table.sites, answers, is_replaced), answers
         for row in np.flatnonzero(~is_valid).tolist():
             if not is_signed[row]:

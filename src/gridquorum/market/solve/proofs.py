@@ -101,19 +101,22 @@ def _add_standing_regrets(
 ) -> tuple[Regrets, SiteRegrets]:
     if (standing := search.standing) is None:
         return asked, asked_by_site
-    is_tested = standing.is_standing & ~search.get_evaluation().input.is_held
-    regrets, by_site = certificate.sum_regrets(
-        tolerances, standing.exchange.zones.site_zones, standing.answers, search.limits_w, is_tested
-    )
+    is_held, site_zones = search.get_evaluation().input.is_held, standing.columns.zones.site_zones
+    total, by_site = asked, SiteRegrets(*np.empty((2, search.site_count), np.int64))
+    for (sites, answers), is_standing in standing.list_layers():
+        rows = site_zones.take(sites, 0), answers, search.limits_w.take(sites, 0)
+        regrets, by_row = certificate.sum_regrets(tolerances, *rows, is_standing & ~is_held[sites])
+        total = total.add(regrets)
+        by_site.ranks[sites], by_site.distant_counts[sites] = by_row.ranks, by_row.distant_counts
     by_site.ranks[search.sites] = asked_by_site.ranks
     by_site.distant_counts[search.sites] = asked_by_site.distant_counts
-    return asked.add(regrets), by_site
+    return total, by_site
 
 
 def _find_tested_sites(search: Search, round_input: RoundInput) -> Mask:
     has_bid = search.answers.has_bid
     if (standing := search.standing) is not None:
-        has_bid = standing.answers.has_bid.copy()
+        has_bid = standing.columns.has_bid.copy()
         has_bid[search.sites] = search.answers.has_bid
     return has_bid & ~round_input.is_held
 
@@ -128,8 +131,10 @@ def _create_proof(
     )
     width_w, total_step_w = exchange.width_w, exchange.total_step_w + exchange.standing_step_w
     if (standing := search.standing) is not None:
-        width_w, power_w = standing.exchange.width_w, standing.answers.power_w.copy()
-        power_w[search.sites] = search.answers.power_w
+        first, *later = search.rows.layers
+        width_w, power_w = standing.columns.width_w, first.answers.power_w.copy()
+        for sites, answers in later:
+            power_w[sites] = answers.power_w
     deniers = _list_deniers(search, round_input.is_awaited & ~is_tested, tolerances, width_w, total_step_w)
     imbalances = observation.accepted_imbalance_w, observation.is_exhausted
     return Proof(tolerances, search.step_count, power_w, is_tested, *imbalances, deniers, search)
@@ -168,9 +173,10 @@ def check_closing(search: Search, proof: Proof, observation: Observation) -> Sea
     costs = certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
     if has_closed and (standing := search.standing) is not None:
         # They may have moved in a full round of this closing.
-        is_tested = proof.is_tested & standing.is_standing
-        rows = standing.exchange.zones.site_zones, standing.answers, is_tested, np.arange(search.site_count)
-        costs += certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
+        for (sites, answers), is_standing in standing.list_layers():
+            is_tested = proof.is_tested[sites] & is_standing
+            rows = standing.columns.zones.site_zones.take(sites, 0), answers, is_tested, sites
+            costs += certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
     is_hidden = certificate.find_hidden_shortages(tolerances, costs, proof.imbalance_w, tolerance_w)
     has_failed = (
         not certificate.is_closing_cheap(tolerances, costs)

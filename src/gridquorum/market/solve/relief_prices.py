@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from gridquorum.market.solve.shifts import compute_price_thresholds
 from gridquorum.market.solve.solve import FirstValues, Solve
 from gridquorum.market.topology.topology import Topology
+from gridquorum.protocol.units import MARKET_COUNT
 
 # Two answers at the same bound differ by at most this rounding error.
 MAX_ROUNDING_W: Final = 4
@@ -21,10 +22,9 @@ def record_first_values(solve: Solve) -> Solve:
     """Record the marginal cost of each value that the last round of a correction has changed."""
     if solve.correction is None:
         return solve
-    asked = solve.bids.answers
-    answers = asked if solve.search.standing is None else solve.search.standing.answers
-    power_w, prices = answers.power_w[..., 0].copy(), -answers.gradient[..., 0]
-    power_w[solve.bids.sites], prices[solve.bids.sites] = asked.power_w[..., 0], -asked.gradient[..., 0]
+    power_w, prices = np.empty((2, solve.site_count, MARKET_COUNT), np.int64)
+    for sites, answers in replace(solve.search.rows, answers=solve.bids.answers).layers:
+        power_w[sites], prices[sites] = answers.power_w[..., 0], -answers.gradient[..., 0]
     if (old := solve.first_values) is not None:
         is_unchanged = np.abs(power_w - old.power_w) <= MAX_ROUNDING_W
         power_w, prices = np.where(is_unchanged, (old.power_w, old.prices), (power_w, prices))

@@ -6,11 +6,12 @@ from typing import Final
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.exchange.certificate import SiteRegrets, Tolerances
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.standing import StandingSites
+from gridquorum.market.exchange.standing import AskedRows, StandingSites
 from gridquorum.market.exchange.update import Exchange, Observation
 from gridquorum.protocol.units import Int64Array
 
@@ -139,6 +140,10 @@ class Search(Struct, frozen=True, dict=True):
         return len(self.limits_w)
 
     @property
+    def rows(self) -> AskedRows:
+        return AskedRows(self.sites, self.exchange, self.answers, self.standing)
+
+    @property
     def asked_target_w(self) -> Int64Array:
         return self.target_w if self.standing is None else self.target_w - self.standing.total_w
 
@@ -151,6 +156,11 @@ class Search(Struct, frozen=True, dict=True):
         if self.evaluation is None:
             raise ValueError("search.evaluation is None: evaluate_round must precede this call")
         return self.evaluation
+
+    def replace_rows(self, rows: AskedRows) -> "Search":
+        return replace(
+            self, sites=rows.sites, exchange=rows.exchange, answers=rows.answers, standing=rows.standing
+        )
 
     def find_excesses(self) -> Int64Array:
         """Return what rules out publishing: in zone 0 the imbalance, and in the others their overloads."""
