@@ -22,6 +22,7 @@ StepRows = Annotated[StepBits, Input(np.uint8, "row", *VECTOR_SHAPE)]
 NewStepRows = Annotated[StepBits, Output(np.uint8, "row", *VECTOR_SHAPE)]
 RowWidths = Annotated[Int64Array, Input(np.int64, "row", MARKET_COUNT, 1)]
 RowMask = Annotated[Mask, Input(np.bool_, "row")]
+RowValues = Annotated[Int64Array, Input(np.int64, "row")]
 NewRowValues = Annotated[Int64Array, Output(np.int64, "row")]
 RowZones = Annotated[Int64Array, Indexes("row", "zone", MARKET_COUNT)]
 ZoneValues = Annotated[Int64Array, Input(np.int64, "zone", *VECTOR_SHAPE)]
@@ -56,7 +57,7 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
 def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
     """Return the index of each of `sites` in the distinct `sorted_sites`, or -1."""
     rows = sorted_sites.searchsorted(sites)
-    return np.where(np.append(sorted_sites, -1)[rows] == sites, rows, -1)
+    return np.where(np.concatenate((sorted_sites, [-1]))[rows] == sites, rows, -1)
 
 
 def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Array:
@@ -67,10 +68,8 @@ def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Ar
 
 
 def clip_values(values: Int64Array, limit: int) -> Int64Array:
-    """Clipping is rarely needed, and three times slower than finding the extremes."""
-    if values.size and (values.max() > limit or values.min() < -limit):
-        return values.clip(-limit, limit)
-    return values
+    """`clip` has five times the fixed cost."""
+    return np.maximum(np.minimum(values, limit), -limit)
 
 
 def clamp(value: int, limit: int) -> int:

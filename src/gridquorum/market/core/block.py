@@ -3,13 +3,20 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 from itertools import repeat
 from operator import attrgetter
 from typing import Final
 
 from gridquorum.protocol.changes import Handover
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
+from gridquorum.protocol.entry_table import (
+    BidColumns,
+    EntryTable,
+    ReadingColumns,
+    SignatureChecker,
+    check_signatures,
+)
 from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import CappedPrice, DocumentKind, Flag, Reason, Rejection, SolveEnd
@@ -33,6 +40,15 @@ class BlockInput:
     forged_indexes: frozenset[int] = frozenset()
     check_signatures: SignatureChecker = check_signatures
     view: int = 0
+
+    @cached_property
+    def bids(self) -> BidColumns:
+        return self.entries.read_bids()
+
+    @cached_property
+    def readings(self) -> ReadingColumns | None:
+        """None if the block has only bids."""
+        return None if len(self.bids.indexes) == len(self.entries) else self.entries.read_readings()
 
 
 @dataclass

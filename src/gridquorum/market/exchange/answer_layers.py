@@ -7,12 +7,11 @@ import numpy as np
 from msgspec.structs import astuple
 
 from gridquorum.kernels import Input, kernel
-from gridquorum.market.core.arrays import NewRows, NewRowValues, NewStepRows
+from gridquorum.market.core.arrays import NewRows, NewRowValues, NewStepRows, RowValues
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.protocol.steps import StepBits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
-_RowValues = Annotated[Int64Array, Input(np.int64, "row")]
 _LayerRows = Annotated[Int64Array, Input(np.int64, "layer", *VECTOR_SHAPE)]
 
 
@@ -46,8 +45,8 @@ def _copy_answers(
     start: int,
     stop: int,
     layer_index: int,
-    layer_indexes: _RowValues,
-    layer_rows: _RowValues,
+    layer_indexes: RowValues,
+    layer_rows: RowValues,
     power_w: _LayerRows,
     gradient: _LayerRows,
     step_bits: Annotated[StepBits, Input(np.uint8, "layer", *VECTOR_SHAPE)],
@@ -60,13 +59,14 @@ def _copy_answers(
     for row in range(start, stop):
         source = layer_rows[row]
         if layer_indexes[row] == layer_index and 0 <= source < len(max_gradient):
-            _copy_vector(power_w[source], new_power_w[row])
-            _copy_vector(gradient[source], new_gradient[row])
-            _copy_vector(step_bits[source], new_step_bits[row])
+            copy_vector(power_w[source], new_power_w[row])
+            copy_vector(gradient[source], new_gradient[row])
+            copy_vector(step_bits[source], new_step_bits[row])
             new_max_gradient[row] = max_gradient[source]
 
 
-def _copy_vector(source: Int64Array | StepBits, target: Int64Array | StepBits) -> None:
+def copy_vector(source: Int64Array | StepBits, target: Int64Array | StepBits) -> None:
+    """For kernels."""
     for market in range(MARKET_COUNT):
         for interval in range(HORIZON):
             target[market, interval] = source[market, interval]

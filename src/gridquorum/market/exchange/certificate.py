@@ -29,7 +29,7 @@ subtracted from e and from r. Values are in W times the unit of a price.
 journal/certificate.md has the evidence for the constants.
 """
 
-from operator import mul
+from functools import cached_property
 from typing import Annotated, Final
 
 import numpy as np
@@ -47,6 +47,7 @@ from gridquorum.market.core.arrays import (
     ZoneValues,
     clamp,
 )
+from gridquorum.market.core.dot_product import multiply_exactly
 from gridquorum.market.exchange.congestion import Congestion, multiply_by_total_steps
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, SCARCITY_PRICE
@@ -103,7 +104,7 @@ _CLOSING_PRODUCT_SHIFT: Final = 6
 _MAX_CLOSING_TERM: Final = 1 << 45
 
 
-class Tolerances(Struct, frozen=True):
+class Tolerances(Struct, frozen=True, dict=True):
     """The prices to certify, and the limits of the tests at them. Arrays are by zone."""
 
     congestion: Congestion
@@ -112,6 +113,17 @@ class Tolerances(Struct, frozen=True):
     traded_value: int
     max_imbalance_w: Int64Array
     max_distant_room_w: Int64Array
+
+    @cached_property
+    def max_offsets(self) -> Int64Array:
+        max_offsets: Int64Array = np.maximum(np.abs(self.prices), PRICE_FLOOR) // OFFSET_DIVISOR
+        return max_offsets
+
+    @cached_property
+    def offset_shifts(self) -> Int64Array:
+        """They reduce an offset to _OFFSET_BITS."""
+        shifts: Int64Array = np.maximum(compute_step_bits(self.scales).astype(np.int64) - _OFFSET_BITS, 0)
+        return shifts
 
 
 class Regrets(Struct, frozen=True):
@@ -164,13 +176,11 @@ def sum_regrets(
     tolerances: Tolerances, site_zones: Int64Array, answers: Answers, limits_w: Int64Array, is_tested: Mask
 ) -> tuple[Regrets, SiteRegrets]:
     """`limits_w` has the largest supply and draw by market."""
-    scales = tolerances.scales
-    shifts = (compute_step_bits(scales).astype(np.int64) - _OFFSET_BITS).clip(0)
+    scales, shifts = tolerances.scales, tolerances.offset_shifts
     distant_room_w, regrets = np.zeros((2, *scales.shape), np.int64)
     by_site = np.zeros((2, len(is_tested)), np.int64)
     rows = site_zones, is_tested, limits_w, answers.power_w, answers.gradient, answers.step_bits
-    max_offsets = np.maximum(np.abs(tolerances.prices), PRICE_FLOOR) // OFFSET_DIVISOR
-    by_zone = tolerances.prices, scales, max_offsets, shifts
+    by_zone = tolerances.prices, scales, tolerances.max_offsets, shifts
     _sum_regrets(0, len(is_tested), *rows, *by_zone, distant_room_w, regrets, *by_site)
     total = multiply_exactly(regrets, 1 << shifts) << _REGRET_SHIFT
     return Regrets(distant_room_w, total), SiteRegrets(*by_site)
@@ -304,11 +314,6 @@ def find_influential_sites(
     is_shifted = congestion.sum_pool(zones.sum_rows(response_w * has_bid)) > max_response_w
     is_influential |= (zones.spread(is_shifted.astype(np.int64)) * response_w * has_bid) > 0
     return np.asarray(is_influential.any((1, 2)))
-
-
-def multiply_exactly(first: Int64Array, second: Int64Array) -> int:
-    product: int = sum(map(mul, first.ravel().tolist(), second.ravel().tolist()))
-    return product
 
 
 def _compute_rounding(step_bits: StepBits) -> Int64Array:

@@ -45,6 +45,8 @@ class Congestion(Struct, frozen=True):
 
     def count_pool_once(self, values: Int64Array) -> Int64Array:
         """Keep a pool's value in its head only, so that a sum over the zones has it once."""
+        if not self.zones.feeders:
+            return values
         return np.concatenate((values[:1], values[1:] * (self.sides[1:] != 0)))
 
     def find_feeder_pools(self) -> Mask:
@@ -160,6 +162,6 @@ def _release_redundant_limits(
 
 def multiply_by_total_steps(prices: Int64Array, step_w: Int64Array) -> Int64Array:
     """Return the power in W. It saturates at twice MAX_IMBALANCE_W."""
-    limit = (MAX_IMBALANCE_W << PRICE_BITS + 1) // step_w.clip(1)
-    power_w: Int64Array = prices.clip(-limit, limit) * step_w >> PRICE_BITS
+    limit = (MAX_IMBALANCE_W << PRICE_BITS + 1) // np.maximum(step_w, 1)
+    power_w: Int64Array = np.minimum(np.maximum(prices, -limit), limit) * step_w >> PRICE_BITS
     return power_w

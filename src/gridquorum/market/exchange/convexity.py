@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.protocol.steps import StepBits, expand_steps
-from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, PRICE_BITS, PRICE_SCALE, Int64Array
 
 # A vector is compared with this many of the site's last accepted ones.
 HISTORY_LENGTH: Final = 4
@@ -42,10 +42,10 @@ class Answers(Struct, frozen=True, dict=True):
         total_w: Int64Array = self.power_w.sum(0)
         return total_w
 
-    @property
+    @cached_property
     def has_bid(self) -> Mask:
         """By site. A site whose bounds leave no choice has none."""
-        return np.asarray(self.step_bits[:, :, 0].any(1))
+        return np.asarray((self.step_bits[:, ELECTRICITY, 0] | self.step_bits[:, HEAT, 0]) > 0)
 
     def select(self, sites: Mask | Int64Array) -> "Answers":
         return Answers(*(array[sites] for array in structs.astuple(self)))

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.kernels import Indexes, Input, kernel
-from gridquorum.market.core.arrays import Mask, NewRowValues
+from gridquorum.market.core.arrays import Mask, NewRowValues, RowValues
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, MAX_TERM, Answers, find_non_convex
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -72,7 +72,7 @@ def _find_suspects(
     keys: _Locations,
     earlier_rows: _Locations,
     rows: Annotated[Int64Array, Indexes("row", "answer")],
-    max_gradients: Annotated[Int64Array, Input(np.int64, "row")],
+    max_gradients: RowValues,
     power_w: _AnswerRows,
     gradient: _AnswerRows,
     earlier_power_w: _EarlierRows,

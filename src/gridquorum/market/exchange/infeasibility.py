@@ -5,7 +5,8 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.exchange.certificate import EXEMPT_ROOM_DIVISOR, multiply_exactly
+from gridquorum.market.core.dot_product import multiply_exactly
+from gridquorum.market.exchange.certificate import EXEMPT_ROOM_DIVISOR
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import MAX_PRICE, Exchange, Observation
 from gridquorum.protocol.units import Int64Array

@@ -11,14 +11,23 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
-from gridquorum.market.core.arrays import Mask, NewRowValues, RowZones, StepRows, find_rows
-from gridquorum.market.exchange.answer_layers import AnswerLayer, gather_answers
+from gridquorum.market.core.arrays import (
+    Mask,
+    NewRows,
+    NewRowValues,
+    Rows,
+    RowValues,
+    RowZones,
+    StepRows,
+    find_rows,
+)
+from gridquorum.market.exchange.answer_layers import AnswerLayer, copy_vector, gather_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Observation, Requests
 from gridquorum.market.exchange.weights import PRICE_FLOOR, Weights, compute_steps
 from gridquorum.market.exchange.zones import ArrayT, Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 # A share's weight doubles with its price's change per round, from this fraction of the price, so many times.
 SPEED_DIVISOR: Final = 2048
@@ -133,8 +142,10 @@ class AskedRows(Struct, frozen=True):
 
     def _select_references(self, sites: Int64Array, answers: Answers) -> Int64Array:
         """`answers` are those of `sites`."""
-        reference_w, rows = answers.power_w.copy(), find_rows(self.sites, sites)
-        reference_w[rows >= 0] = self.exchange.requests.reference_w[rows[rows >= 0]]
+        reference_w, rows = np.empty_like(answers.power_w), find_rows(self.sites, sites)
+        _select_references(
+            0, len(rows), rows, self.exchange.requests.reference_w, answers.power_w, reference_w
+        )
         return reference_w
 
     def _exclude_sites(self, columns: SiteColumns, excluded: AnswerLayer, zones: Zones) -> StandingSites:
@@ -149,7 +160,22 @@ class AskedRows(Struct, frozen=True):
             sums_w += self.standing.flow_w, self.standing.volume_w
         (sites,) = (is_standing & is_renewed).nonzero()
         layers = (first, AnswerLayer(sites, gather_answers(layers, sites))) if len(sites) else (first,)
-        return StandingSites(columns, layers, is_standing & ~is_renewed, *sums_w, sums_w[0].sum(0))
+        flow_w, volume_w = sums_w
+        return StandingSites(columns, layers, is_standing & ~is_renewed, flow_w, volume_w, flow_w.sum(0))
+
+
+@kernel
+def _select_references(
+    start: int,
+    stop: int,
+    asked_rows: RowValues,
+    asked_reference_w: Annotated[Int64Array, Input(np.int64, "asked", *VECTOR_SHAPE)],
+    power_w: Rows,
+    reference_w: NewRows,
+) -> None:
+    for row in range(start, stop):
+        is_asked = 0 <= asked_rows[row] < len(asked_reference_w)
+        copy_vector(asked_reference_w[asked_rows[row]] if is_asked else power_w[row], reference_w[row])
 
 
 def _sum_vectors(zones: Zones, answers: Answers) -> Int64Array:

@@ -530,9 +530,22 @@ def _assume_change(power_w: int, reference_w: int, step_bits: int, request_bits:
 
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
     """Return the limited price change that moves sites with these steps by power_w in total."""
-    change = (clip_values(power_w, MAX_IMBALANCE_W) << PRICE_BITS) // np.maximum(total_step_w, 1)
-    limit = np.minimum(np.maximum(np.abs(prices), BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
-    return np.where(total_step_w > 0, np.maximum(np.minimum(change, limit), -limit), 0)
+    changes = np.empty_like(prices)
+    _divide_by_steps(0, len(prices), power_w, total_step_w, prices, changes)
+    return changes
+
+
+@kernel
+def _divide_by_steps(
+    start: int, stop: int, power_w: Rows, total_step_w: Rows, prices: Rows, changes: NewRows
+) -> None:
+    for zone in range(start, stop):
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                index = (zone, market, interval)
+                change = (clamp(power_w[index], MAX_IMBALANCE_W) << PRICE_BITS) // max(total_step_w[index], 1)
+                limit = min(max(abs(prices[index]), BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
+                changes[index] = clamp(change, limit) * (total_step_w[index] > 0)
 
 
 def _compute_response(price_difference: int, bits: int, width_w: int) -> int:

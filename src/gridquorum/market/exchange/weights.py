@@ -28,7 +28,7 @@ from gridquorum.market.core.arrays import (
 )
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits, compute_step_bits
+from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
 from gridquorum.protocol.units import (
     HORIZON,
     MARKET_COUNT,
@@ -41,7 +41,7 @@ from gridquorum.protocol.units import (
 
 Logarithms = NDArray[np.int16]
 _WeightRows = Annotated[Logarithms, Input(np.int16, "row", *VECTOR_SHAPE)]
-_WidthLogarithms = Annotated[Logarithms, Input(np.int16, "row", MARKET_COUNT, 1)]
+_NewWeightRows = Annotated[Logarithms, Output(np.int16, "row", *VECTOR_SHAPE)]
 _ZoneLogarithms = Annotated[Logarithms, Input(np.int16, "zone", *VECTOR_SHAPE)]
 
 _OCTAVE_BITS: Final = 4
@@ -83,8 +83,10 @@ _MAX_PRODUCT: Final = 1 << 61
 _MAX_WIDTH_RATIO: Final = 4
 _MAX_WIDTH_W: Final = MAX_POWER_W + 1
 # The least integer with each logarithm. Each integer square root halves the exponent.
+_MAX_OCTAVE: Final = 36
 _THRESHOLDS: Final = np.array(
-    [isqrt(isqrt(isqrt(isqrt((1 << exponent) - 1)))) + 1 for exponent in range(37 * OCTAVE)], np.int64
+    [isqrt(isqrt(isqrt(isqrt((1 << exponent) - 1)))) + 1 for exponent in range((_MAX_OCTAVE + 1) * OCTAVE)],
+    np.int64,
 )
 
 
@@ -104,18 +106,29 @@ def limit_widths(width_w: Int64Array) -> Int64Array:
     return np.where(others_w > 0, np.minimum(width_w, _MAX_WIDTH_RATIO * others_w), width_w)
 
 
-def compute_logarithms(values: Int64Array | int) -> Logarithms:
-    """Return floor(OCTAVE * log2(values)) for positive `values` below 2^37."""
-    return np.asarray(np.searchsorted(_THRESHOLDS, values, "right") - 1, np.int16)
+def _count_bits(value: int) -> int:
+    """Return `compute_step_bits(value)`, or more from 2^36 on."""
+    count = 0
+    for bit in range(5, -1, -1):
+        count += (1 << bit) * (value >> count + (1 << bit) > 0)
+    return count + (value > 0)
+
+
+def _compute_logarithm(value: int) -> int:
+    """Return floor(OCTAVE * log2(value)) for a positive `value` below 2^37, and -1 for 0."""
+    logarithm = OCTAVE * min(max(_count_bits(value) - 1, 0), _MAX_OCTAVE)
+    for bit in range(_OCTAVE_BITS - 1, -1, -1):
+        logarithm += (1 << bit) * (value >= _THRESHOLDS[logarithm + (1 << bit)])
+    return logarithm - (value <= 0)
 
 
 def compute_steps(
     width_w: Int64Array, weights: Logarithms, step_scale: int, prices: Int64Array, zones: Zones
 ) -> StepBits:
     """Return the nearest powers of two: at least 1, except where `width_w` is 0."""
-    step_bits, offsets = np.empty(weights.shape, np.uint8), _compute_offsets(step_scale, prices)
-    widths = width_w, compute_logarithms(width_w)
-    _compute_steps(0, len(weights), zones.site_zones, *widths, weights, offsets, step_bits)
+    step_bits, offsets = np.empty(weights.shape, np.uint8), np.empty(prices.shape, np.int16)
+    _compute_offsets(0, len(prices), prices, step_scale, offsets)
+    _compute_steps(0, len(weights), zones.site_zones, width_w, weights, offsets, step_bits)
     return step_bits
 
 
@@ -138,19 +151,47 @@ def add_probes(
 
     The minimum of MIN_REQUEST_RESPONSE_W applies at `full_step_scale`, and shrinks with `step_scale`.
     """
-    min_step_w = (MIN_REQUEST_RESPONSE_W << PRICE_BITS) // (np.abs(prices) + PRICE_FLOOR)
-    min_bits = compute_step_bits(min_step_w * step_scale // full_step_scale)
-    offsets = _compute_offsets(step_scale, prices) + np.int16(MAX_WEIGHT)
-    by_zone = offsets, compute_step_bits(max_probe_w), min_bits
-    request_bits, rows = np.empty_like(step_bits), (compute_logarithms(width_w), step_bits, is_rigid)
-    _add_probes(0, len(step_bits), zones.site_zones, *rows, *by_zone, request_bits)
+    offsets, request_bits = np.empty(prices.shape, np.int16), np.empty_like(step_bits)
+    max_bits, min_bits = np.empty(prices.shape, np.uint8), np.empty(prices.shape, np.uint8)
+    _compute_offsets(0, len(prices), prices, step_scale, offsets)
+    _compute_probe_limits(
+        0, len(prices), prices, max_probe_w, step_scale, full_step_scale, max_bits, min_bits
+    )
+    rows = zones.site_zones, width_w, step_bits, is_rigid
+    _add_probes(0, len(step_bits), *rows, offsets, max_bits, min_bits, request_bits)
     return request_bits
 
 
-def _compute_offsets(step_scale: int, prices: Int64Array) -> Logarithms:
-    scarcity = compute_logarithms(np.maximum(np.abs(prices), SCARCITY_PRICE))
+@kernel
+def _compute_offsets(start: int, stop: int, prices: Rows, step_scale: int, offsets: _NewWeightRows) -> None:
+    """The rows are zones. A step's logarithm is its offset plus those of its width and its weight."""
     # Half an octave rounds, and a whole one turns an exponent into a bit length.
-    return compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2 - scarcity
+    offset = _compute_logarithm(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2
+    for zone in range(start, stop):
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                scarcity = _compute_logarithm(max(abs(prices[zone, market, interval]), SCARCITY_PRICE))
+                offsets[zone, market, interval] = offset - scarcity
+
+
+@kernel
+def _compute_probe_limits(
+    start: int,
+    stop: int,
+    prices: Rows,
+    max_probe_w: Rows,
+    step_scale: int,
+    full_step_scale: int,
+    max_bits: NewStepRows,
+    min_bits: NewStepRows,
+) -> None:
+    for zone in range(start, stop):
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                index = (zone, market, interval)
+                min_step_w = (MIN_REQUEST_RESPONSE_W << PRICE_BITS) // (abs(prices[index]) + PRICE_FLOOR)
+                min_bits[index] = min(_count_bits(min_step_w * step_scale // full_step_scale), MAX_STEP_BITS)
+                max_bits[index] = min(_count_bits(max_probe_w[index]), MAX_STEP_BITS)
 
 
 @kernel
@@ -159,7 +200,6 @@ def _compute_steps(
     stop: int,
     zones: RowZones,
     width_w: RowWidths,
-    width_logarithms: _WidthLogarithms,
     weights: _WeightRows,
     offsets: _ZoneLogarithms,
     step_bits: NewStepRows,
@@ -167,7 +207,8 @@ def _compute_steps(
     for row in range(start, stop):
         for market in range(MARKET_COUNT):
             zone = zones[row, market]
-            width, max_bits = width_logarithms[row, market, 0], MAX_STEP_BITS * (width_w[row, market, 0] != 0)
+            width = _compute_logarithm(width_w[row, market, 0])
+            max_bits = MAX_STEP_BITS * (width_w[row, market, 0] != 0)
             for interval in range(HORIZON):
                 logarithm = width + weights[row, market, interval] + offsets[zone, market, interval]
                 step_bits[row, market, interval] = min(max(logarithm >> _OCTAVE_BITS, 1), max_bits)
@@ -178,7 +219,7 @@ def _add_probes(
     start: int,
     stop: int,
     zones: RowZones,
-    width_logarithms: _WidthLogarithms,
+    width_w: RowWidths,
     step_bits: StepRows,
     is_rigid: Annotated[Mask, Input(np.bool_, "row", *VECTOR_SHAPE)],
     offsets: _ZoneLogarithms,
@@ -189,7 +230,8 @@ def _add_probes(
     for row in range(start, stop):
         for market in range(MARKET_COUNT):
             zone = zones[row, market]
-            width, can_trade = width_logarithms[row, market, 0], step_bits[row, market, 0] > 0
+            width = _compute_logarithm(width_w[row, market, 0]) + MAX_WEIGHT
+            can_trade = step_bits[row, market, 0] > 0
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = min((width + offsets[zone_index]) >> _OCTAVE_BITS, np.int64(max_bits[zone_index]))
@@ -213,17 +255,43 @@ def adapt_min_weights(
     since it would overshoot that device's cost. So does a `total_step_w` at which rounding would move it,
     unless no site has moved.
     """
-    has_same_sign = np.sign(imbalance_w) * np.sign(previous_imbalance_w) > 0
-    is_slow = np.abs(imbalance_price) < np.maximum(np.abs(prices), _MIN_SPEED_PRICE) // _SPEED_DIVISOR
-    is_persistent = np.abs(imbalance_w) > np.maximum(
-        np.abs(previous_imbalance_w) >> 1, MIN_PERSISTENT_IMBALANCE_W
-    )
-    min_step_w = (_MIN_TOTAL_RESPONSE_W * isqrt(site_count) << PRICE_BITS) // (np.abs(prices) + PRICE_FLOOR)
-    min_step_w *= np.abs(imbalance_w - previous_imbalance_w) > MAX_RIGID_CHANGE_W
-    is_persistent &= total_step_w >= 3 * min_step_w  # A change divides the steps by 2.8.
-    is_kept = has_same_sign & is_slow & (total_step_w >= min_step_w)
-    change = np.where(is_kept, is_persistent * -_MIN_WEIGHT_CHANGE, OCTAVE)
-    return (min_weights + change).clip(LOWEST_MIN_WEIGHT, MIN_WEIGHT).astype(np.int16)
+    adapted, response_w = np.empty_like(min_weights), _MIN_TOTAL_RESPONSE_W * isqrt(site_count)
+    by_zone = min_weights, imbalance_w, previous_imbalance_w, prices, imbalance_price, total_step_w
+    _adapt_min_weights(0, len(adapted), *by_zone, response_w, adapted)
+    return adapted
+
+
+@kernel
+def _adapt_min_weights(
+    start: int,
+    stop: int,
+    min_weights: _WeightRows,
+    imbalances_w: Rows,
+    previous_imbalances_w: Rows,
+    prices: Rows,
+    imbalance_prices: Rows,
+    total_step_w: Rows,
+    min_response_w: int,
+    adapted: _NewWeightRows,
+) -> None:
+    for zone in range(start, stop):
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                index = (zone, market, interval)
+                imbalance_w, previous_w, price = (
+                    imbalances_w[index],
+                    previous_imbalances_w[index],
+                    abs(prices[index]),
+                )
+                has_same_sign = min(imbalance_w, previous_w) > 0 or max(imbalance_w, previous_w) < 0
+                is_slow = abs(imbalance_prices[index]) < max(price, _MIN_SPEED_PRICE) // _SPEED_DIVISOR
+                is_persistent = abs(imbalance_w) > max(abs(previous_w) >> 1, MIN_PERSISTENT_IMBALANCE_W)
+                min_step_w = (min_response_w << PRICE_BITS) // (price + PRICE_FLOOR)
+                min_step_w *= abs(imbalance_w - previous_w) > MAX_RIGID_CHANGE_W
+                is_persistent &= total_step_w[index] >= 3 * min_step_w  # A change divides the steps by 2.8.
+                is_kept = has_same_sign and is_slow and total_step_w[index] >= min_step_w
+                change = is_persistent * -_MIN_WEIGHT_CHANGE if is_kept else OCTAVE
+                adapted[index] = min(max(min_weights[index] + change, LOWEST_MIN_WEIGHT), MIN_WEIGHT)
 
 
 def adapt_weights(
@@ -261,7 +329,8 @@ def adapt_weights(
     )
     _adapt_weights(0, len(weights), *arguments, adapted, is_rigid)
     # Without its probes, a missing site's steps can be a few watts, and its next marginal values are noise.
-    is_rigid[~is_adapted] = last.is_rigid[~is_adapted]
+    if len(kept_rows := (~is_adapted).nonzero()[0]):
+        is_rigid[kept_rows] = last.is_rigid[kept_rows]
     return Weights(adapted, is_rigid, last.searched if is_anchored else adapted)
 
 
@@ -294,7 +363,7 @@ def _adapt_weights(
     step_bits: StepRows,
     request_bits: StepRows,
     weights: _WeightRows,
-    adapted: Annotated[Logarithms, Output(np.int16, "row", *VECTOR_SHAPE)],
+    adapted: _NewWeightRows,
     is_rigid: Annotated[Mask, Output(np.bool_, "row", *VECTOR_SHAPE)],
 ) -> None:
     """Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`."""

@@ -107,7 +107,7 @@ class Zones(Struct, frozen=True):
         sums = np.zeros(self.shape, np.int64)
         if is_selected is None:
             is_selected = np.ones(len(rows), np.bool_)
-        if is_selected.any():
+        if np.count_nonzero(is_selected):
             add(0, len(rows), self.site_zones, is_selected, rows, *options, sums)
         return sums
 

@@ -24,7 +24,8 @@ def compute_values(energy_qwh: Int64Array, prices_micros_per_kwh: Int64Array | i
 
 
 def _find_magnitude(values: Int64Array | int) -> int:
-    return max(int(np.max(values, initial=1)), -int(np.min(values, initial=0)))
+    highest, lowest = np.maximum.reduce(values, None, initial=1), np.minimum.reduce(values, None, initial=0)
+    return max(int(highest), -int(lowest))
 
 
 def compute_rate(amount_micros: int, weight_qwh: int) -> int:

@@ -280,17 +280,18 @@ class Admission:
 
         Updates `heard_rounds`.
         """
-        bids = bids.select(np.argsort(bids.sites, kind="stable"))
+        bids = bids.select(bids.sites.argsort(kind="stable"))
         sites, rounds = bids.sites, bids.rounds
-        is_open, is_first = np.zeros((2, len(bids)), np.bool_)
+        is_open, is_first = np.zeros(len(bids), np.bool_), np.zeros(len(bids), np.bool_)
         # A site is skipped only once it has answered, so the rounds up to then need no further bid.
         unskipped_rounds = rounds * (rounds > skipped_rounds[sites])
         for number in self._rounds.keys() & set(unskipped_rounds.tolist()):
-            rows, record = np.flatnonzero(unskipped_rounds == number), self._rounds[number]
-            is_new = record.entries.table_numbers[sites[rows]] == 0
-            is_new[1:] &= sites[rows[1:]] != sites[rows[:-1]]
+            (rows,), record = (unskipped_rounds == number).nonzero(), self._rounds[number]
+            round_sites = sites[rows]
+            is_new = record.entries.table_numbers[round_sites] == 0
+            is_new[1:] &= round_sites[1:] != round_sites[:-1]
             is_open[rows], is_first[rows] = True, is_new
-            entries = record.entries.add(bids.select(rows[is_new]))
+            entries = record.entries.add(bids.keep(is_first & (unskipped_rounds == number)))
             self._rounds[number] = structs.replace(record, entries=entries)
         # The site's heard round after each bid. The offsets restart the maximum for each site.
         offsets, old_heard = sites * (self._round + 1), heard_rounds[sites]
@@ -337,7 +338,7 @@ class Admission:
         checked = sites[is_valid], rows[is_valid], answers, table.max_width_w[sites[is_valid]]
         is_non_convex[is_valid] = self._history.find_violations(*checked)
         is_valid &= ~is_non_convex & ((table.accepted_rounds[sites] > 0) | self._may_join[sites])
-        accepted, is_replaced = candidates.select(is_valid), np.zeros(len(table.sites), np.bool_)
+        accepted, is_replaced = candidates.keep(is_valid), np.zeros(len(table.sites), np.bool_)
         self._entries, is_replaced[rows] = self._entries.add(accepted), is_valid
         self._answered_rounds[accepted.sites] = accepted.rounds
         self._accepted_rounds[accepted.sites] = self._round
@@ -345,7 +346,7 @@ class Admission:
         if len(kept_rows := (~is_replaced).nonzero()[0]):
             answers.assign(kept_rows, table.answers.select(kept_rows))
         self._history, self._answers = self._history.append(table.sites, answers, is_replaced), answers
-        for row in np.flatnonzero(~is_valid).tolist():
+        for row in (~is_valid).nonzero()[0].tolist():
             if not is_signed[row]:
                 self._count_violation(candidates, row, Reason.BAD_SIGNATURE, MAX_VIOLATION_COUNT)
             elif is_out_of_bounds[row]:

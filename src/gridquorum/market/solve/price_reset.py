@@ -41,8 +41,8 @@ HELD_WIDTH_DIVISOR: Final = 8
 
 def record_reversals(search: Search, observation: Observation) -> Search:
     exchange = search.exchange
-    imbalances_w = np.stack((exchange.accepted_imbalance_w[0], observation.accepted_imbalance_w[0]))
-    is_reversed = (imbalances_w.min(0) < -ROUNDING_W) & (imbalances_w.max(0) > ROUNDING_W)
+    imbalances_w = exchange.accepted_imbalance_w[0], observation.accepted_imbalance_w[0]
+    is_reversed = (np.minimum(*imbalances_w) < -ROUNDING_W) & (np.maximum(*imbalances_w) > ROUNDING_W)
     prices = np.where(is_reversed, exchange.requests.prices, search.reversal_prices)
     return replace(search, reversal_prices=prices)
 

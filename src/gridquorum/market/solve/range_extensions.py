@@ -31,6 +31,12 @@ def _plan_extension(
     if extension_count >= MAX_RANGE_EXTENSION_COUNT:
         return None
     power_w, allowed_w, bounds_w = bids.answers.power_w, bids.limits.allowed_w, bids.bounds_w
+    # Few sites are at a range that can grow, and only their vectors need further passes.
+    sites = np.flatnonzero(((measure_range(power_w) >= allowed_w) & (allowed_w < bounds_w)).any((1, 2)))
+    signs, needed_w = np.broadcast_to(signs, power_w.shape), np.broadcast_to(needed_w, bounds_w.shape)
+    power_w, signs, allowed_w, bounds_w, needed_w = (
+        values[sites] for values in (power_w, signs, allowed_w, bounds_w, needed_w)
+    )
     is_helping = power_w * signs < 0
     helping_w = measure_range(power_w * is_helping)
     is_limited = (helping_w >= allowed_w) & (measure_range(-signs) > 0)
@@ -40,8 +46,9 @@ def _plan_extension(
     extension_w = np.minimum(needed_w, bounds_w) * is_limited
     share_ppm = (extension_w * PPM // bounds_w.clip(1)).max(-1, keepdims=True)[:, ::-1]
     share_ppm = (share_ppm * COUPLING_GROWTH_FACTOR**extension_count).clip(max=PPM)
-    extension_w = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
-    return _limit_extension(solve, is_trusted, extension_w)
+    site_extension_w = np.zeros_like(bids.bounds_w)
+    site_extension_w[sites] = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
+    return _limit_extension(solve, is_trusted, site_extension_w)
 
 
 def _limit_extension(solve: Solve, is_trusted: Mask, extension_w: Int64Array) -> Int64Array | None:

@@ -30,14 +30,16 @@
 from bisect import bisect_left
 from collections.abc import Sequence
 from enum import IntEnum
+from functools import cached_property
 from statistics import median_low
-from typing import Final
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask
+from gridquorum.kernels import Output, kernel
+from gridquorum.market.core.arrays import Mask, NewRowValues, RowMask, RowValues
 from gridquorum.market.solve.budget import Stage
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
@@ -83,6 +85,10 @@ class SiteState(IntEnum):
     EXCLUDED = 4
 
 
+# For the kernel.
+_EXPECTED, _ACTIVE, _LAGGING, _HELD, _EXCLUDED = map(int, SiteState)
+
+
 class Grace(Struct, frozen=True):
     """A leader can advance block time by twice the allowed clock skew at once, which is more than the default
     grace_ms. So the period also lasts until end_round, unless block time has reached max_end_ms."""
@@ -103,7 +109,7 @@ class MissingSite(Record, frozen=True):
     next_wait_ms: int = 0
 
 
-class SiteTracker(Struct, frozen=True):
+class SiteTracker(Struct, frozen=True, dict=True):
     """Arrays are by site. A round number of 0 means never."""
 
     states: Int64Array
@@ -158,6 +164,10 @@ class SiteTracker(Struct, frozen=True):
         """Whether a site was heard in this solve or the last, or has asked for this one."""
         return np.asarray(self.was_present | (self.heard_rounds > 0))
 
+    @cached_property
+    def _lagging_sites(self) -> Int64Array:
+        return self.find_sites(SiteState.LAGGING).nonzero()[0]
+
     def find_sites(self, state: SiteState) -> Mask:
         is_in_state: Mask = self.states == state.value
         return is_in_state
@@ -177,11 +187,11 @@ class SiteTracker(Struct, frozen=True):
 
     def lacks_first_bid(self) -> bool:
         """Whether a LAGGING site has yet to bid under its current terms."""
-        return bool((self.find_sites(SiteState.LAGGING) & (self.arrival_rounds == 0)).any())
+        return 0 in self.arrival_rounds[self._lagging_sites].tolist()
 
     def has_lag(self, round_count: int) -> bool:
         """Whether a LAGGING site has missed over `round_count` rounds."""
-        return bool((self.find_sites(SiteState.LAGGING) & (self.missed_counts > round_count)).any())
+        return bool(len(sites := self._lagging_sites) and (self.missed_counts[sites] > round_count).any())
 
     def may_pace(self, stage: Stage) -> bool:
         return self.paced_stage is not None and stage <= self.paced_stage
@@ -254,40 +264,96 @@ class SiteTracker(Struct, frozen=True):
 
     def close_round(self, heard_rounds: Int64Array, is_excluded: Mask, time_ms: int) -> "SiteTracker":
         """Apply rules 1, 3 and 4, and open the next round. `heard_rounds` includes the closing block."""
-        number, missed_counts = self.round, self.missed_counts
-        has_answered, is_punctual = heard_rounds > self.heard_rounds, heard_rounds == number
-        is_skipped = (self.skipped_rounds == number) & (self.arrival_rounds > 0)
-        arrival_rounds = np.where(has_answered | is_skipped, number, self.arrival_rounds)
-        timeouts_ms = np.where(has_answered, time_ms + LATE_BID_TIMEOUT_MS, self.timeouts_ms)
-
-        was_lagging = self.find_sites(SiteState.LAGGING)
-        elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[heard_rounds - 1]
-        is_late = has_answered & (number - heard_rounds > MAX_STALE_ROUND_COUNT)
-        is_late &= elapsed_ms <= LATE_BID_TIMEOUT_MS
-        is_stalling = self.has_stalled & ~has_answered & (missed_counts + 1 >= MAX_UNPACED_ROUND_COUNT)
+        states, arrival_rounds = self.states.copy(), self.arrival_rounds.copy()
+        punctual_rounds, latencies_ms = self.punctual_rounds.copy(), self.latencies_ms.copy()
+        timeouts_ms, has_stalled = self.timeouts_ms.copy(), self.has_stalled.copy()
         # With a fixed latency, a site quicker than all others could stay LAGGING, and make them late.
         missed_ms = max(time_ms - self.start_times_ms[-MAX_UNPACED_ROUND_COUNT:][0], MIN_LATENCY_MS)
-        latencies_ms = np.where(is_stalling & ~was_lagging, missed_ms, self.latencies_ms)
-        latencies_ms = np.where(has_answered & ~is_punctual, elapsed_ms, latencies_ms)
-        has_recovered = (is_punctual & (2 * elapsed_ms < latencies_ms)) | (time_ms > timeouts_ms)
-
-        is_silent = (arrival_rounds == 0) | (number - arrival_rounds > MAX_STALE_ROUND_COUNT)
-        is_in_grace = ~self.find_sites(SiteState.HELD) & self.grace.is_active(time_ms, number)
-        states = np.where(
-            is_silent, np.where(is_in_grace, SiteState.EXPECTED, SiteState.HELD), SiteState.ACTIVE
+        elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[heard_rounds - 1]
+        _update_sites(
+            0,
+            len(states),
+            self.round,
+            time_ms,
+            missed_ms,
+            self.grace.is_active(time_ms, self.round),
+            self.heard_rounds,
+            heard_rounds,
+            elapsed_ms,
+            self.skipped_rounds,
+            is_excluded,
+            states,
+            arrival_rounds,
+            punctual_rounds,
+            latencies_ms,
+            timeouts_ms,
+            has_stalled,
         )
-        states[is_late | ((was_lagging | is_stalling) & ~has_recovered)] = SiteState.LAGGING
-        states[is_excluded] = SiteState.EXCLUDED
         durations_ms = (*self.durations_ms[1:], time_ms - self.start_times_ms[-1])
         return replace(
             self,
             states=states,
             heard_rounds=heard_rounds,
             arrival_rounds=arrival_rounds,
-            punctual_rounds=np.where(is_punctual | is_skipped, number, self.punctual_rounds),
+            punctual_rounds=punctual_rounds,
             latencies_ms=latencies_ms,
             timeouts_ms=timeouts_ms,
-            has_stalled=self.has_stalled | (has_answered & (missed_counts > MAX_STALE_ROUND_COUNT)),
+            has_stalled=has_stalled,
             start_times_ms=(*self.start_times_ms, time_ms),
             durations_ms=self.durations_ms if self.lacks_first_bid() else durations_ms,
         )
+
+
+@kernel
+def _update_sites(
+    start: int,
+    stop: int,
+    number: int,
+    time_ms: int,
+    missed_ms: int,
+    is_in_grace: int,
+    old_heard_rounds: RowValues,
+    heard_rounds: RowValues,
+    elapsed_ms: RowValues,
+    skipped_rounds: RowValues,
+    is_excluded: RowMask,
+    states: NewRowValues,
+    arrival_rounds: NewRowValues,
+    punctual_rounds: NewRowValues,
+    latencies_ms: NewRowValues,
+    timeouts_ms: NewRowValues,
+    has_stalled: Annotated[Mask, Output(np.bool_, "row")],
+) -> None:
+    """Close round `number`. `elapsed_ms` has the time since each site's heard round opened."""
+    for site in range(start, stop):
+        missed_count = number - 1 - max(arrival_rounds[site], skipped_rounds[site])
+        has_answered, is_punctual = heard_rounds[site] > old_heard_rounds[site], heard_rounds[site] == number
+        is_skipped = skipped_rounds[site] == number and arrival_rounds[site] > 0
+        if has_answered or is_skipped:
+            arrival_rounds[site] = number
+        if is_punctual or is_skipped:
+            punctual_rounds[site] = number
+        if has_answered:
+            timeouts_ms[site] = time_ms + LATE_BID_TIMEOUT_MS
+
+        was_lagging = states[site] == _LAGGING
+        is_late = has_answered and number - heard_rounds[site] > MAX_STALE_ROUND_COUNT
+        is_late = is_late and elapsed_ms[site] <= LATE_BID_TIMEOUT_MS
+        is_stalling = has_stalled[site] and not has_answered and missed_count + 1 >= MAX_UNPACED_ROUND_COUNT
+        if is_stalling and not was_lagging:
+            latencies_ms[site] = missed_ms
+        if has_answered and not is_punctual:
+            latencies_ms[site] = elapsed_ms[site]
+        has_recovered = (is_punctual and 2 * elapsed_ms[site] < latencies_ms[site]) or time_ms > timeouts_ms[
+            site
+        ]
+        has_stalled[site] |= has_answered and missed_count > MAX_STALE_ROUND_COUNT
+
+        if is_excluded[site]:
+            states[site] = _EXCLUDED
+        elif is_late or ((was_lagging or is_stalling) and not has_recovered):
+            states[site] = _LAGGING
+        elif arrival_rounds[site] > 0 and number - arrival_rounds[site] <= MAX_STALE_ROUND_COUNT:
+            states[site] = _ACTIVE
+        else:
+            states[site] = _EXPECTED if is_in_grace and states[site] != _HELD else _HELD

@@ -38,9 +38,12 @@ class Submissions(Struct, frozen=True):
     def select(self, rows: Mask | Int64Array) -> "Submissions":
         return Submissions(self.table, *(column[rows] for column in astuple(self)[1:]))
 
+    def keep(self, is_kept: Mask) -> "Submissions":
+        return self if np.count_nonzero(is_kept) == len(is_kept) else self.select(is_kept)
+
     def reject(self, is_rejected: Mask, reason: Reason, findings: Findings) -> "Submissions":
         """Return the others."""
-        if not is_rejected.any():
+        if not np.count_nonzero(is_rejected):
             return self
         findings.reject_all(self.indexes[is_rejected].tolist(), self.sites[is_rejected].tolist(), reason)
         return self.select(~is_rejected)
@@ -69,14 +72,17 @@ class SiteEntries(Struct, frozen=True):
         """The sites of `submissions` are distinct. Their earlier entries are replaced."""
         numbers, indexes = self.table_numbers.copy(), self.indexes.copy()
         numbers[submissions.sites], indexes[submissions.sites] = len(self.tables) + 1, submissions.indexes
-        tables = [*self.tables, submissions.table]
-        counts = np.bincount(numbers, minlength=len(tables) + 1)[1:]
-        for index, count in enumerate(counts.tolist()):
-            if 0 < _MIN_USED_SHARE_DIVISOR * VECTOR32_SIZE * count < len(tables[index].data):
-                sites = np.flatnonzero(numbers == index + 1)
-                tables[index], indexes[sites] = tables[index].select(indexes[sites]), np.arange(count)
-        kept_tables = tuple(table for table, count in zip(tables, counts, strict=True) if count)
-        return SiteEntries(kept_tables, np.append(0, np.cumsum(counts > 0))[numbers], indexes)
+        tables, new_numbers = [], [0]
+        counts = np.bincount(numbers, minlength=len(self.tables) + 2).tolist()
+        for number, table in enumerate((*self.tables, submissions.table), 1):
+            if 0 < _MIN_USED_SHARE_DIVISOR * VECTOR32_SIZE * counts[number] < len(table.data):
+                (sites,) = (numbers == number).nonzero()
+                tables.append(table.select(indexes[sites]))
+                indexes[sites] = np.arange(len(sites))
+            elif counts[number]:
+                tables.append(table)
+            new_numbers.append(len(tables))
+        return SiteEntries(tuple(tables), np.array(new_numbers)[numbers], indexes)
 
     def discard(self, is_discarded: Mask) -> "SiteEntries":
         return SiteEntries(self.tables, self.table_numbers * ~is_discarded, self.indexes)

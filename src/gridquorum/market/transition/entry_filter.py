@@ -51,7 +51,8 @@ class FilterResult(NamedTuple):
 def filter_entries(state: State, block: BlockInput) -> FilterResult:
     is_first = _find_first_copies(block.entries)
     is_signed = is_first.copy()
-    is_signed[list(block.forged_indexes)] = False
+    if block.forged_indexes:
+        is_signed[list(block.forged_indexes)] = False
     # The rounds bound the fresh bids, which therefore need no byte quota.
     is_retained = find_fresh_bids(state, block, is_signed)
     if is_retained.all():
@@ -84,8 +85,7 @@ class _EntryFilter:
         self._validator_keys = {card.signing_key for card in state.roster.committee.cards}
 
     def charge_fresh_readings(self, is_signed: Mask) -> None:
-        readings = self._table.read_readings()
-        if not len(readings.indexes):
+        if (readings := self._block.readings) is None or not len(readings.indexes):
             return
         fresh = find_fresh_readings(self._state, readings.select(is_signed[readings.indexes]))
         kinds = (QuotaKind.METER.value, QuotaKind.RETIRED_METER.value)

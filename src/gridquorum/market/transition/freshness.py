@@ -37,14 +37,14 @@ def find_fresh_bids(state: State, block: BlockInput, is_signed: Mask) -> Mask:
     is_fresh_bid, solve = np.zeros(len(is_signed), np.bool_), state.solve
     if solve is None or not block.closes_round:
         return is_fresh_bid
-    bids = block.entries.read_bids()
+    bids = block.bids
     is_valid = is_signed[bids.indexes] & state.roster.match_bidding_keys(bids.sites, bids.public_keys)
     is_valid &= (bids.solves == solve.number) & (bids.rounds <= solve.round)
     is_valid &= ~state.round_views.find_abandoned(bids.solves, bids.rounds, bids.views)
     is_new = is_valid & (bids.rounds > solve.tracker.heard_rounds.take(bids.sites, mode="clip"))
-    for row in np.flatnonzero(is_valid & ~is_new).tolist():
+    for row in (is_valid & ~is_new).nonzero()[0].tolist():
         is_new[row] = _is_second_answer(solve, block.entries, bids, row)
-    rows = np.flatnonzero(is_new)
+    (rows,) = is_new.nonzero()
     if len(rows) and np.bincount(bids.sites[rows]).max() > MAX_FRESH_BID_COUNT:
         # As in admission, the latest round comes first, and within a round the block's order decides.
         rows = rows[np.lexsort((-bids.rounds[rows], bids.sites[rows]))]

@@ -36,7 +36,7 @@ class _SortedEntries(NamedTuple):
     """A block's correctly signed entries."""
 
     bids: Submissions
-    readings: ReadingColumns
+    readings: ReadingColumns | None
     declarations: list[IndexedEntry]
     account_entries: list[IndexedEntry]
 
@@ -52,7 +52,8 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     state = advance_drift_interval(state, block.time_ms)
     state = apply_account_entries(state, entries.account_entries, findings, block.time_ms, block.height)
     state = _extend_secret(state, entries)
-    state = apply_block_readings(state, block, entries.readings, findings)
+    if entries.readings is not None:
+        state = apply_block_readings(state, block, entries.readings, findings)
     state = _record_bid_flags(state, block, findings)
     state = _record_verdicts(state, block, signed, findings)
     # Bills and changes of membership wait for a solve, whose rounds are the critical path.
@@ -85,23 +86,25 @@ def _record_round_view(state: State, block: BlockInput) -> State:
 
 
 def _sort_entries(state: State, block: BlockInput, findings: Findings) -> _SortedEntries:
-    roster = state.roster
-    table, is_signed = block.entries, np.ones(len(block.entries), np.bool_)
-    is_signed[list(block.forged_indexes)] = False
-    bids, readings, others = table.read_bids(), table.read_readings(), table.list_other_indexes()
-    has_key = roster.match_bidding_keys(bids.sites, bids.public_keys)
-    for index in (*block.forged_indexes, *bids.indexes[is_signed[bids.indexes] & ~has_key].tolist()):
-        reason = Reason.WRONG_KEY if is_signed[index] else Reason.BAD_SIGNATURE
-        findings.reject(index, roster.get_site(table[index].public_key), reason)
+    roster, table, bids, readings = state.roster, block.entries, block.bids, block.readings
+    is_signed = np.ones(len(table), np.bool_)
+    for index in block.forged_indexes:
+        findings.reject(index, roster.get_site(table[index].public_key), Reason.BAD_SIGNATURE)
+        is_signed[index] = False
+    is_signed_bid, has_key = is_signed[bids.indexes], roster.match_bidding_keys(bids.sites, bids.public_keys)
+    for index in bids.indexes[is_signed_bid & ~has_key].tolist():
+        findings.reject(index, roster.get_site(table[index].public_key), Reason.WRONG_KEY)
     submissions = Submissions(
         table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice, bids.is_relaxed
     )
+    is_own = is_signed_bid & has_key
+    is_abandoned = state.round_views.find_abandoned(bids.solves, bids.rounds, bids.views)[is_own]
+    submissions = submissions.keep(is_own).reject(is_abandoned, Reason.WRONG_ROUND, findings)
+    if readings is None:
+        return _SortedEntries(submissions, None, [], [])
     if block.forged_indexes:
         readings = readings.select(is_signed[readings.indexes])
-    is_own = is_signed[bids.indexes] & has_key
-    is_abandoned = state.round_views.find_abandoned(bids.solves, bids.rounds, bids.views)[is_own]
-    submissions = submissions.select(is_own).reject(is_abandoned, Reason.WRONG_ROUND, findings)
-    entries = _SortedEntries(submissions, readings, [], [])
+    entries, others = _SortedEntries(submissions, readings, [], []), table.list_other_indexes()
     for index in others[is_signed[others]].tolist():
         is_account_entry = isinstance((entry := table[index]).payload, ACCOUNT_PAYLOAD_TYPES)
         (entries.account_entries if is_account_entry else entries.declarations).append((index, entry))
