@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from gridquorum.common.device_state import State
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.protocol.changes import AppliedChange
+from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import RestPower
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.stored_parameters import replace_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, Int64Array
 from gridquorum.site.control.messages import Trips
 from gridquorum.site.fleet.stays import FleetState
@@ -269,9 +269,11 @@ class SiteRecord(msgspec.Struct):
 
     def compute_parameters(self, genesis: Genesis, time_ms: int = sys.maxsize) -> MarketParameters:
         """Return the district's parameters at `time_ms`, by default the latest."""
-        return Members(
-            genesis, (item for item in self.parameter_changes if item.time_ms <= time_ms)
-        ).parameters
+        parameters = genesis.parameters
+        for item in self.parameter_changes:
+            if item.time_ms <= time_ms and isinstance(item.change, ParameterChange):
+                parameters = replace_parameters(parameters, item.change.values)
+        return parameters
 
     def _create_checkpoint(self, interval: int) -> Checkpoint:
         devices = {name: replace(item, definition=None) for name, item in self.devices.items()}
