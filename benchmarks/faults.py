@@ -53,15 +53,20 @@ def create_fault_events(scenario, solve_count, validator_count, faults, is_repea
     """With `is_repeated`, the faults last from round FAULT_ROUND of each solve from `first_solve` on."""
     if faults == "none":
         return []
-    max_faulty = (validator_count - 1) // 3
-    if max_faulty == 0:
-        raise InputError(f"--faults needs at least 4 validators, not {validator_count}")
     triggers = [{"at_minute": 0}]
     if get_min_round_count(faults, is_repeated):
         triggers = [
             {"at_solve": solve, "at_round": FAULT_ROUND, "duration_solves": 1}
             for solve in range(first_solve, solve_count + 1)
         ]
+    return create_validator_faults(scenario, validator_count, faults, triggers)
+
+
+def create_validator_faults(scenario, validator_count, faults, triggers):
+    """Each of `triggers` has the keys that say when an event starts and ends."""
+    max_faulty = (validator_count - 1) // 3
+    if max_faulty == 0:
+        raise InputError(f"--faults needs at least 4 validators, not {validator_count}")
     if faults == "mix":
         groups = [(mode, 1) for mode in itertools.islice(itertools.cycle(MIXED_MODES), max_faulty)]
     else:

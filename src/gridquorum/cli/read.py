@@ -1,7 +1,7 @@
 """`gridquorum read`: prints verified prices, schedules, blocks and own entries."""
 
 import sys
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
@@ -102,7 +102,7 @@ async def _read_members(reader: "Reader", validator: int | None) -> None:
 
 def _create_table(
     subject: str, members: "Members", result: "Verified[Any]", feeder_name: str | None
-) -> list[list[str]]:
+) -> Iterator[Sequence[str]]:
     from msgspec.structs import replace
 
     from gridquorum.audit.formatting import escape_cell

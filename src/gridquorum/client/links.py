@@ -95,6 +95,10 @@ class Links:
         """Return the open connections, the relay's first."""
         return [self.connections[validator] for validator in self.order if validator in self.connections]
 
+    def list_unconnected(self) -> list[int]:
+        """Return the validators that are dialed, and have no connection."""
+        return list(self._unreachable_since_ms)
+
     def set_width(self, width: int) -> None:
         """Narrowing keeps the relay."""
         if width < self.width and self.relay is not None:

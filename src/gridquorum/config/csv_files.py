@@ -14,7 +14,7 @@ def write_csv(file: TextIO, rows: Iterable[Sequence[object]]) -> None:
     plain_writer = csv.writer(file, lineterminator="\n")
     quoting_writer = csv.writer(file, lineterminator="\n", quoting=csv.QUOTE_ALL)
     for row in rows:
-        if any(isinstance(cell, str) and ";" in cell for cell in row):
+        if ";" in "".join(map(str, row)):
             # Such a spreadsheet honours only the quotes with which a line begins.
             quoting_writer.writerow([row[0], *(_INNER_FORMULA.sub("'", str(cell)) for cell in row[1:])])
         else:

@@ -216,6 +216,8 @@ class SiteHostStatus(Message, frozen=True):
     unconnected_site_count: int
     # The entries without a receipt, and the rows that have yet to become set-points.
     pending_count: int
+    # Those that a site dials, and to which it has no connection.
+    unconnected_validators: frozenset[int]
 
 
 class Usage(Message, frozen=True):

@@ -121,6 +121,8 @@ class ValidatorFault(_Event, frozen=True, tag="validator_fault"):
     phase: Phase | None = None
     # The fault ends with this many solves.
     duration_solves: Ordinal | None = None
+    # With `at_minute`: the fault starts in this round of the next solve, whose number need not be known.
+    next_solve_round: Ordinal | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -130,6 +132,8 @@ class ValidatorFault(_Event, frozen=True, tag="validator_fault"):
             raise ValueError('`mode` = "censor" needs `sites`')
         if self.leader_offset is not None and self.count is None:
             raise ValueError("`leader_offset` needs `count`")
+        if self.next_solve_round is not None and self.at_minute is None:
+            raise ValueError("`next_solve_round` needs `at_minute`")
         if self.phase is not None and self.mode not in ("crash", "pause", "wipe", "rollback"):
             raise ValueError('`phase` needs `mode` = "crash", "pause", "wipe" or "rollback"')
         if self.duration_solves is not None and (self.duration_minutes or self.duration_seconds):

@@ -65,6 +65,8 @@ class EventReport(Struct):
     struck_validators: list[int] = []
     # From the end of a validator fault until its validators had caught up and voted again.
     recovery_seconds: float | None = None
+    # ... and until they also had every connection that a site dials.
+    reconnection_seconds: float | None = None
 
 
 class RejectionReport(Struct):

@@ -109,7 +109,8 @@ def _check_schedule_files(
     except (IndexError, DecodeError) as error:
         cause = f"the block of height {solve.height} holds no valid schedule"
         raise FaultError(FaultKind.INVALID, None, paths[output.SCHEDULES], cause) from error
-    for kind, expected_rows in expected_tables.items():
+    for kind, expected_table in expected_tables.items():
+        expected_rows = list(map(list, expected_table))
         if (rows := tables[kind]) != expected_rows:
             pairs = enumerate(zip([*rows, None], [*expected_rows, None], strict=False), 1)
             line = next(number for number, (row, expected_row) in pairs if row != expected_row)

@@ -22,6 +22,8 @@ from gridquorum.validator.node import NodeStatus
 
 MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
 RECOVERY_POLL_S: Final = 0.05
+# A status costs a site host a pass over its sites.
+RECONNECTION_POLL_S: Final = 0.5
 LOST_DISK_MODES: Final = ("wipe", "rollback")
 
 
@@ -119,7 +121,11 @@ class Injector:
         ]:
             time_ms, is_start, index = min(due)
             del (self._start_times_ms if is_start else self._end_times_ms)[index]
-            (self._start if is_start else self._end)(index, time_ms)
+            event = self._scenario.events[index]
+            if is_start and isinstance(event, ValidatorFault) and event.next_solve_round:
+                self._round_triggers[index] = (self._latest_solve + 1, event.next_solve_round)
+            else:
+                (self._start if is_start else self._end)(index, time_ms)
 
     def handle_header(self, header: Header) -> None:
         self._height, self.view = header.context.height, max(self.view, header.context.view)
@@ -145,6 +151,10 @@ class Injector:
                 del self._round_triggers[index]
                 self.handle_time()
                 self._start(index, self._clock.get_time_ms())
+
+    async def wait_for_recoveries(self, timeout_s: float) -> None:
+        if self._recovery_tasks:
+            await asyncio.wait(self._recovery_tasks, timeout=timeout_s)
 
     def close(self) -> None:
         """Leave the faults as they are, and change nothing more."""
@@ -217,10 +227,11 @@ class Injector:
             report.struck_validators = [slot.index for slot in slots if index in slot.struck_events]
             for slot in slots:
                 slot.end_fault(index)
-            task = asyncio.create_task(self._time_recovery(report))
-            self._recovery_tasks.add(task)
-            task.add_done_callback(self._recovery_tasks.discard)
-            task.add_done_callback(lambda _: self._lost_disk_events.discard(index))
+            recovery = asyncio.create_task(self._time_recovery(report))
+            recovery.add_done_callback(lambda _: self._lost_disk_events.discard(index))
+            for task in (recovery, asyncio.create_task(self._time_reconnection(report, recovery))):
+                self._recovery_tasks.add(task)
+                task.add_done_callback(self._recovery_tasks.discard)
         else:
             self._notify_sites(control.EndEvent(index), time_ms)
             self._meters.physics.end_event(event)
@@ -244,6 +255,16 @@ class Injector:
             height, statuses = self._height, await self._fleet.get_node_statuses()
             waiting -= {index for index, status in statuses.items() if is_caught_up(status, height)}
         report.recovery_seconds = round((self._clock.get_monotonic_ms() - start_ms) / 1000, 3)
+
+    async def _time_reconnection(self, report: EventReport, recovery: asyncio.Task[None]) -> None:
+        start_ms = self._clock.get_monotonic_ms()
+        await recovery
+        while not any(self._fleet.validators[index].faults for index in report.validators):
+            hosts = await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)
+            if all(host.unconnected_validators.isdisjoint(report.validators) for host in hosts.values()):
+                report.reconnection_seconds = round((self._clock.get_monotonic_ms() - start_ms) / 1000, 3)
+                return
+            await asyncio.sleep(RECONNECTION_POLL_S)
 
     def _notify_sites(self, request: control.Message, time_ms: int) -> None:
         for remote in self._fleet.site_hosts.values():

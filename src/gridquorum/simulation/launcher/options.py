@@ -1,5 +1,6 @@
 """What a run is asked to do, and how it reports progress."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -47,6 +48,10 @@ class RunOptions:
     reports_bills: bool = False
     # Use active sets at any size, and in the rounds that `min_round_count` forces.
     forces_active_sets: bool = False
+    # After this much wall time from the first solve on, the run ends as in a halt.
+    timeout_s: float = math.inf
+    # At its end, the run waits this long for the validators that have returned to get their clients back.
+    reconnection_timeout_s: float = 0.0
 
 
 class RunListener:

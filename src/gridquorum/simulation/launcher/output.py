@@ -4,6 +4,7 @@ import fcntl
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Final
 from zoneinfo import ZoneInfo
@@ -92,24 +93,27 @@ def _lock_schedules(output_directory: Path, operation: int) -> Iterator[None]:
 
 def create_schedule_tables(
     schedule: Schedule, site_ids: Sequence[str], starts: Sequence[str], unit: AccountUnit
-) -> dict[str, list[list[str]]]:
+) -> dict[str, Iterator[Sequence[str]]]:
     """Return the rows of the schedule's and the prices' CSV file. `starts` has each interval's start."""
     vectors_w = {site_ids[row.site]: decode_power_vector(row.power_w) for row in schedule.rows}
     if (shift_w := decode_power_vector(schedule.summary.shift_w)).any():
         vectors_w[DEMAND_RESPONSE_SITE_ID] = -shift_w
-    power_rows = [
-        [site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}"]
+    # A list of a city's millions of rows would take longer in the garbage collector than in formatting.
+    power_rows = (
+        (site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}")
         for site_id, vector_w in vectors_w.items()
         for start, electricity_kw, heat_kw in zip(starts, *(vector_w / 1000).tolist(), strict=True)
-    ]
+    )
     prices = unit.convert_prices(schedule.summary.prices).T.tolist()
     price_rows = [
         [start, *(f"{price:.{unit.digit_count}f}" for price in pair)]
         for start, pair in zip(starts, prices, strict=True)
     ]
     return {
-        SCHEDULES: [["site_id", "interval_start", *(f"{market}_kw" for market in MARKETS)], *power_rows],
-        PRICES: [["interval_start", *(f"{market}_per_kwh" for market in MARKETS)], *price_rows],
+        SCHEDULES: chain(
+            [("site_id", "interval_start", *(f"{market}_kw" for market in MARKETS))], power_rows
+        ),
+        PRICES: chain([("interval_start", *(f"{market}_per_kwh" for market in MARKETS))], price_rows),
     }
 
 
@@ -221,6 +225,6 @@ class Output:
             "sites": {self._site_ids[site]: corrections[site] for site in sorted(corrections)},
         }
 
-    def _write_csv(self, kind: str, solve: int, rows: list[list[str]]) -> None:
+    def _write_csv(self, kind: str, solve: int, rows: Iterator[Sequence[str]]) -> None:
         with get_solve_path(self._directory, kind, solve).open("w", encoding="utf-8", newline="") as file:
             write_csv(file, rows)

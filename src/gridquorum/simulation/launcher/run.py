@@ -135,6 +135,7 @@ class _Run:
         self._listener.handle_district(district)
         halt = await pacer.run()
         if halt is None:
+            await self._injector.wait_for_recoveries(options.reconnection_timeout_s)
             # Otherwise a run that extends this one would take its last solve for an interrupted one.
             await self._checkpointer.save(self._clock.get_time_ms(), is_idle=True)
         self._clients.close()

@@ -107,13 +107,15 @@ class SiteHost(ControlledProcess):
             for site_id in () if isinstance(event, ValidatorFault) else event.sites:
                 events_by_site_id[site_id][index] = event
         recorder = SolveRecorder(self._store)
+        connecting_sites: list[SimulatedSite] = []
         for core in self._cores:
-            await self._wait_for_connections()
+            await self._wait_for_connections(connecting_sites)
             events = events_by_site_id[core.planner.specification.id]
             callbacks = partial(self._record_row, core.site), partial(self._record_adoption, core)
             self._sites.append(
                 SimulatedSite(core, self._verifier, recorder, *callbacks, events, self._history)
             )
+            connecting_sites.append(self._sites[-1])
         tune_runtime()
         while True:
             self._poll_sites()
@@ -134,8 +136,9 @@ class SiteHost(ControlledProcess):
                 await asyncio.sleep(self._fallback_time_s - asyncio.get_running_loop().time())
                 self._poll_sites()
                 return control.SiteHostStatus(
-                    len(self._cores) - len(self._sites) + self._count_connecting_sites(),
+                    len(self._cores) - len(self._sites) + sum(map(self._is_connecting, self._sites)),
                     sum(site.client.outbox.queued_count + site.is_row_pending for site in self._sites),
+                    frozenset().union(*(site.client.links.list_unconnected() for site in self._sites)),
                 )
             case control.GetUsage():
                 return measure_usage()
@@ -175,16 +178,16 @@ class SiteHost(ControlledProcess):
             self.notify(control.SetPointsChanged(dict(map(_encode_draw, self._changed_cores)), broken_count))
             self._changed_cores.clear()
 
-    def _count_connecting_sites(self) -> int:
+    def _is_connecting(self, site: SimulatedSite) -> bool:
         """In a large district, a standby that has lost its connection may redial only after minutes."""
         spare_count = len(self._setup.genesis.sites) >= SITES_PER_KEEPALIVE_SECOND
-        links = (site.client.links for site in self._sites)
-        return sum(len(item.connections) < max(item.width - spare_count, 1) for item in links)
+        return len(site.client.links.connections) < max(site.client.links.width - spare_count, 1)
 
-    async def _wait_for_connections(self) -> None:
-        """The wait is bounded, since a validator may be down."""
+    async def _wait_for_connections(self, sites: list[SimulatedSite]) -> None:
+        """Remove those of `sites` that have connected. The wait is bounded, since a validator may be down."""
         for _ in range(CONNECTION_POLL_COUNT):
-            if self._count_connecting_sites() < MAX_CONNECTING_SITE_COUNT:
+            sites[:] = filter(self._is_connecting, sites)
+            if len(sites) < MAX_CONNECTING_SITE_COUNT:
                 return
             await asyncio.sleep(CONNECTION_POLL_S)
 
