@@ -1,12 +1,16 @@
 import subprocess
 import sys
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from gridquorum.cli.main import app
 from gridquorum.simulation.clock import SkewEstimate
 from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.history import History
+from gridquorum.simulation.launcher.injector import Injector
 from gridquorum.simulation.site_setup import partition_sites
 from tests.district.support import District
 
@@ -84,3 +88,24 @@ def test_fault_on_a_missing_validator_is_refused(tmp_path):
 
     assert result.exit_code == 2
     assert "event 1 (validator_fault) needs 5 validators; the run has 4" in result.stderr
+
+
+def test_fault_waits_for_its_round_of_the_next_solve(tmp_path):
+    event = ValidatorFault(at_minute=0, next_solve_round=2, mode="crash", validators=(1,))
+    scenario = replace(District(tmp_path).scenario, events=(event,))
+    clock = mock.Mock(get_time_ms=lambda: scenario.convert_minute_to_ms(0))
+    injector = Injector(scenario, *(mock.MagicMock() for _ in range(3)), clock, mock.Mock(), History(), False)
+
+    def open_round(solve, round_number):
+        outcome = mock.Mock(open_solve=mock.Mock(solve=solve, round=round_number), solve_end=None)
+        injector.handle_header(mock.Mock(context=mock.Mock(height=1, view=1), outcome=outcome))
+        return injector.reports[0].fired
+
+    open_round(4, 1)
+    injector.handle_time()
+    assert [open_round(4, 2), open_round(5, 1), open_round(5, 2)] == [False, False, True]
+
+
+def test_next_solve_round_needs_a_minute():
+    with pytest.raises(ValueError, match="`next_solve_round` needs `at_minute`"):
+        ValidatorFault(at_solve=1, at_round=1, next_solve_round=2, mode="crash", count=1)
