@@ -21,7 +21,7 @@ def test_launcher_signs_readings_while_earlier_ones_are_unsaved(monkeypatch):
         Mock(unsaved_count=1, has_backlog=False),
         Mock(height=0, is_solve_open=False, is_recording=False),
     )
-    options = SimpleNamespace(solve_count=None, timeout_s=float("inf"))
+    options = SimpleNamespace(solve_count=None)
     pacer = Pacer(
         options, float("inf"), Mock(), Mock(), meters, Mock(), recorder, Mock(), asyncio.Event(), Mock()
     )

@@ -1,6 +1,5 @@
 """What a run is asked to do, and how it reports progress."""
 
-import math
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -49,7 +48,7 @@ class RunOptions:
     # Use active sets at any size, and in the rounds that `min_round_count` forces.
     forces_active_sets: bool = False
     # After this much wall time from the first solve on, the run ends as in a halt.
-    timeout_s: float = math.inf
+    timeout_s: float | None = None
     # At its end, the run waits this long for the validators that have returned to get their clients back.
     reconnection_timeout_s: float = 0.0
 

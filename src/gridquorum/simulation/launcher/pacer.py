@@ -74,10 +74,7 @@ class Pacer:
 
     async def run(self) -> HaltReport | None:
         """Return when the run is complete, or with the reason why the ledger will not resume."""
-        deadline_ms = self.clock.get_monotonic_ms() + 1000 * self.options.timeout_s
         while not self._has_all_solves():
-            if self.clock.get_monotonic_ms() > deadline_ms:
-                return HaltReport(f"the run exceeded its timeout of {self.options.timeout_s:g} s", False)
             self.changed.clear()
             self.injector.handle_time()
             if self.recorder.is_solve_open or self.meters.has_backlog:

@@ -133,7 +133,11 @@ class _Run:
             f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
         )
         self._listener.handle_district(district)
-        halt = await pacer.run()
+        try:
+            async with asyncio.timeout(options.timeout_s):
+                halt = await pacer.run()
+        except TimeoutError:
+            halt = HaltReport(f"the run exceeded its timeout of {options.timeout_s} s", False)
         if halt is None:
             await self._injector.wait_for_recoveries(options.reconnection_timeout_s)
             # Otherwise a run that extends this one would take its last solve for an interrupted one.
