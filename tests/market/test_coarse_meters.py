@@ -45,6 +45,17 @@ def test_load_step_keeps_the_limit(kind, resolution_wh, plant_kw, step_kw):
     assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW + 4 * resolution_wh / 1000
 
 
+@pytest.mark.parametrize(
+    ("plant_kw", "step_kw", "seed"), [(900, 250, 1), (900, 250, 3), (900, 250, 5), (985, 120, 0), (700, 600, 7)]
+)
+def test_correction_follows_a_step_within_60_s(plant_kw, step_kw, seed):
+    step_minute, keys = 20 + seed * 0.137, {"meter_resolution_wh": 1000, "meter_sample_age_ms": 1000}
+    events = (create_step(step_kw, step_minute),)
+    district = start_district("feeder", (BATTERY,), plant_kw=plant_kw, events=events, seed=seed, **keys)
+    assert list_corrections(run_until(district, step_minute)) == []
+    assert list_corrections(run_until(district, step_minute + 1))
+
+
 @pytest.mark.parametrize("resolution_wh", [1000, 10_000])
 def test_step_of_a_coarse_site_keeps_a_limit_with_an_exact_meter(monkeypatch, resolution_wh):
     create_card, indexes = founding._create_meter_card, itertools.count()

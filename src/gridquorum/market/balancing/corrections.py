@@ -1,8 +1,9 @@
 """When a solve re-dispatches the rest of the current interval, and what it asks for.
 
 1. A limit is *threatened* if the lower bound of its own meter (see `power_bounds.py`) projects this
-   interval's mean past it, and the sites' meters agree (see `topology/limit_flows.py`). The estimate sizes
-   the relief. Until that meter shows a correction, it is taken to have had effect.
+   interval's mean past it, and the sites' meters agree (see `topology/limit_flows.py`). A coarse meter's
+   bound first rises by the sites' deviation, at most to the estimate. The estimate sizes the relief.
+   Until that meter shows a correction, it is taken to have had effect.
    If the meter has signed no step by READING_TIMEOUT_MS, a load step may have cancelled it.
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
@@ -97,7 +98,7 @@ def find_due_correction(inputs: BalancingInput, time_ms: int) -> CorrectionTask 
         # A mixed power understates the excess, and each small correction would mix the next one. So the
         # excess must outweigh that uncertainty.
         own_w = own.flows_w - (own.unchanged_w - own.flows_w) * own.is_mixed[:, None, None]
-    is_threatened = own.is_known[:, None, None] & (own_w - own.errors_w > limits_w)
+    is_threatened = own.is_known[:, None, None] & (own_w - own.min_excesses_w > limits_w)
     if is_threatened.any():
         is_threatened &= project_interval(inputs, interval, time_ms).proved_w > limits_w
     return CorrectionTask(is_threatened) if is_threatened.any() else None
@@ -336,7 +337,7 @@ def project_interval(inputs: BalancingInput, interval: int, time_ms: int) -> Pro
             added_w[GRID_LIMIT, ELECTRICITY] -= (untraded_w - unused_w).sum()
         cancelled_w = limits_w - limits_w // GUARD_DIVISOR + split_directions(added_w)
         own_w = cancelled_w.clip(own_w, own.unchanged_w)
-    proved_w, guards_w = own_w - own.errors_w, (own.energy_errors_w - MIN_TOLERANCE_W).clip(0) // 2
+    proved_w, guards_w = own_w - own.min_excesses_w, (own.energy_errors_w - MIN_TOLERANCE_W).clip(0) // 2
     errors_w = limit_flows.add_unknown_errors(
         topology, site_w, is_unknown, project_site_errors(inputs, time_ms)
     )

@@ -44,6 +44,8 @@ class LimitMeters(NamedTuple):
     upper_errors_w: Int64Array
     # The part of both that no later reading removes.
     energy_errors_w: Int64Array
+    # How far a flow must pass its limit to start a correction.
+    min_excesses_w: Int64Array
     is_known: Mask
     # Whether its latest power is some mix of those before and after a correction.
     is_mixed: Mask
@@ -80,13 +82,18 @@ def project_limit_meters(inputs: BalancingInput, time_ms: int) -> LimitMeters:
         is_unaware = change.find_unaware_spans(last) & is_known
         is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
         flows_w = flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
+    # A coarse meter can take minutes to prove an excess. So the deviation that the sites' meters show is
+    # added to its lower bound, up to its estimate.
+    steps_w = split_directions(sum_by_limit(topology, drift.trigger.power_w)) * rest_ms[:, None, None]
+    steps_w = (steps_w // INTERVAL_MS * is_coarse[..., None]).clip(0, errors_w - energy_errors_w)
     # Once a real excess has been proved, the registers' energy is the best estimate of what remains.
     errors_w -= (energy_errors_w - MIN_TOLERANCE_W).clip(0) * is_relieved
     if topology.shared_limit_site is not None:
         key, is_known[GRID_LIMIT] = (GRID_LIMIT, ELECTRICITY), True
         flows_w[key], errors_w[key], upper_errors_w[key] = _project_shared_flow(inputs, time_ms)
-        unchanged_w[key] = flows_w[key]
-    return LimitMeters(unchanged_w, flows_w, errors_w, upper_errors_w, energy_errors_w, is_known, is_mixed)
+        unchanged_w[key], steps_w[key] = flows_w[key], 0
+    errors = errors_w, upper_errors_w, energy_errors_w, errors_w - steps_w
+    return LimitMeters(unchanged_w, flows_w, *errors, is_known, is_mixed)
 
 
 def _project_shared_flow(inputs: BalancingInput, time_ms: int) -> tuple[Int64Array, Int64Array, Int64Array]:
