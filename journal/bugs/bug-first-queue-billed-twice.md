@@ -39,3 +39,7 @@ Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_change
 ## When the time counts as known
 The first version connected and submitted once any validator had answered a status request. Two tests with real processes failed. Only a quorum's answers correct a clock, so with fewer the wrong times were submitted.
 And validators that await witnesses answer no status request, so a restarted meter never testified. The client now connects at once, and the readings wait until one validator has the time that the service uses.
+
+One validator was too little evidence, and a quorum too much. A validator with the meter's wrong time, such as one on the same machine, confirmed it while the others disagreed. And a meter that reached only `f` + 1 validators never corrected its clock, so its queue grew.
+Until its time is confirmed, the service now asks all validators. More than `f` that agree confirm or correct it, and fewer confirm it only if none that answers contradicts it.
+A wrong clock that reaches at most `f` validators still waits, with the problem `no_quorum`: they could all be lying. Test: `tests/client/test_confirmed_time.py`.

@@ -19,3 +19,6 @@ so a change of the registers no longer votes if the power has had both signs sin
 **Limit.** A map without both energy registers cannot be verified, so its sign is used as it stands.
 
 **Test.** `tests/deployment/test_local_meter.py`.
+
+**Frozen registers.** A map whose energy registers never change never verified the sign, so the limiter never acted, and nothing said so. After 5 minutes with a power other than 0, the status now has the problem `local_meter_unverified`.
+Test: `test_frozen_energy_registers_are_a_problem_until_they_change`.

@@ -33,3 +33,11 @@ so it needed over 50 iterations, and had 12. PIQP stopped at its own iteration l
 **Fix:** The attempts after PIQP have 192 iterations. The first attempt keeps 12, so a step that does not reach PIQP is unchanged. Of 300 perturbed copies of the step, a cold start failed on 249 with 12 iterations, and on none with 192.
 
 **Test:** `test_answers_are_checked_optima_for_a_store_that_is_empty_but_for_rounding`.
+
+## If every attempt fails
+
+No known step still does, but PIQP's point was then returned like an optimum, and only the convexity check stood between it and a signature.
+A plan now states whether it is checked. An unchecked one is no bid, so the site misses that round and answers the next. It is no fallback at the last prices, which the self-schedule replaces, and it serves no cut load.
+Set-points for a published row still use the best point found, since the devices need some.
+
+**Tests:** `test_no_bid_is_signed_if_every_attempt_of_the_solver_fails` and the test after it in `tests/site/test_agent.py`.

@@ -14,26 +14,43 @@ from tests.network.support import run_in_loop
 
 
 @pytest.mark.parametrize(
-    ("lag_ms", "answer_count", "is_confirmed"),
-    [(0, 0, False), (0, 1, True), (300_000, 1, False), (300_000, 2, False), (300_000, 3, True)],
+    ("lags_ms", "expected_lag_ms"),
+    [
+        ((), None),
+        ((0,), 0),
+        ((300_000,), None),
+        ((300_000, 300_000), 300_000),
+        ((300_000, 900_000), None),
+        ((300_000, 300_000, 300_000), 300_000),
+        ((0, 300_000), None),
+        ((0, 300_000, 300_000, 300_000), 300_000),
+    ],
+    ids=str,
 )
 @run_in_loop
-async def test_wrong_clock_awaits_a_quorum(monkeypatch, tmp_path, lag_ms, answer_count, is_confirmed):
+async def test_time_needs_an_honest_validator_or_all_that_answer(
+    monkeypatch, tmp_path, lags_ms, expected_lag_ms
+):
+    """`lags_ms` has the local clock's lag behind each validator that answers. The first is asked first."""
     clock, verifier = BootClock(), Verifier((await start_cluster()).genesis)
     monitor = DistrictMonitor(verifier, SigningKey(bytes(32)), clock, tmp_path / "clock")
-    sample = _Sample(clock.get_time_ms() + lag_ms - clock.get_monotonic_ms(), 0.0, LedgerStatus())
+    offset_ms = clock.get_time_ms() - clock.get_monotonic_ms()
 
     async def read_sample(reader, validator):
-        return sample if validator < answer_count else None
+        return (
+            _Sample(offset_ms + lags_ms[validator], 0.0, LedgerStatus()) if validator < len(lags_ms) else None
+        )
 
     async def read_header(*arguments):
         pass
 
     monkeypatch.setattr(monitor, "_read_sample", read_sample)
     monkeypatch.setattr("gridquorum.client.Reader.read_header", read_header)
+    monkeypatch.setattr("gridquorum.client.monitor.random.randrange", lambda size: 0)
     confirmation = asyncio.create_task(monitor.wait_for_confirmed_time())
+    await asyncio.sleep(0)
     await monitor.poll_validators()
     await asyncio.sleep(0)
-    assert confirmation.done() == is_confirmed
-    assert not is_confirmed or abs(monitor.get_time_ms() - clock.get_time_ms() - lag_ms) < 1000
+    assert confirmation.done() == (expected_lag_ms is not None)
+    assert abs(monitor.get_time_ms() - clock.get_time_ms() - (expected_lag_ms or 0)) < 1000
     confirmation.cancel()

@@ -5,6 +5,7 @@ from decimal import Decimal
 import pytest
 
 from gridquorum.equipment.driver import Snapshot
+from gridquorum.health.problems import ProblemCode
 from gridquorum.site.control.site_limit import SiteLimiter
 from gridquorum.site.live.equipment.limit_loop import LimitLoop
 from tests.deployment.test_derived_forecasts import load_site
@@ -30,7 +31,7 @@ def list_limiter_inputs(root, monkeypatch):
     inputs_kw = []
     monkeypatch.setattr(SiteLimiter, "run_step", lambda *arguments: inputs_kw.append(arguments[4]))
 
-    def list_limiter_inputs(config, polls):
+    def list_limiter_inputs(config, polls, handle_step=lambda loop: None):
         def run_polls(site):
             send_forecast(site)
             clock = site._clock
@@ -41,6 +42,7 @@ def list_limiter_inputs(root, monkeypatch):
                 clock.time_ms += 1000 * POLL_PERIOD_S
                 loop.add_snapshot(Snapshot({name: Decimal(value) for name, value in values.items()}, {}))
                 loop.run_step(site.get_controller(), {})
+                handle_step(loop)
 
         run_with_site(load_site(root, config=config), run_polls)
         return inputs_kw
@@ -91,3 +93,17 @@ def test_sign_that_is_standardized_or_unverifiable_is_used_from_the_first_poll(
     list_limiter_inputs, config, values
 ):
     assert list_limiter_inputs(config, [values]) == [360]
+
+
+@pytest.mark.parametrize(("draw_kw", "expected_count"), [(360, 9), (0, 0)])
+def test_frozen_energy_registers_are_a_problem_until_they_change(
+    list_limiter_inputs, draw_kw, expected_count
+):
+    polls, codes = list(create_polls([draw_kw] * 2)), []
+    list_limiter_inputs(
+        FULL_MAP,
+        [polls[0]] * 40 + [polls[1]],
+        lambda loop: codes.append([problem.code for problem in loop.list_problems()]),
+    )
+    expected_codes = [[ProblemCode.LOCAL_METER_UNVERIFIED]] * expected_count
+    assert codes == [[]] * (40 - expected_count) + expected_codes + [[]]

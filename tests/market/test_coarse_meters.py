@@ -46,7 +46,8 @@ def test_load_step_keeps_the_limit(kind, resolution_wh, plant_kw, step_kw):
 
 
 @pytest.mark.parametrize(
-    ("plant_kw", "step_kw", "seed"), [(900, 250, 1), (900, 250, 3), (900, 250, 5), (985, 120, 0), (700, 600, 7)]
+    ("plant_kw", "step_kw", "seed"),
+    [(900, 250, 1), (900, 250, 3), (900, 250, 5), (985, 120, 0), (700, 600, 7)],
 )
 def test_correction_follows_a_step_within_60_s(plant_kw, step_kw, seed):
     step_minute, keys = 20 + seed * 0.137, {"meter_resolution_wh": 1000, "meter_sample_age_ms": 1000}

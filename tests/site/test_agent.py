@@ -16,7 +16,7 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason, Request, ScheduleRow, SiteCorrection
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE
 from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
@@ -24,6 +24,7 @@ from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore, SolveR
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.problem import LocalProblem
+from gridquorum.site.solver import sequence
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
 from tests.site.builders import create_controller, create_planner, list_set_points
@@ -89,6 +90,29 @@ def test_bid_is_the_signed_proximal_step_and_each_round_is_answered_once(ledger)
     assert entry.is_signature_valid(ledger.genesis.fingerprint)
     assert_array_equal(get_electricity_w(entry), 30_000)
     assert core.answer_request(*second) == core.answer_request(*first) == []
+
+
+def test_no_bid_is_signed_if_every_attempt_of_the_solver_fails(ledger, monkeypatch):
+    core = create_core(ledger)
+    with monkeypatch.context() as patch:
+        patch.setattr(sequence, "solve_from_start", lambda *arguments: None)
+        assert core.answer_request(*open_round(ledger)) == []
+    ledger.price = 0.1
+    [entry] = core.answer_request(*open_round(ledger))
+    assert get_electricity_w(entry).min() > 0
+
+
+def test_fallback_is_the_self_schedule_if_the_solver_fails_at_the_last_prices(monkeypatch):
+    def fail_once(*arguments):
+        attempts.append(arguments)
+        return solve_from_start(*arguments) if len(attempts) > 3 else None
+
+    planner, attempts, solve_from_start = create_planner(LOAD), [], sequence.solve_from_start
+    expected_w = planner.compute_fallback(planner.first_interval)
+    planner.record_prices(planner.first_interval, 0 * expected_w, np.full_like(expected_w, PRICE_SCALE))
+    assert not np.array_equal(planner.compute_fallback(planner.first_interval), expected_w)
+    monkeypatch.setattr(sequence, "solve_from_start", fail_once)
+    assert_array_equal(planner.compute_fallback(planner.first_interval), expected_w)
 
 
 def replace_view(header, view):

@@ -58,7 +58,7 @@ class DistrictMonitor:
         self._error_types: dict[int, type[ReadError]] = {}
         self._poll_count = 0
         self._has_reached_validator = False
-        self._is_time_confirmed = asyncio.Event()
+        self._is_time_confirmed, self._is_confirmation_awaited = asyncio.Event(), False
 
     @property
     def is_time_checked(self) -> bool:
@@ -101,20 +101,21 @@ class DistrictMonitor:
         size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
         with closing(Reader(self.verifier, self._key)) as reader:
             sample = await self._read_sample(reader, random.randrange(size))
-            samples = [sample] if sample else []
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
             is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
-            if sample is None or not self._is_expected(sample) or may_be_corrected or is_refresh_due:
-                self._apply_samples(samples := await self._read_samples(reader))
+            is_due = may_be_corrected or is_refresh_due or self._is_confirmation_awaited
+            if sample is None or not self._is_expected(sample) or is_due:
+                self._apply_samples(await self._read_samples(reader))
         self._polled_offset_ms = local_offset_ms
         if len(self._error_types) < size or KeyRefusedError in self._error_types.values():
             self._has_reached_validator = True
-        offset_ms = self.get_time_ms() - self.get_monotonic_ms()
-        if any(abs(offset_ms - item.offset_ms) <= MAX_CLOCK_SKEW_MS for item in samples):
-            self._is_time_confirmed.set()
 
     async def wait_for_confirmed_time(self) -> None:
-        """Return once a validator has had this time. Only the answers of a quorum correct a wrong one."""
+        """Return once enough validators to include an honest one have this time, or all that answer.
+
+        Until then each poll asks all of them, and as many that agree with each other correct a wrong time.
+        """
+        self._is_confirmation_awaited = not self._is_time_confirmed.is_set()
         await self._is_time_confirmed.wait()
 
     async def _read_samples(self, reader: Reader) -> list[_Sample]:
@@ -160,12 +161,24 @@ class DistrictMonitor:
             statuses, committee, error_counts[KeyRefusedError], error_counts[ReadTimeoutError]
         )
         district_ms, error_ms = self._district_offset_ms, 0.0
-        if len(samples) >= committee.quorum:
-            district_ms = statistics.median_low(sample.offset_ms for sample in samples)
-            error_ms = statistics.median_low(sample.error_ms for sample in samples)
+        counted, min_count = samples, committee.quorum
+        if self._is_confirmation_awaited and 0 < len(samples) < committee.quorum:
+            counted = max((_find_agreeing_samples(samples, item.offset_ms) for item in samples), key=len)
+            min_count = committee.max_faulty + 1
+        if len(counted) >= min_count:
+            district_ms = statistics.median_low(sample.offset_ms for sample in counted)
+            error_ms = statistics.median_low(sample.error_ms for sample in counted)
             self._local.confirm_wall_clock([round(self.get_monotonic_ms() + district_ms)])
         is_local_wrong = (
             district_ms is not None
             and abs(self._get_local_offset_ms() - district_ms) > CLOCK_TOLERANCE_MS + error_ms
         )
         self._district_offset_ms = district_ms if is_local_wrong else None
+        agreeing_count = len(_find_agreeing_samples(samples, self.get_time_ms() - self.get_monotonic_ms()))
+        if agreeing_count > committee.max_faulty or agreeing_count == len(samples) > 0:
+            self._is_confirmation_awaited = False
+            self._is_time_confirmed.set()
+
+
+def _find_agreeing_samples(samples: list[_Sample], offset_ms: float) -> list[_Sample]:
+    return [sample for sample in samples if abs(sample.offset_ms - offset_ms) <= MAX_CLOCK_SKEW_MS]

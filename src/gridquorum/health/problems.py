@@ -36,6 +36,7 @@ class ProblemCode(StrEnum):
     CHARGER_UNCONTROLLED = "charger_uncontrolled"
     # Of one site.
     SITE_LIMIT_MISSED = "site_limit_missed"
+    LOCAL_METER_UNVERIFIED = "local_meter_unverified"
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
     SITE_HELD = "site_held"
@@ -138,6 +139,10 @@ _DESCRIPTIONS: Final = {
     ProblemCode.SITE_LIMIT_MISSED: (
         "the district cannot correct deviations, and the devices cannot keep this site's row or limit",
         "change its load by hand if a limit is at risk, and resolve the district's problem",
+    ),
+    ProblemCode.LOCAL_METER_UNVERIFIED: (
+        "the local meter's energy registers have not verified the sign of its power, so no limit is kept",
+        "check with `gridquorum site probe site.toml` that `drawn_wh` rises while the site draws energy",
     ),
     ProblemCode.CHARGER_UNREACHABLE: (
         "a charger is not connected",

@@ -139,6 +139,9 @@ class AgentCore:
         step, plan = answer
         answered_ids = {item for item in self._answered_request_ids if item[:2] == (solve.solve, solve.round)}
         self._answered_request_ids = answered_ids | {solve.request_id}
+        if not plan.is_checked:
+            _logger.warning("site %d: the local solver found no optimum in round %d", self.site, solve.round)
+            return []
         term = solve.view // self.genesis.term_length
         if not self._history.try_add(solve.round, request.last_heard_round, step, plan, term):
             _logger.warning("site %d: round %d's vector fails the convexity check", self.site, solve.round)

@@ -306,7 +306,8 @@ class SitePlanner:
             problem = self._build_problem(plan.problem.first_interval)
             if problem.is_relaxed:
                 problem = problem.fix_patterns(continue_patterns(problem, plan.problem.patterns))
-            self._set_controls(problem.exceed_row(plan.power_w, is_cut, plan.prices))
+            if (served := problem.exceed_row(plan.power_w, is_cut, plan.prices)).is_checked:
+                self._set_controls(served)
 
     def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
         """Base later fallbacks on a published row and its prices."""
@@ -488,7 +489,8 @@ class SitePlanner:
         step = row.power_w[:, columns], step_w, row.prices[:, columns]
         # A silent site's plant keeps its patterns, on which the other sites' plans are based.
         goal = RoundingGoal(published=self._list_patterns(first_interval))
-        return solve_committed(problem, lambda item: item.solve_step(*step), goal, goal.published)
+        plan = solve_committed(problem, lambda item: item.solve_step(*step), goal, goal.published)
+        return plan if plan.is_checked else self._plan_fallback(first_interval, None)
 
     def cover_intervals(self, end_interval: int) -> None:
         """Ensure that every interval before `end_interval` has set-points."""

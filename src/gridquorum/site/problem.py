@@ -105,6 +105,8 @@ class LocalPlan:
     prices: Int64Array | None
     problem: "LocalProblem"
     optimum: Iterate | None
+    # False if no attempt of the solver has converged. Such a plan must not be signed.
+    is_checked: bool = True
 
     def get_controls(self) -> list[FloatArray]:
         """Return each device's set-points in kW, with one row for each of its `control_names`."""
@@ -375,7 +377,7 @@ class LocalProblem:
         optimum = self._solver.solve_program(cost, curvature)
         # The values are within their bounds, and the bounds are whole watts.
         power_w[markets] = np.rint(optimum.values[exchanges] * W_PER_KW).reshape(-1, HORIZON)
-        return LocalPlan(power_w, prices, self, optimum)
+        return LocalPlan(power_w, prices, self, optimum, self._solver.is_checked)
 
     def _add_devices(
         self, context: PlanContext, devices: Sequence[DeviceInput]

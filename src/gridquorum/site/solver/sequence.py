@@ -48,7 +48,9 @@ class SequenceSolver:
         self._outputs = outputs
         self._report_relaxation = report_relaxation
         self.last: Iterate | None = None
-        # Whether the last result violates a constraint, since no method converged.
+        # Whether the last result has passed the check of optimality. Otherwise it is PIQP's point.
+        self.is_checked = True
+        # Whether that point also violates a constraint.
         self.has_failed = False
 
     def start_from(self, optimum: Iterate, interval_shift: int) -> None:
@@ -64,7 +66,7 @@ class SequenceSolver:
 
     def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
-        base, self.has_failed = self._program, False
+        base, self.is_checked, self.has_failed = self._program, True, False
         program = Program(
             base.lower,
             base.upper,
@@ -100,7 +102,7 @@ class SequenceSolver:
                 return optimum
         if not np.isfinite(values).all():
             raise ArithmeticError("PIQP returned values that are not finite")
-        self.has_failed = not is_feasible(program, values)
+        self.is_checked, self.has_failed = False, not is_feasible(program, values)
         return Iterate(values, multipliers, np.zeros_like(values))
 
 

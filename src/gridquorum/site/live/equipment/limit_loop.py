@@ -22,6 +22,9 @@ LEDGER_FAILURE_CODES: Final = frozenset(
     }
 )
 
+# A register that counts whole kWh changes within this time at 12 kW.
+MAX_UNVERIFIED_MS: Final = 300_000
+
 
 class LimitLoop:
     def __init__(self, site: LiveSite, clock: Clock) -> None:
@@ -33,10 +36,16 @@ class LimitLoop:
         self._changed_ms = clock.get_monotonic_ms()
         # That of the meter's latest snapshot, until a step has used it.
         self._sample_ms: float | None = None
+        # The monotonic time since which the meter has shown a power of unknown sign.
+        self._unverified_ms: float | None = None
 
     def add_snapshot(self, snapshot: Snapshot) -> None:
         self._meter.add_snapshot(snapshot)
         self._sample_ms = self._clock.get_monotonic_ms()
+        if self._meter.draw_kw is not None or not snapshot.values["power_w"]:
+            self._unverified_ms = None
+        elif self._unverified_ms is None:
+            self._unverified_ms = self._sample_ms
 
     def run_step(self, controller: Controller, powers_kw: Mapping[str, float | None]) -> None:
         site, config, time_ms = self._site, self._site.setup.config, self._clock.get_time_ms()
@@ -56,5 +65,8 @@ class LimitLoop:
             self._limiter.run_step(time_ms, is_failing, set_points, self._meter.draw_kw, powers_kw)
 
     def list_problems(self) -> list[Problem]:
+        since_ms = self._unverified_ms
+        if since_ms is not None and self._clock.get_monotonic_ms() - since_ms > MAX_UNVERIFIED_MS:
+            return [Problem.from_code(ProblemCode.LOCAL_METER_UNVERIFIED)]
         is_exhausted = self._limiter is not None and self._limiter.is_exhausted
         return [Problem.from_code(ProblemCode.SITE_LIMIT_MISSED)] if is_exhausted else []
