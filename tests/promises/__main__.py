@@ -30,6 +30,13 @@ def parse_arguments():
     run.add_argument("--solves", type=int, default=0, help="run at least this many solves")
     run.add_argument("--min-rounds", type=int, default=campaigns.DEFAULT_MIN_ROUND_COUNT)
     run.add_argument("--full-rounds", action="store_true", help="ask every site in every round")
+    run.add_argument("--seed", type=int, default=1, help="of the generated district")
+    run.add_argument("--plant", action="store_true", help="with on/off units and batch processes")
+    run.add_argument("--nested-feeders", action="store_true", help="with limits on four levels")
+    run.add_argument(
+        "--mixed-verifiers", action="store_true", help="use `simd` in every second validator only"
+    )
+    run.add_argument("--reading-seconds", type=int, default=60, help="a divisor of 900")
     run.add_argument("--listen", metavar="HOST:PORT", help="wait for workers, as `gridquorum simulate` does")
     run.add_argument("--validator-hosts", type=int)
     run.add_argument("--site-hosts", type=int)
@@ -64,7 +71,11 @@ def run_campaigns(arguments):
             arguments.sites,
             arguments.validators,
             arguments.solves,
+            {"seed": arguments.seed, "has_plant": arguments.plant, "is_nested": arguments.nested_feeders},
             min_round_count=arguments.min_rounds,
+            mixes_verifiers=arguments.mixed_verifiers,
+            reading_period_ms=1000 * arguments.reading_seconds,
+            max_step_ms=1000 * arguments.reading_seconds,
             forces_active_sets=not arguments.full_rounds,
             workers=create_worker_plan(arguments.listen, arguments.validator_hosts, arguments.site_hosts),
         )

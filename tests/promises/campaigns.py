@@ -175,9 +175,12 @@ CAMPAIGNS = {
 }
 
 
-def run_campaigns(names, directory, site_count, validator_count, solve_count=0, **options):
-    """Run the campaigns in one district, and then one more solve. Return the report and its problems."""
-    generate_scenario(directory / "scenario", site_count)
+def run_campaigns(names, directory, site_count, validator_count, solve_count=0, features=None, **options):
+    """Run the campaigns in one district, and then one more solve. Return the report and its problems.
+
+    `features` has further arguments of `generate_scenario`.
+    """
+    generate_scenario(directory / "scenario", site_count, **features or {})
     plan = Plan([site.id for site in load_scenario(directory / "scenario").sites], validator_count)
     for name in sorted(names, key=lambda name: (name == "floods", name == "lying")):
         if name in CAMPAIGNS:

@@ -66,6 +66,7 @@ class StartValidator(Message, frozen=True):
     signing_seed: bytes
     tls_seed: bytes
     disk: Disk
+    may_use_simd: bool = True
 
 
 class Signal(StrEnum):

@@ -85,8 +85,12 @@ class Fleet:
         if checkpoint and checkpoint.district != district.genesis.fingerprint:
             raise InputError("the run to resume has another scenario, other options or other workers")
         disk = control.Disk.INTACT if checkpoint else control.Disk.INITIALIZED
+        libsodium_indexes = range(0, count, 2) if self._options.mixes_verifiers else ()
         self.validators = [
-            ValidatorSlot(index, district, workers[index % len(workers)][1], disk) for index in range(count)
+            ValidatorSlot(
+                index, district, workers[index % len(workers)][1], disk, index not in libsodium_indexes
+            )
+            for index in range(count)
         ]
         for slot in self.validators:
             slot.start_process()

@@ -51,6 +51,8 @@ class RunOptions:
     timeout_s: float | None = None
     # At its end, the run waits this long for the validators that have returned to get their clients back.
     reconnection_timeout_s: float = 0.0
+    # Validators with an even index verify with libsodium, even if the extra `simd` is installed.
+    mixes_verifiers: bool = False
 
 
 class RunListener:

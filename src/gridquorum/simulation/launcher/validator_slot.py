@@ -18,7 +18,9 @@ UNAVAILABLE_MODES: Final = (*PROCESS_FAULT_MODES, "partition", "split")
 class ValidatorSlot:
     """Faults may overlap: the validator runs again when the last one that stops it has ended."""
 
-    def __init__(self, index: int, district: District, worker: Remote, disk: Disk) -> None:
+    def __init__(
+        self, index: int, district: District, worker: Remote, disk: Disk, may_use_simd: bool
+    ) -> None:
         self.index, self.worker = index, worker
         self.boot = 0
         # None from a kill or a start until the new process has its clock.
@@ -28,6 +30,7 @@ class ValidatorSlot:
         self.struck_events: set[int] = set()
         self._district = district
         self._next_disk = disk
+        self._may_use_simd = may_use_simd
 
     @property
     def is_available(self) -> bool:
@@ -43,8 +46,9 @@ class ValidatorSlot:
         self._detach()
         keys, genesis = self._district.keys.validators[self.index], self._district.genesis
         disk, self._next_disk = self._next_disk, Disk.INTACT
+        seeds = keys.signing.seed, keys.tls.seed
         self.worker.request(
-            control.StartValidator(self.index, self.boot, genesis, keys.signing.seed, keys.tls.seed, disk)
+            control.StartValidator(self.index, self.boot, genesis, *seeds, disk, self._may_use_simd)
         )
         if self.has_fault("pause"):
             self._send_signal(Signal.PAUSE)

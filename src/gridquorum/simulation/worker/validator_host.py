@@ -1,5 +1,6 @@
 """A validator under the launcher's control."""
 
+import os
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -18,6 +19,7 @@ from gridquorum.simulation.worker.controlled import ControlledProcess, measure_u
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
 from gridquorum.simulation.worker.phase_trigger import PhaseTrigger
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
+from gridquorum.validator.hosting.lane_library import SWITCH_VARIABLE
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 
 T = TypeVar("T")
@@ -26,6 +28,8 @@ T = TypeVar("T")
 def run_process(launcher: Address, start: control.StartValidator, directory: Path, listen_host: str) -> None:
     # From a cache that all validators of the machine share.
     load_kernels()
+    if not start.may_use_simd:
+        os.environ[SWITCH_VARIABLE] = "0"
     if start.disk == control.Disk.INITIALIZED:
         initialize_data_directory(start.genesis, directory)
     ValidatorHost(start, directory, listen_host).run(launcher)
