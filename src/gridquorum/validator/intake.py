@@ -15,6 +15,7 @@ from gridquorum.validator.clients import ClientService
 from gridquorum.validator.effects import Client
 from gridquorum.validator.limits import TICK_MS
 from gridquorum.validator.messages import BatchMessage
+from gridquorum.validator.peers import MAX_RELAY_LAG
 from gridquorum.validator.signatures.offloader import Offloader
 from gridquorum.validator.stages import Stage, StageTimes
 from gridquorum.validator.timer import Timer
@@ -33,6 +34,7 @@ class Intake:
     ) -> None:
         # Since the boot, without those that a snapshot has skipped.
         self.block_count = 0
+        self._checked_height = self._catch_up_view = 0
         self._chain = chain
         self._relay = relay
         self._dissemination = dissemination
@@ -59,8 +61,16 @@ class Intake:
         now_ms = self._clock.get_monotonic_ms()
         self._relay.submit(entry, entry.public_key, self._chain.tip.state, now_ms, self.get_tick(now_ms))
 
-    def publish_batch(self, timer: Timer) -> bool:
-        """Return whether one was due."""
+    def publish_batch(self, finalized_view: int, timer: Timer) -> bool:
+        """Return whether one was due. `finalized_view` is that of the latest known finalization."""
+        tip = self._chain.tip
+        if self._checked_height != tip.context.height:
+            self._checked_height = tip.context.height
+            self._relay.remove_obsolete_bids(tip.state)
+        # From this lag on, the standbys serve this relay's sites.
+        if finalized_view > tip.context.view + MAX_RELAY_LAG:
+            self._catch_up_view = finalized_view
+        self._relay.is_lagging = tip.context.view < min(self._catch_up_view, finalized_view)
         collection = self._dissemination.early_collection or self._dissemination.collection
         if batch := self._relay.take_batch(collection, timer, self.get_tick(timer.now_ms)):
             self._stage_times.mark(Stage.BATCH)
@@ -76,7 +86,9 @@ class Intake:
     def _submit_entry(self, client: Client, entry: Entry, message: Submit) -> None:
         now_ms, state = self._clock.get_monotonic_ms(), self._chain.tip.state
         tick = self.get_tick(now_ms)
-        if not self._relay.submit(entry, client.remote_key, state, now_ms, tick, message.authenticator):
+        if not self._relay.submit(
+            entry, client.remote_key, state, now_ms, tick, message.authenticator, message.needs_receipt
+        ):
             self._clients.refuse_entry(client, entry.digest)
         elif message.needs_receipt:
             self._clients.await_receipt(client, entry.digest)

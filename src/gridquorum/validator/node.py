@@ -258,7 +258,7 @@ class Node:
                 queue.count_all_votes()
             self._take_full_step(timer)
             self._deferral.record_step(kind, timer)
-        elif kind is StepKind.ADVANCE or self._intake.publish_batch(timer):
+        elif kind is StepKind.ADVANCE or self._intake.publish_batch(self.simplex.finalized.view, timer):
             height = self.chain.height
             self._advance_block(timer)
             self._log_output(timer)
@@ -298,7 +298,7 @@ class Node:
             self._start_term(timer)
         if entry := self.recovery.take_rejoin_entry(timer):
             self._intake.submit_own_entry(entry)
-        self._intake.publish_batch(timer)
+        self._intake.publish_batch(self.simplex.finalized.view, timer)
         if self.recovery.is_ready:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:

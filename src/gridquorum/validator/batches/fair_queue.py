@@ -25,6 +25,7 @@ class QueuedEntry(NamedTuple):
     # Whether `charged_key` is the signer's, and another key has submitted the entry.
     is_forwarded: bool
     entry_class: EntryClass
+    needs_receipt: bool = True
 
 
 class _Position(NamedTuple):
@@ -53,6 +54,9 @@ class FairQueue:
 
     def __contains__(self, digest: Digest) -> bool:
         return digest in self._items
+
+    def list_items(self) -> list[QueuedEntry]:
+        return list(self._items.values())
 
     def try_push(self, item: QueuedEntry, tick: float) -> bool:
         """Return False if `item.charged_key` is over its rate or its share of the queue."""

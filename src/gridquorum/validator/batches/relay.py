@@ -72,6 +72,8 @@ class Relay:
     def __init__(self, index: int, signatures: SignatureCache, limits: Limits) -> None:
         # The sites that use this validator as their relay.
         self.sites: set[int] = set()
+        # While this holds the bids wait, since the own state cannot tell whether their solve has ended.
+        self.is_lagging = False
         self._index = index
         self._signatures = signatures
         self._limits = limits
@@ -95,6 +97,7 @@ class Relay:
         now_ms: float,
         tick: float,
         authenticator: bytes = b"",
+        needs_receipt: bool = True,
     ) -> bool:
         """Queue an entry, unless its key is over a quota. Invalid entries are rejected at commit."""
         bid = entry.payload
@@ -116,7 +119,7 @@ class Relay:
         if is_forwarded and any(entry.digest in published.items for published in self._window.values()):
             return True
         is_own_bid = isinstance(bid, Bid) and state.roster.is_bidding_key(bid.site, key)
-        item = QueuedEntry(entry, key, authenticator, is_forwarded, entry_class)
+        item = QueuedEntry(entry, key, authenticator, is_forwarded, entry_class, needs_receipt)
         if entry_class is EntryClass.READING and self._reading_order.is_blocked(entry, state, now_ms):
             return False
         has_credit = self._quotas.has_credit(key, entry, entry_class, is_own_bid, now_ms)
@@ -138,7 +141,8 @@ class Relay:
         if len(self._window) >= self._limits.max_pool_batches_per_relay:
             return None
         free_weight = self._get_free_weight(collection) if self._others else 0
-        has_bids, deferral_ms = bool(self._bids), compute_deferral_ms(self._limits.site_count)
+        has_bids = bool(self._bids) and not self.is_lagging
+        deferral_ms = compute_deferral_ms(self._limits.site_count)
         may_go_alone = free_weight > 0 and (deferral_ms or not has_bids)
         if may_go_alone and timer.has_passed(self._get_other_deadline_ms(collection, deferral_ms)):
             if has_bids:
@@ -156,6 +160,10 @@ class Relay:
         # Another relay has committed these, and their clients get the receipts from that block.
         if self._others:
             self._others.remove_all(block.entry_indexes.keys())
+
+    def remove_obsolete_bids(self, state: market.State) -> None:
+        items = (item for item in self._bids.list_items() if not item.needs_receipt)
+        self._bids.remove_all(item.entry.digest for item in items if is_obsolete(item.entry, state))
 
     def record_snapshot(self) -> None:
         """The skipped blocks may hold the window's batches."""
