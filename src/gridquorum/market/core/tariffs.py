@@ -1,6 +1,7 @@
 """A grid connection's signed tariff, as the terms of single intervals."""
 
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Final
 
 import numpy as np
@@ -75,6 +76,8 @@ def get_import_prices(tariffs: Iterable[Tariff], intervals: range, power_w: Int6
     return prices
 
 
+# Each solve reads all intervals of the same tariffs several times.
+@lru_cache(maxsize=8 * HORIZON)
 def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     column = (interval - tariff.first_interval) % HORIZON
     import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()

@@ -370,7 +370,8 @@ def _compute_losses(
     if any(item.feeders for item in positions):
         prices = np.stack([item.spread_prices(topology.tree) for item in positions], 1)
     else:
-        prices = np.stack([item.get_node_prices(topology.tree)[:, [ROOT]] for item in positions], 1)
+        rows = [(item.prices_micros_per_kwh, item.lowest_prices, item.highest_prices) for item in positions]
+        prices = np.array(rows, np.int64).transpose(1, 0, 2)[:, :, None]
     return _assess_positions(positions, prices, delivered_w, 0).undelivered_losses_micros
 
 
@@ -379,13 +380,17 @@ def compute_resale_losses(
 ) -> Int64Array:
     """Return for the selected sites the most that the purchases which `new` has sold back can have lost."""
     sites, losses_micros = np.flatnonzero(is_selected), np.zeros(topology.site_count, np.int64)
-    nodes, markets = topology.tree.site_nodes[sites], np.arange(MARKET_COUNT)
+    # In a flattened array by node and market.
+    cells = topology.tree.site_nodes[sites] * MARKET_COUNT + np.arange(MARKET_COUNT)
+    market_losses_micros = np.zeros_like(cells)
     for interval, position in new.items() if len(sites) else ():
         if old.get(interval, position) is not position:
-            sold_w = old[interval].power_w[sites].clip(0) - position.power_w[sites].clip(0)
+            old_w, new_w = (np.maximum(item.power_w.take(sites, 0), 0) for item in (old[interval], position))
             prices, _, highest_prices = position.get_node_prices(topology.tree)
-            falls = (highest_prices - prices)[nodes, markets]
-            losses_micros[sites] += compute_values(sold_w.clip(0), falls).sum(1)
+            market_losses_micros += compute_values(
+                np.maximum(old_w - new_w, 0), (highest_prices - prices).take(cells)
+            )
+    losses_micros[sites] = market_losses_micros.sum(1)
     return losses_micros
 
 
@@ -403,8 +408,11 @@ def _assess_positions(
     falls, rises = (highest_prices - prices).clip(0), (prices - lowest_prices).clip(0)
 
     def compute_value(energy_qwh: Int64Array, interval_prices: Int64Array) -> Int64Array:
-        values = compute_values(energy_qwh, interval_prices)
-        return np.asarray(values[..., ELECTRICITY] + values[..., HEAT])
+        """numpy is slow to broadcast over a last axis of two markets."""
+        values = [
+            compute_values(energy_qwh[..., item], interval_prices[..., item]) for item in (ELECTRICITY, HEAT)
+        ]
+        return np.asarray(values[0] + values[1])
 
     cost_micros = traded_micros[..., ELECTRICITY] + traded_micros[..., HEAT]
     results_micros = compute_value(power_w, prices) - cost_micros + transfers_micros
