@@ -134,3 +134,15 @@ def test_relays_with_one_backlog_publish_different_parts_of_it():
         stalled.submit(entries)
         published.update(stalled.take_entries())
     assert len(published) > 2 * WINDOW
+
+
+@pytest.mark.parametrize(
+    ("awaited_count", "age_ms", "joins_bid"), [(400, 0, True), (80, 0, False), (80, 500, True)]
+)
+def test_other_entries_skip_active_rounds_until_their_deadline(awaited_count, age_ms, joins_bid):
+    relay, bid = Relay(0, SignatureCache(DISTRICT, 1), LIMITS), create_bid(1)
+    collection = Collection(market.OpenRound(1, 1, frozenset(range(awaited_count))), age_ms)
+    for entry, now_ms in ((ENTRIES[0], 0), (bid, age_ms)):
+        assert relay.submit(entry, entry.public_key, STATE, now_ms, 0)
+    timer = Timer(SimpleNamespace(get_monotonic_ms=lambda: age_ms + TICK_MS, get_time_ms=lambda: 0))
+    assert set(relay.take_batch(collection, timer, 1).batch.entries) == {bid, *ENTRIES[:joins_bid]}

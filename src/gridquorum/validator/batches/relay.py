@@ -38,8 +38,8 @@ MAX_BATCH_DELAY_MS: Final = 30.0
 UNSCALED_ROUND_MS: Final = 100.0
 # The delay while an earlier batch awaits its block, so that the window's batches last until that block.
 FOLLOWING_BATCH_DELAY_MS: Final = 200.0
-# During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
-# system calls, and near a round's end it would spoil the followers' prediction of the block.
+# During a solve, other entries wait this long for the bids of a full round. A batch of their own would cost
+# as many system calls, and near a round's end it would spoil the followers' prediction of the block.
 MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
 # A large district's deferred entries wait this share of their deferral after a solve, while the rows go out.
 ROW_DELIVERY_SHARE: Final = 0.05
@@ -149,7 +149,8 @@ class Relay:
                 timer.request_wake(timer.now_ms)
             return self._create_batch(False, free_weight, timer, tick)
         if has_bids and timer.has_passed(self._get_bid_deadline_ms(collection)):
-            return self._create_batch(True, 0 if deferral_ms else free_weight, timer, tick)
+            has_others = not deferral_ms and self._may_others_join_bids(collection, timer)
+            return self._create_batch(True, free_weight if has_others else 0, timer, tick)
         return None
 
     def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
@@ -247,6 +248,11 @@ class Relay:
             return self._first_other_ms + (deferral_ms or MAX_DELAY_WITHOUT_BIDS_MS)
         delay_ms = FOLLOWING_BATCH_DELAY_MS if self._list_other_weights() else BATCH_DELAY_MS
         return max(self._first_other_ms + delay_ms, self._last_round_ms + ROW_DELIVERY_SHARE * deferral_ms)
+
+    def _may_others_join_bids(self, collection: Collection | None, timer: Timer) -> bool:
+        """A block's first reading would nearly double the execution of an active round."""
+        is_active = collection is not None and 2 * len(collection.awaited_sites) <= self._limits.site_count
+        return not is_active or timer.now_ms >= self._first_other_ms + MAX_DELAY_WITHOUT_BIDS_MS
 
     def _get_bid_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
