@@ -17,4 +17,4 @@ Until it has the row, the agent gives such plant no set-points, for at most the 
 
 **Wrong guess.** One pass over the devices is not enough: an engine's state was chosen while a batch still had its initial one.
 
-**Still open.** A row shows only the site's sum. In the failing site, a store and a shiftable load could replace the batch. An agent that loses its state during a halt has no row, and takes the initial states.
+**Still open.** A row shows only the site's sum. In the failing site, a store and a shiftable load could replace the batch. A curtailable load does so in `test_batch_that_another_load_could_replace_keeps_its_run_after_a_lost_state`, which is expected to fail. An agent that loses its state during a halt has no row, and takes the initial states.

@@ -36,6 +36,9 @@ higher registers, and look like a rollback. For the same reason the true offset 
 **Inherent.** No monotonic clock dates the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap, so their times stand, and only opening registers keep their total.
 Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
 
+`meter sign --submit` has a link by definition, so it now asks the validators for the time before it signs (`test_command_submits_its_reading_with_the_validators_time`). That costs one more connection for each reading.
+Without the option the command may be offline, and its printed readings cannot be recalled.
+
 ## When the time counts as known
 The first version connected and submitted once any validator had answered a status request. Two tests with real processes failed. Only a quorum's answers correct a clock, so with fewer the wrong times were submitted.
 And validators that await witnesses answer no status request, so a restarted meter never testified. The client now connects at once, and the readings wait until one validator has the time that the service uses.

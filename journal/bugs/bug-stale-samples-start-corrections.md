@@ -19,3 +19,6 @@ ages of up to 10 ms none. The meter guide now asks for the time at which the met
 With ages of 0 they had none. Every plan balanced. `test_constant_load_starts_no_drift_solve` is expected to fail.
 
 **Tests:** `tests/market/test_stale_samples.py` and `tests/market/test_error_bounds.py`.
+
+**No bug:** With default cards, `test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing` has failed solves two intervals sooner. They are corrections of a real excess of 2.8 MW, and the same rolls fail as with exact cards.
+That test's exact meters sign only at the boundaries, so they show the excess too late for a correction.

@@ -31,6 +31,7 @@ from tests.deployment.processes import (
     wait_until,
 )
 from tests.deployment.replicas import create_reader, read_blocks
+from tests.deployment.test_live_district import wait_until_healthy
 from tests.equipment.devices import ModbusServer, create_meter_model, create_sunspec_image
 
 
@@ -155,6 +156,28 @@ def test_reading_of_a_wrong_clock_reaches_the_ledger_with_its_true_time(root):
         for validator in validators:
             stack.callback(validator.kill)
         asyncio.run(run_service())
+
+
+@pytest.mark.district
+def test_command_submits_its_reading_with_the_validators_time(root, monkeypatch):
+    validators, time_ns = (
+        [Service("validator", root / f"validator-{index}") for index in range(4)],
+        time.time_ns,
+    )
+    with ExitStack() as stack:
+        for validator in validators:
+            stack.callback(validator.kill)
+            run_command("validator", "init", validator.config)
+            validator.start()
+        for validator in validators:
+            wait_until_healthy(validator)
+        start_ms = 1000 * time.time()
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time_ns", lambda: time_ns() - 30 * MINUTE_MS * 1_000_000)
+            assert BootClock().get_time_ms() < start_ms - 29 * MINUTE_MS
+            output = founders.sign_reading(root, "M-cold-store", 1500, "--submit")
+        (reading,) = asyncio.run(read_saved_readings(root, int(output.split()[-1])))
+    assert start_ms - MAX_CLOCK_SKEW_MS < reading.time_ms < 1000 * time.time() + MAX_CLOCK_SKEW_MS
 
 
 def test_service_polls_its_meter_and_signs_no_value_that_is_not_available(root):

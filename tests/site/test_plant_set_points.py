@@ -12,6 +12,7 @@ from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.site import specification as spec
 from gridquorum.site.control.messages import Override
 from gridquorum.site.control.records import SiteRecord
+from tests.known_bugs import mark_known_bug
 from tests.site.builders import create_planner, create_steps, create_vector
 from tests.site.plant_sites import PlantSite, RandomPlantSite, create_step
 
@@ -230,6 +231,16 @@ def test_batch_gets_no_second_run_after_its_agent_has_lost_its_state(minutes, re
     lose_state(site)
     site.adopt_plan(site.bid(LOW_PRICE))
     assert site.list_set_points()[:12] == [50] * remaining_count + [0] * (12 - remaining_count)
+
+
+@mark_known_bug("a row shows only the site's sum")
+def test_batch_that_another_load_could_replace_keeps_its_run_after_a_lost_state():
+    site = start_site(BATCH, spec.CurtailableLoad("electricity", 1.0, 100, 0.0, 0.2))
+    site.adopt_plan(site.bid(create_step(np.arange(HORIZON) / 100), is_correction=True))
+    site.wait(35)
+    lose_state(site)
+    site.wait(200)
+    assert not site.broken_set_points
 
 
 def test_first_start_within_an_interval_begins_no_run_that_its_window_cuts_short():

@@ -78,7 +78,9 @@ def run_sign(
     timestamp: Annotated[
         str | None, typer.Option("--time", help="ISO 8601 with an offset; default now.")
     ] = None,
-    is_submitted: Annotated[bool, typer.Option("--submit", help="Also send it to the validators.")] = False,
+    is_submitted: Annotated[
+        bool, typer.Option("--submit", help="Also send it to the validators, and use their clock.")
+    ] = False,
 ) -> None:
     """Print one signed reading as a line of text, which the site's agent accepts."""
     import asyncio
@@ -92,6 +94,7 @@ def run_sign(
     from gridquorum.local_io.proof_store import ProofStore
     from gridquorum.meter.clock_history import ClockHistory
     from gridquorum.meter.config import MeterConfig
+    from gridquorum.meter.district_time import read_district_time_ms
     from gridquorum.meter.offsets import OffsetTracker
     from gridquorum.protocol.entries import Entry
     from gridquorum.protocol.payloads import Reading
@@ -103,6 +106,8 @@ def run_sign(
     registers_wh = [value_wh % REGISTER_MODULUS for value_wh in values_wh]
     time_ms = get_time_ms() if timestamp is None else parse_past_time_ms(timestamp)
     base_path = config.get_chain_base_path(config_path)
+    if is_submitted and timestamp is None:
+        time_ms = asyncio.run(read_district_time_ms(credentials, base_path.parent))
     card = config.load_card(config_path, credentials)
     with open_chain(credentials, base_path) as chain:
         chain.check_order(time_ms)
