@@ -33,6 +33,9 @@ def run_command(
     is_old_kernel: Annotated[
         bool, typer.Option("--old-kernel", help="Keep the 200 ms retransmission floor of Linux before 6.15.")
     ] = False,
+    has_mobile_sites: Annotated[
+        bool, typer.Option("--mobile-sites", help="Put each of up to 1,000 agents on a 4G link of its own.")
+    ] = False,
     is_isolated: Annotated[bool, typer.Option("--isolated", hidden=True)] = False,
 ):
     """Exit with the code of COMMAND."""
@@ -53,6 +56,7 @@ def run_command(
             subprocess.run(["ip", "-batch", "-"], input=IP_COMMANDS, text=True, check=True)
             paths = filter(None, [str(DIRECTORY / "hook"), os.environ.get("PYTHONPATH")])
             variables = {"PYTHONPATH": os.pathsep.join(paths), "WAN_OLD_KERNEL": "1" * is_old_kernel}
+            variables["WAN_MOBILE_SITES"] = "1" * has_mobile_sites
             code = subprocess.call(command, env=os.environ | variables)
             print(router.communicate()[0], end="")
     raise typer.Exit(code)

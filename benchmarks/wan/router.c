@@ -4,7 +4,8 @@
 
    Host H has the local address 10.1.H, and is reached at 10.2.H, where H takes 16 bits. A packet from 10.1.A
    to 10.2.B returns as one from 10.2.A to 10.1.B, which has the same checksums. Each host but CLIENT_HOST has
-   a link of RATE_KBIT in each direction. The router prints a line once the device exists, and its counters
+   a link of RATE_KBIT in each direction. Those from there up to LAST_MOBILE_HOST are on 4G: each adds its own
+   round trip of 60 to 300 ms, and loses 1% each way. The router prints a line once the device exists, and its counters
    when standard input closes. */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -25,6 +26,10 @@
 enum {
     THREAD_COUNT = 4,
     CLIENT_HOST = 1,
+    LAST_MOBILE_HOST = 1023,
+    MIN_MOBILE_DELAY_US = 30000,
+    MOBILE_DELAY_RANGE_US = 120000,
+    MOBILE_LOSS_PPM = 10000,
     MAX_PACKET_BYTES = 1500,
     ETHERNET_HEADER_BYTES = 14,
     MAX_QUEUED_PACKET_COUNT = 1 << 16,
@@ -97,6 +102,15 @@ static void enter_link(Queue *queue, Packet *packet, _Atomic int64_t *free_us, i
         int64_t duration_us = 8000 * (packet->size + ETHERNET_HEADER_BYTES) / rate_kbit;
         do end_us = (previous_us > packet->due_us ? previous_us : packet->due_us) + duration_us;
         while (!atomic_compare_exchange_weak(&free_us[host], &previous_us, end_us));
+    }
+    if (host > CLIENT_HOST && host <= LAST_MOBILE_HOST) {
+        if (rand_r(&queue->seed) % 1000000 < MOBILE_LOSS_PPM) {
+            queue->lost_count++;
+            free(packet);
+            return;
+        }
+        /* Multiples of the golden ratio spread any number of hosts evenly. */
+        extra_us += MIN_MOBILE_DELAY_US + host * 618 % 1000 * MOBILE_DELAY_RANGE_US / 1000;
     }
     packet->due_us = end_us + extra_us;
     push_packet(queue, packet);
