@@ -64,7 +64,7 @@ def test_write_that_is_torn_at_any_byte_leaves_the_previous_proof(tmp_path, save
 
 def test_unchanged_proof_is_not_written_again(tmp_path):
     save_proofs(tmp_path, create_proof(10, 10))
-    with mock.patch("gridquorum.local_io.proof_store._write_slot") as write_slot:
+    with mock.patch("gridquorum.local_io.proof_store.write_slot") as write_slot:
         save_proofs(tmp_path, create_proof(10, 10), create_proof(20, 20), create_proof(20, 20))
     assert write_slot.call_count == 1
 

@@ -373,14 +373,16 @@ def test_slow_disk_delays_the_answer_and_the_set_points_but_not_the_event_loop(s
 
     async def check(site):
         asyncio.get_running_loop().set_exception_handler(lambda _, item: errors.append(item["exception"]))
-        monkeypatch.setattr("gridquorum.site.control.records.replace_file", lambda *_: is_disk_ready.wait())
+        monkeypatch.setattr(
+            "gridquorum.config.delta_files.DeltaFileWriter.write_content", lambda *_: is_disk_ready.wait()
+        )
         saving = asyncio.create_task(site.save_input(InputKind.FORECAST, "test", create_forecast(START, 0.5)))
         await wait_until(lambda: site.set_points.devices)
         is_early = saving.done() or site.saved_set_points.devices
         is_disk_ready.set()
         await saving
         assert not is_early and (saved := site.saved_set_points) is site.set_points
-        monkeypatch.setattr("gridquorum.site.control.records.replace_file", fail_write)
+        monkeypatch.setattr("gridquorum.config.delta_files.DeltaFileWriter.write_content", fail_write)
         with pytest.raises(OSError, match="full"):
             await site.save_input(InputKind.FORECAST, "test", create_forecast(START, 0.25))
         assert site.saved_set_points is saved and errors

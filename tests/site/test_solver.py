@@ -1,5 +1,8 @@
 """The proximal step on random sites, against Clarabel and against the validators' convexity check."""
 
+import subprocess
+import sys
+
 import clarabel
 import numpy as np
 import pytest
@@ -180,3 +183,8 @@ def test_answers_are_checked_optima_for_a_store_that_is_empty_but_for_rounding(s
         prices = np.rint(PRICE_SCALE * rng.normal([[0.65], [0.105]], 1e-4, VECTOR_SHAPE)).astype(np.int64)
         planner.create_problem(START_INTERVAL).solve_step(reference_w, step_w, prices)
         assert optima[-1] is not None
+
+
+def test_agent_loads_no_scipy_until_it_needs_it():
+    code = "import sys, gridquorum.site.live.service; sys.exit('scipy' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", code]).returncode == 0

@@ -12,6 +12,7 @@ from gridquorum.protocol.errors import InputError, ServiceError
 
 PRIVATE_MODE: Final = 0o600
 PUBLIC_MODE: Final = 0o644
+_SLOT_LENGTH_SIZE: Final = 4
 
 
 def create_file(path: Path, data: bytes, mode: int, *, inherits_owner: bool = True) -> None:
@@ -21,6 +22,18 @@ def create_file(path: Path, data: bytes, mode: int, *, inherits_owner: bool = Tr
 
 def replace_file(path: Path, data: bytes, mode: int) -> None:
     _write_file(path, data, mode, os.replace)
+
+
+def write_slot(path: Path, data: bytes) -> None:
+    """Overwrite an existing file durably, but not atomically. That costs a disk far fewer writes."""
+    with open(os.open(path, os.O_WRONLY | os.O_DSYNC), "wb") as file:
+        file.write(len(data).to_bytes(_SLOT_LENGTH_SIZE) + data)
+
+
+def read_slot(path: Path) -> bytes:
+    """The caller must check the result, since a power loss may have torn the write."""
+    data = path.read_bytes()
+    return data[_SLOT_LENGTH_SIZE:][: int.from_bytes(data[:_SLOT_LENGTH_SIZE])]
 
 
 def check_directory_owner(directory: Path) -> None:

@@ -16,16 +16,19 @@ _FORMAT_PREFIX: Final = "gridquorum "
 T = TypeVar("T")
 
 
-class _Envelope(msgspec.Struct, frozen=True):
+class _Envelope(msgspec.Struct, frozen=True, omit_defaults=True):
     format: str
     version: int
     content: msgspec.Raw
+    # Tells two writes of the same content apart; see delta_files.py.
+    nonce: bytes = b""
 
 
 class VersionedFile(NamedTuple):
     path: Path
     kind: str
     content: msgspec.Raw
+    nonce: bytes = b""
 
     def decode_content(self, content_type: type[T]) -> T:
         try:
@@ -34,8 +37,10 @@ class VersionedFile(NamedTuple):
             raise InputError(f"{self.path}: the {self.kind} is damaged ({error}); restore a copy") from error
 
 
-def encode_versioned_file(kind: str, content: Any) -> bytes:
-    envelope = _Envelope(_FORMAT_PREFIX + kind, FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(content)))
+def encode_versioned_file(kind: str, content: Any, nonce: bytes = b"") -> bytes:
+    envelope = _Envelope(
+        _FORMAT_PREFIX + kind, FORMAT_VERSION, msgspec.Raw(msgspec.json.encode(content)), nonce
+    )
     return msgspec.json.encode(envelope) + b"\n"
 
 
@@ -54,4 +59,4 @@ def read_versioned_file(path: Path, *kinds: str) -> VersionedFile:
             f"{path}: the file has format version {envelope.version}, and this gridquorum reads version "
             f"{FORMAT_VERSION}; install the release that wrote it"
         )
-    return VersionedFile(path, kind, envelope.content)
+    return VersionedFile(path, kind, envelope.content, envelope.nonce)

@@ -4,13 +4,12 @@ Two files are overwritten in turn, each with one synchronous write. A torn one f
 other one then has the proof before it.
 """
 
-import os
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Verifier
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file, replace_file
+from gridquorum.config.durable_files import PRIVATE_MODE, create_file, read_slot, replace_file, write_slot
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.epochs import Handovers
@@ -19,7 +18,6 @@ from gridquorum.protocol.proofs import Proof
 
 SLOT_NAMES: Final = ("proof.0", "proof.1")
 HANDOVERS_NAME: Final = "proof.handovers"
-_LENGTH_SIZE: Final = 4
 
 
 class ProofStore:
@@ -45,16 +43,16 @@ class ProofStore:
             self._disk.start_operation(replace_file, self._handovers_path, encode(handovers), PRIVATE_MODE)
         if proof and _get_position(proof) > self._saved_position:
             self._saved_position = _get_position(proof)
-            self._disk.start_operation(_write_slot, self._slot_paths[0], encode(proof))
+            self._disk.start_operation(write_slot, self._slot_paths[0], encode(proof))
             self._slot_paths.reverse()
 
     def _load_slot(self, path: Path) -> tuple[int, int]:
         """Return the position of its proof; zeros without a valid one."""
         if not path.exists():
             create_file(path, b"", PRIVATE_MODE)
-        data = path.read_bytes()
+        data = read_slot(path)
         with suppress(DecodeError, VerificationError):
-            proof = decode(data[_LENGTH_SIZE:][: int.from_bytes(data[:_LENGTH_SIZE])], Proof)
+            proof = decode(data, Proof)
             if (height := self._verifier.find_discarding_height(proof.header)) is not None:
                 self._verifier.record_discarded_height(height)
             self._verifier.verify_proof(proof)
@@ -70,8 +68,3 @@ def remove_stored_proofs(directory: Path) -> None:
 def _get_position(proof: Proof) -> tuple[int, int]:
     """A recovery lowers the height, but raises the epoch."""
     return proof.header.context.epoch, proof.header.context.height
-
-
-def _write_slot(path: Path, data: bytes) -> None:
-    with open(os.open(path, os.O_WRONLY | os.O_DSYNC), "wb") as file:
-        file.write(len(data).to_bytes(_LENGTH_SIZE) + data)

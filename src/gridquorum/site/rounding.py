@@ -16,7 +16,6 @@ from gridquorum.site.devices.model import Pattern, PlanContext
 from gridquorum.site.devices.switchable import RoundingTerms, SwitchableModel
 from gridquorum.site.devices.unit import UnitModel
 from gridquorum.site.problem import LocalPlan, LocalProblem
-from gridquorum.site.solver.mixed_integer import solve_mixed_integer
 from gridquorum.site.specification import Device
 
 # The cost of leaving the relaxed output, as shares of that energy's value in the markets.
@@ -226,6 +225,8 @@ def _search_patterns(plan: LocalPlan, goal: RoundingGoal) -> Patterns | None:
             variables[index] = get_switchable_model(problem, index).add_pattern_variable(
                 context, state, control, scale * on_costs, scale * start_cost
             )
+    from gridquorum.site.solver.mixed_integer import solve_mixed_integer  # See scipy_loading.py.
+
     if (values := solve_mixed_integer(builder.build_program(), variables.values())) is None:
         return None
     return {index: values[variable] > 0.5 for index, variable in variables.items()}

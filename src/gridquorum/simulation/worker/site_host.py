@@ -33,6 +33,7 @@ from gridquorum.simulation.worker.simulated_site import SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S, SiteAgent
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
 from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan, get_day_number
+from gridquorum.site.scipy_loading import load_scipy
 from gridquorum.validator.limits import Limits
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
@@ -43,6 +44,9 @@ POLL_S: Final = 1.0
 MAX_CONNECTING_SITE_COUNT: Final = 4
 CONNECTION_POLL_S: Final = 0.01
 CONNECTION_POLL_COUNT: Final = 100
+
+# Before the worker forks, so that its processes share those pages.
+load_scipy()
 
 
 def run_process(launcher: Address, start: control.StartSiteHost, directory: Path) -> None:

@@ -10,8 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from gridquorum.common.device_state import State
-from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
-from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.config.delta_files import DeltaFileWriter, read_delta_file
 from gridquorum.protocol.changes import AppliedChange, ParameterChange
 from gridquorum.protocol.encoding import PowerVector, PublicKey, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
@@ -307,13 +306,17 @@ class SiteRecord(msgspec.Struct):
 
 
 def read_site_record(directory: Path) -> SiteRecord:
-    return read_versioned_file(directory / FILE_NAME, _KIND).decode_content(SiteRecord)
+    return read_delta_file(directory / FILE_NAME, _KIND).decode_content(SiteRecord)
 
 
-def prepare_record_write(directory: Path, record: SiteRecord) -> Callable[[], None]:
-    """Return a function that stores `record` as it is now."""
-    return partial(replace_file, directory / FILE_NAME, encode_versioned_file(_KIND, record), PRIVATE_MODE)
+class RecordWriter:
+    def __init__(self, directory: Path) -> None:
+        self._file = DeltaFileWriter(directory / FILE_NAME, _KIND)
+
+    def prepare_write(self, record: SiteRecord) -> Callable[[], None]:
+        """Return a function that stores `record` as it is now. Call those in order."""
+        return partial(self._file.write_content, msgspec.json.encode(record))
 
 
 def write_site_record(directory: Path, record: SiteRecord) -> None:
-    prepare_record_write(directory, record)()
+    RecordWriter(directory).prepare_write(record)()

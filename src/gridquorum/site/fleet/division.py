@@ -8,8 +8,6 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from scipy.sparse import csr_array
-from scipy.sparse.csgraph import maximum_flow
 
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, FloatArray, Int64Array
 from gridquorum.site.fleet.stays import Slots, Stay
@@ -106,6 +104,10 @@ def _divide_energy(
     More flow never reduces that on an edge of the source or the sink. So the stages rank what they open:
     the present interval, then each tier of needs; and in each, an even power before one up to `limit_kw`.
     """
+    # See scipy_loading.py.
+    from scipy.sparse import csr_array
+    from scipy.sparse.csgraph import maximum_flow
+
     stay_count, slot_count = slots.max_kw.shape
     even_kwh = (row_kw[offsets] - slots.uncontrolled_kw) * slots.hours
     row_kwh = np.bincount(offsets, even_kwh, len(row_kw)).clip(0)

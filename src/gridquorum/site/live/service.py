@@ -28,6 +28,7 @@ from gridquorum.site.live.http_gateway import serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
 from gridquorum.site.live.ocpp_gateway import OcppGateway, prepare_depot
 from gridquorum.site.live.site import LiveSite
+from gridquorum.site.scipy_loading import load_scipy, uses_scipy_regularly
 
 
 def initialize_site(setup: SiteSetup) -> None:
@@ -69,6 +70,8 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         closing(FileSolveStore(solve_path)) as store,
     ):
         load_kernels(directory, "gridquorum.site")
+        if uses_scipy_regularly(setup.specification):
+            load_scipy()
         verifier = Verifier(setup.genesis, setup.handovers)
         monitor = DistrictMonitor(verifier, setup.key, clock, directory / CLOCK_FILE_NAME)
         await monitor.poll_validators()

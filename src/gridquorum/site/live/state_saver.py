@@ -7,7 +7,7 @@ from pathlib import Path
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.tasks import report_error
 from gridquorum.site.control.messages import SetPoints
-from gridquorum.site.control.records import SiteRecord, prepare_record_write
+from gridquorum.site.control.records import RecordWriter, SiteRecord
 
 
 class StateSaver:
@@ -23,7 +23,7 @@ class StateSaver:
         capture_state: Callable[[], tuple[SiteRecord, SetPoints]],
         on_saved: Callable[[SetPoints], None],
     ) -> None:
-        self._directory, self._disk = directory, disk
+        self._writer, self._disk = RecordWriter(directory), disk
         self._capture_state, self._on_saved = capture_state, on_saved
         self._latest_save: asyncio.Task[None] | None = None
         # Whether `_latest_save` has yet to capture the state.
@@ -62,12 +62,12 @@ class StateSaver:
         if self._latest_save is not None:
             self._latest_save.cancel()
         if self._is_save_due:
-            self._disk.start_operation(prepare_record_write(self._directory, self._capture_state()[0]))
+            self._disk.start_operation(self._writer.prepare_write(self._capture_state()[0]))
 
     async def _save_state(self, previous_save: asyncio.Task[None] | None) -> None:
         if previous_save is not None:
             await previous_save
         self._is_save_due = False
         record, set_points = self._capture_state()
-        await self._disk.run_operation(prepare_record_write(self._directory, record))
+        await self._disk.run_operation(self._writer.prepare_write(record))
         self._on_saved(set_points)

@@ -10,14 +10,16 @@ Variables and rows are declared once for the whole horizon. Variable `j` in inte
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import lru_cache
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.sparse import csc_array
 
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.solver.banded import SparseMatrix
+
+if TYPE_CHECKING:
+    from scipy.sparse import csc_array
 
 MAX_CACHED_PATTERN_COUNT = 256
 
@@ -78,8 +80,10 @@ class Program:
         """The number of rows in each interval."""
         return len(self.relaxations)
 
-    def create_scipy_matrix(self) -> csc_array:
+    def create_scipy_matrix(self) -> "csc_array":
         """Creating one takes as long as a whole step, so only the slow methods do it."""
+        from scipy.sparse import csc_array
+
         column_starts, rows, entries, _ = self.matrix
         arrays = entries, rows.astype(np.int32), column_starts.astype(np.int32)
         return csc_array(arrays, shape=(len(self.right_side), len(self.cost)))

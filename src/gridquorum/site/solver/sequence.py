@@ -24,8 +24,6 @@ from gridquorum.site.solver.interior_point import (
     start_interior_point,
 )
 from gridquorum.site.solver.program import Program
-from gridquorum.site.solver.reference import is_feasible, solve_with_piqp
-from gridquorum.site.solver.relaxation import relax_program
 
 MAX_ESTIMATE_COUNT = 10
 # Of the active-set method. Beyond these, a new estimate is usually faster.
@@ -83,6 +81,10 @@ class SequenceSolver:
         return self.last
 
     def _solve_from_piqp(self, program: Program) -> Iterate:
+        # See site/scipy_loading.py.
+        from gridquorum.site.solver.reference import is_feasible, solve_with_piqp
+        from gridquorum.site.solver.relaxation import relax_program
+
         solution = solve_with_piqp(program)
         if not is_feasible(program, solution.values):
             program, descriptions = relax_program(program)

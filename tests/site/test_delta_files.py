@@ -1,0 +1,68 @@
+"""A delta file always reads as its latest completed write, or as the write that a power loss interrupted."""
+
+import random
+
+import msgspec
+import pytest
+
+from gridquorum.config.delta_files import PAGE_SIZE, DeltaFileWriter, read_delta_file
+from gridquorum.config.versioned_files import encode_versioned_file
+
+KIND = "site state"
+
+
+def list_contents(count, changed_count):
+    generator = random.Random(1)
+    values = [generator.random() for _ in range(1500)]
+    for _ in range(count):
+        values[:changed_count] = [generator.random() for _ in range(changed_count)]
+        yield msgspec.json.encode(values)
+
+
+def read_content(path):
+    return bytes(read_delta_file(path, KIND).content)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.iterdir()}
+
+
+@pytest.mark.parametrize("changed_count", [10, 1500])
+def test_torn_write_leaves_the_previous_content(tmp_path, changed_count):
+    writer, previous_content, base_count = DeltaFileWriter(path := tmp_path / "state.json", KIND), None, 0
+    for content in list_contents(20, changed_count):
+        before = read_files(tmp_path)
+        writer.write_content(content)
+        ((written_path, new),) = read_files(tmp_path).items() - before.items()
+        base_count += written_path == path
+        for size in range(0, len(new), 509) if written_path != path else ():
+            old = before.get(written_path, b"")
+            for torn in (new[:size] + old[size:], old[:size].ljust(size, b"\0") + new[size:]):
+                written_path.write_bytes(torn)
+                assert read_content(path) in (previous_content, content)
+        written_path.write_bytes(new)
+        assert read_content(path) == (previous_content := content)
+    assert (base_count == 1) == (changed_count == 10)
+
+
+def test_small_change_writes_one_page_and_no_change_writes_nothing(tmp_path):
+    writer, (first, second) = DeltaFileWriter(tmp_path / "state.json", KIND), list_contents(2, 200)
+    for content in (first, second, second):
+        writer.write_content(content)
+    (slot_path,) = tmp_path.glob("*.delta.*")
+    assert slot_path.stat().st_size < PAGE_SIZE < len(second) / 5
+
+
+def test_deltas_of_an_earlier_base_with_the_same_content_are_ignored(tmp_path):
+    writer, contents = DeltaFileWriter(path := tmp_path / "state.json", KIND), list(list_contents(3, 10))
+    for content in contents:
+        writer.write_content(content)
+    DeltaFileWriter(path, KIND).write_content(contents[0])
+    assert read_content(path) == contents[0]
+
+
+def test_file_of_an_earlier_release_has_no_nonce_and_no_slots(tmp_path):
+    data = b'{"format":"gridquorum site state","version":1,"content":[1]}\n'
+    (path := tmp_path / "state.json").write_bytes(data)
+    assert read_content(path) == b"[1]"
+    assert encode_versioned_file(KIND, [1]) == data
