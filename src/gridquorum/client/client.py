@@ -5,6 +5,7 @@ import logging
 from functools import partial
 from typing import ClassVar, Final
 
+from gridquorum.client.link_poller import LinkPoller
 from gridquorum.client.links import Links, create_validator_order
 from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
@@ -14,6 +15,7 @@ from gridquorum.protocol.client_messages import (
     Discard,
     Refusal,
     ServerMessage,
+    StatusReport,
     Update,
     WitnessRequest,
 )
@@ -51,6 +53,7 @@ class Client:
         self._update_height = self._disconnect_height = 0
         # One answer for each connection, since an answer is a hundred times larger than its request.
         self._answered_validators: set[int] = set()
+        self._poller: LinkPoller | None = None
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -65,6 +68,12 @@ class Client:
         if self._is_closed:
             raise ConnectionError("the client is closed")
         return self.outbox.submit(entry)
+
+    def create_poller(self) -> LinkPoller:
+        """The caller must poll every few seconds, since that replaces most keepalive probes."""
+        self._poller = LinkPoller(self.links)
+        self.links.reduce_probes()
+        return self._poller
 
     def close(self) -> None:
         """Disconnect, and cancel the futures of entries without a receipt."""
@@ -82,11 +91,18 @@ class Client:
     def handle_disconnect(self, validator: int) -> None:
         self._answered_validators.discard(validator)
         self._disconnect_height = self._update_height
+        if self._poller is not None:
+            self._poller.handle_disconnect(validator)
         self._schedule_maintenance()
         self.outbox.resend_entries()
 
     def handle_relay_change(self, previous_relay: int | None) -> None:
-        pass
+        if (
+            self._poller is not None
+            and previous_relay is not None
+            and previous_relay not in self.links.connections
+        ):
+            self._poller.check_links()
 
     def handle_committee_change(self) -> None:
         self.links.set_committee(self.verifier.committee)
@@ -113,6 +129,8 @@ class Client:
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
             _logger.debug("validator %d refused an entry: %r", validator, message.cause)
+        elif isinstance(message, StatusReport) and self._poller is not None:
+            self._poller.handle_report(validator, message)
         elif isinstance(message, WitnessRequest) and validator not in self._answered_validators:
             self._answered_validators.add(validator)
             self.links.connections[validator].send(encode(self.verifier.answer_witness_request(message)))

@@ -29,6 +29,8 @@ SITES_PER_KEEPALIVE_SECOND: Final = 1000
 # bring its own sites back first. Each is per SITES_PER_KEEPALIVE_SECOND sites, so a small district has none.
 RELAY_REDIAL_WINDOW_S: Final = 0.6
 STANDBY_REDIAL_WINDOW_S: Final = 4.5
+# Of a connection that is polled. Each standby has its turn within this time, up to 1,000 sites.
+STANDBY_PROBE_IDLE_S: Final = 60
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
 ISOLATED_TIMEOUT_MS: Final = 1000 * MAX_ROUND_TRIP_S
 
@@ -90,6 +92,16 @@ class Links:
         self._dialers: dict[int, Dialer] = {}
         self._unreachable_since_ms: dict[int, float] = {}
         self._clock = SystemClock()
+        self._is_polled = False
+
+    @property
+    def keepalive_s(self) -> int:
+        return 1 + self._get_site_count() // SITES_PER_KEEPALIVE_SECOND
+
+    def reduce_probes(self) -> None:
+        """Call if the connections are polled. The relay's then still closes as soon, if it fails."""
+        self._is_polled = True
+        self._set_probe_times(self.connections)
 
     def get_connections(self) -> list[Connection]:
         """Return the open connections, the relay's first."""
@@ -104,8 +116,9 @@ class Links:
         if width < self.width and self.relay is not None:
             self.order.remove(self.relay)
             self.order.insert(0, self.relay)
-        self.width = width
+        is_changed, self.width = width != self.width, width
         self._reconcile()
+        self._set_probe_times([self.relay] if is_changed else [])
 
     def set_committee(self, committee: Committee) -> None:
         """Dial each successor instead of the validator that it has replaced."""
@@ -139,7 +152,7 @@ class Links:
             opening_ms = 1000 * self._dialers[validator].opening_duration_s
             if validator in kept:
                 self._unreachable_since_ms[validator] = now_ms
-            elif now_ms - since_ms > timeout_ms * self._get_keepalive_s() + opening_ms:
+            elif now_ms - since_ms > timeout_ms * self.keepalive_s + opening_ms:
                 self._move(validator, len(self.order))
 
     def add_connection(self, validator: int, connection: Connection) -> None:
@@ -149,6 +162,7 @@ class Links:
         self.connections[validator] = connection
         self._unreachable_since_ms.pop(validator, None)
         self._select_relay()
+        self._set_probe_times([validator])
         self._handler.handle_connect(validator)
 
     def remove_connection(self, validator: int, connection: Connection) -> None:
@@ -198,16 +212,22 @@ class Links:
 
     def _get_limits(self, validator: int) -> ConnectionLimits:
         window_s = RELAY_REDIAL_WINDOW_S if validator == self._initial_order[0] else STANDBY_REDIAL_WINDOW_S
-        keepalive_s = self._get_keepalive_s()
+        keepalive_s = self.keepalive_s
         return UPDATE_LIMITS._replace(keepalive_s=keepalive_s, redial_window_s=window_s * (keepalive_s - 1))
 
-    def _get_keepalive_s(self) -> int:
-        return 1 + self._get_site_count() // SITES_PER_KEEPALIVE_SECOND
+    def _set_probe_times(self, validators: Iterable[int | None]) -> None:
+        """Losing a relay that has standbys can cost a round, so that one keeps all of its probes."""
+        relay_idle_s = self.keepalive_s + (self.width == 1)
+        for validator in validators if self._is_polled else ():
+            if validator is not None and (connection := self.connections.get(validator)):
+                idle_s = relay_idle_s if validator == self.relay else max(STANDBY_PROBE_IDLE_S, relay_idle_s)
+                connection.set_probe_idle(idle_s)
 
     def _select_relay(self) -> None:
         previous_relay = self.relay
         self.relay = next((validator for validator in self.order if validator in self.connections), None)
         if self.relay != previous_relay:
+            self._set_probe_times([previous_relay, self.relay])
             self._handler.handle_relay_change(previous_relay)
 
 

@@ -9,6 +9,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
+from gridquorum.client.client import Client
+from gridquorum.client.link_poller import LinkPoller
 from gridquorum.client.reader import KeyRefusedError, Reader, ReadTimeoutError
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
@@ -16,15 +18,17 @@ from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
 from gridquorum.health.ledger import diagnose_district, list_ledger_codes
 from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.network import Clock
-from gridquorum.protocol.client_messages import LedgerStatus
+from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.units import INTERVAL_MS
 
 TICK_S: Final = 0.25
 MIN_POLL_INTERVAL_MS: Final = 5000
-# Each poll costs a validator a TLS handshake. This keeps all sites together at 20 polls a second.
+# A new connection costs a validator a TLS handshake. This keeps all sites together at 20 of them a second.
 POLL_INTERVAL_MS_PER_SITE: Final = 50
+# Of those, while a client's connections show no problem. Its validators may all be dishonest.
+HEALTHY_POLL_INTERVAL_MS: Final = 600_000
 # While the ledger has a problem, every such poll asks all validators, to keep the figures current.
 REFRESH_POLL_COUNT: Final = 16
 
@@ -42,7 +46,8 @@ class DistrictMonitor:
     """A `Clock` whose time is the local one, unless the validators' median differs from that.
 
     That time can step back, when a wrong clock is corrected. `run` asks one random validator periodically and
-    after each step of the local clock, and asks all of them if that one contradicts what is known.
+    after each step of the local clock, and asks all of them if that one contradicts what is known. While
+    nothing is wrong, it asks the validators of a client instead, which needs no new connection.
     """
 
     def __init__(self, verifier: Verifier, key: SigningKey, source: Clock, state_path: Path) -> None:
@@ -59,6 +64,10 @@ class DistrictMonitor:
         self._poll_count = 0
         self._has_reached_validator = False
         self._is_time_confirmed, self._is_confirmation_awaited = asyncio.Event(), False
+        self._client: Client | None = None
+        self._poller: LinkPoller | None = None
+        # Whether a client's validator has not answered as expected since the latest poll.
+        self._is_contradicted = False
 
     @property
     def is_time_checked(self) -> bool:
@@ -79,15 +88,44 @@ class DistrictMonitor:
         skew_ms = None if district_ms is None else round(self._get_local_offset_ms() - district_ms)
         return self._district_problems + self._local.find_problems(skew_ms)
 
+    def use_client(self, client: Client) -> None:
+        """Poll over the connections of `client`, from now on."""
+        self._client, self._poller = client, client.create_poller()
+
     async def run(self) -> None:
         """Run until cancelled. It logs each problem."""
-        log, poll_ms = ProblemLog(_logger), 0.0
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._poll_client())
+            await self._keep_time()
+
+    async def _poll_client(self) -> None:
         while True:
-            if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
+            start_ms = self.get_monotonic_ms()
+            if self._poller is not None:
+                report = await self._poller.poll_next_validator()
+                if report is None:
+                    self._poller.probe_links()
+                self._is_contradicted |= not (
+                    report and self._is_expected(self._create_sample(report, start_ms))
+                )
+            interval_ms = MIN_POLL_INTERVAL_MS * (self._client.links.keepalive_s if self._client else 1)
+            await asyncio.sleep((start_ms + interval_ms - self.get_monotonic_ms()) / 1000)
+
+    def _is_healthy(self) -> bool:
+        is_connected = self._client is not None and self._client.links.relay is not None
+        has_problem = self._district_problems or self._district_offset_ms is not None or self._is_contradicted
+        return is_connected and not (has_problem or self._is_confirmation_awaited)
+
+    async def _keep_time(self) -> None:
+        log, poll_ms, healthy_poll_ms = ProblemLog(_logger), 0.0, 0.0
+        while True:
+            due_ms = max(poll_ms, healthy_poll_ms) if self._is_healthy() else poll_ms
+            if self.get_monotonic_ms() >= due_ms or not self.is_time_checked:
                 await self.poll_validators()
                 site_count = self.verifier.site_count * self._has_reached_validator
                 interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * site_count)
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
+                healthy_poll_ms = self.get_monotonic_ms() + HEALTHY_POLL_INTERVAL_MS * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])
             if write_state := self._local.prepare_write():
@@ -98,6 +136,7 @@ class DistrictMonitor:
     async def poll_validators(self) -> None:
         """Call once before the time is first used, in case this machine has started on a wrong clock."""
         self._poll_count += 1
+        self._is_contradicted = False
         size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
         with closing(Reader(self.verifier, self._key)) as reader:
             sample = await self._read_sample(reader, random.randrange(size))
@@ -143,6 +182,10 @@ class DistrictMonitor:
         except ReadError as error:
             self._error_types[validator] = type(error)
             return None
+        return self._create_sample(report, start_ms)
+
+    def _create_sample(self, report: StatusReport, start_ms: float) -> _Sample:
+        """`report` has just arrived, and was requested at `start_ms`."""
         error_ms = (self.get_monotonic_ms() - start_ms) / 2
         return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger)
 

@@ -165,6 +165,7 @@ class SiteClient(Client):
         super().handle_committee_change()
 
     def handle_relay_change(self, previous_relay: int | None) -> None:
+        super().handle_relay_change(previous_relay)
         self._monitor.record_relay_change()
         self._undelivered_request_count = 0
         self._update_subscriptions()

@@ -148,6 +148,8 @@ class ReadingQueue:
             self._changed.set()
 
     async def submit_forever(self, client: Client) -> None:
+        """After a cancellation, another call submits all unsaved readings again."""
+        self._in_flight_names.clear()
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._changed.clear()

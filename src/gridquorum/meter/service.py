@@ -127,6 +127,7 @@ class MeterService:
         self._client = Client(verifier, key)
         with closing(self._client):
             if monitor:
+                monitor.use_client(self._client)
                 await monitor.wait_for_confirmed_time()
                 self.confirm_clock()
             self._clock_history.clear_history()

@@ -90,10 +90,13 @@ class TlsConnection(asyncio.Protocol):
         self.remote_key, self._budget, self._handler = remote_key, budget, handler
         self.max_frame_size = budget.limits.max_frame_size
         self.max_send_buffer_size = budget.limits.max_send_buffer_size
+        self.set_probe_idle(budget.limits.probe_idle_s)
+        handler.handle_connect(self)
+
+    def set_probe_idle(self, probe_idle_s: int | None) -> None:
         if not self._transport.is_closing():
             tcp_socket = self._transport.get_extra_info("socket")
-            configure_socket(tcp_socket, budget.limits.keepalive_s, self.round_trip_s)
-        handler.handle_connect(self)
+            configure_socket(tcp_socket, self._budget.limits.keepalive_s, self.round_trip_s, probe_idle_s)
 
     def is_opening(self, max_silence_s: float) -> bool:
         """Whether the handshake advanced within `max_silence_s`, and no frame has followed it yet."""

@@ -17,12 +17,14 @@ class ConnectionLimits(NamedTuple):
     max_send_buffer_size: int
     # Decompressing takes up to 1 MB per connection.
     accepts_compression: bool = False
-    # The idle time after which the connection is probed.
+    # The connection closes once it has been unanswered for this long, plus `tcp.KEEPALIVE_PROBE_COUNT` s.
     keepalive_s: int = 1
     # After an attempt or a connection has ended, a dialer waits a random part of this time at least.
     redial_window_s: float = 0.0
     # With `accepts_compression`. Expanding deltas needs a kernel, which only a validator has loaded.
     accepts_deltas: bool = False
+    # The idle time after which the connection is probed; by default `keepalive_s`.
+    probe_idle_s: int | None = None
 
 
 @dataclass(slots=True)
@@ -60,6 +62,9 @@ class Connection(Protocol):
 
     def redeliver_frame(self) -> None:
         """Pass the deferred frame to the handler, and continue reading."""
+
+    def set_probe_idle(self, probe_idle_s: int | None) -> None:
+        """Replace that field of the connection's `ConnectionLimits`."""
 
     def get_unsent_size(self) -> int: ...
 

@@ -121,13 +121,21 @@ def compute_acknowledgement_timeout_ms(keepalive_s: int, round_trip_s: float = 0
     )
 
 
-def configure_socket(tcp_socket: socket.socket, keepalive_s: int, round_trip_s: float) -> None:
+def configure_socket(
+    tcp_socket: socket.socket, keepalive_s: int, round_trip_s: float, probe_idle_s: int | None = None
+) -> None:
+    timeout_ms, idle_s = (
+        compute_acknowledgement_timeout_ms(keepalive_s, round_trip_s),
+        probe_idle_s or keepalive_s,
+    )
+    # A connection that has been idle for the whole timeout closes at its second probe.
+    is_single_probe = idle_s >= keepalive_s + KEEPALIVE_PROBE_COUNT
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     options = {
         "TCP_NODELAY": 1,
-        "TCP_KEEPIDLE": keepalive_s,
-        "TCP_KEEPINTVL": 1,
-        "TCP_USER_TIMEOUT": compute_acknowledgement_timeout_ms(keepalive_s, round_trip_s),
+        "TCP_KEEPIDLE": idle_s,
+        "TCP_KEEPINTVL": math.ceil(timeout_ms / 1000) if is_single_probe else 1,
+        "TCP_USER_TIMEOUT": timeout_ms,
     }
     for name, value in options.items():
         if hasattr(socket, name):  # Only Linux has all of them.

@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import Annotated, Final
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, Authenticator
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batches, Header
@@ -85,6 +85,8 @@ class Read(Record, frozen=True, tag=3):
 
 class StatusRequest(Record, frozen=True, tag=4):
     request_id: Counter
+    # The report then has no statistics, disk figures or problem codes.
+    is_brief: bool = False
 
 
 class RowRequest(Record, frozen=True, tag=5):
@@ -204,13 +206,15 @@ class StatusReport(Record, frozen=True, tag=5):
     leader: Index
     is_voting: bool
     connected_peer_count: Index
-    round_count: Counter
-    stage_totals_ms: Annotated[dict[Name, float], Meta(max_length=MAX_STAGE_COUNT)]
-    sent_bytes: Counter
-    received_bytes: Counter
+    round_count: Counter = 0
+    stage_totals_ms: Annotated[dict[Name, float], Meta(max_length=MAX_STAGE_COUNT)] = field(
+        default_factory=dict
+    )
+    sent_bytes: Counter = 0
+    received_bytes: Counter = 0
     # Of the data directory's file system; the free bytes are the archive's if that has fewer.
-    disk_used_bytes: Counter
-    disk_free_bytes: Counter
+    disk_used_bytes: Counter = 0
+    disk_free_bytes: Counter = 0
     # Its own clock, from which clients take the median.
     clock_ms: Counter = 0
     ledger: LedgerStatus = LedgerStatus()

@@ -80,6 +80,8 @@ class Status(Record, frozen=True, tag=11):
     surviving_view: Counter = 0
     lost_handovers_digest: Digest | None = None
     recovery_signature: Signature | None = None
+    # Whether the sender asks for frequent statuses; see heartbeat.py.
+    is_watching: bool = False
 
     @property
     def complaint_terms(self) -> range:

@@ -7,7 +7,9 @@ from typing import Final
 from gridquorum.protocol.votes import Committee, Statement, VoteKind
 from gridquorum.validator.messages import Status
 
+# Of a watched peer, and of any other; see heartbeat.py.
 STATUS_INTERVAL_MS: Final = 200.0
+IDLE_STATUS_INTERVAL_MS: Final = 4000.0
 FORWARDING_MS: Final = 20_000.0
 # A key counts as duplicated for this long after the latest evidence.
 DUPLICATE_EXPIRY_MS: Final = 10_000.0
@@ -41,6 +43,14 @@ class Peer:
     # The process that the one in `status` has replaced. After a restart, that one never returns.
     previous_instance: int | None = None
     duplicated_ms: float = float("-inf")
+    # Since when this validator has been watching it; infinite if it is not.
+    watched_ms: float = float("-inf")
+    is_being_probed: bool = False
+
+    def compute_silence_start_ms(self, received_ms: float) -> float:
+        """Return the time from which a status is due within STATUS_INTERVAL_MS, after the latest message."""
+        excused_ms = received_ms + IDLE_STATUS_INTERVAL_MS - STATUS_INTERVAL_MS
+        return max(received_ms, min(excused_ms, self.watched_ms))
 
     def is_duplicated(self, now_ms: float) -> bool:
         return now_ms - self.duplicated_ms < DUPLICATE_EXPIRY_MS
@@ -140,7 +150,8 @@ class Peers:
         indexes = [
             index
             for index, peer in self.by_index.items()
-            if peer.heard_ms <= cutoff_ms or not peer.is_connected
+            if not peer.is_connected
+            or (peer.heard_ms <= cutoff_ms and peer.compute_silence_start_ms(peer.heard_ms) <= cutoff_ms)
         ]
         return frozenset(indexes if 2 * len(indexes) < self._committee.size else ())
 

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import logging
 from collections.abc import Callable, Coroutine
-from contextlib import AsyncExitStack, closing
+from contextlib import closing
 from functools import partial
 from typing import Any, Final
 
@@ -262,18 +262,23 @@ class LiveSite:
             await asyncio.sleep(min(TICK_S, (INTERVAL_MS - time_ms % INTERVAL_MS) / 1000))
 
     async def submit_readings(self) -> None:
-        async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-            # Bills need the readings even if the site has no forecast, and so no agent.
-            client = (
-                self._agent.client
-                if self._agent
-                else stack.enter_context(closing(Client(self._verifier, self.setup.key)))
-            )
+        async with asyncio.TaskGroup() as tasks:
             for key in await self._readings.read_keys() | {self.setup.new_meter_key}:
                 if key and key not in self.setup.members.used_keys:
                     tasks.create_task(self._defer_meter(key))
             # Tasks start in order, so the deferrals precede the first submission.
-            tasks.create_task(self._readings.submit_forever(client))
+            tasks.create_task(self._submit_queued_readings())
+
+    async def _submit_queued_readings(self) -> None:
+        """Bills need the readings even while the site has no forecast, and so no agent."""
+        if self._agent is None:
+            with closing(Client(self._verifier, self.setup.key)) as client:
+                async with asyncio.TaskGroup() as tasks:
+                    submission = tasks.create_task(self._readings.submit_forever(client))
+                    await self._has_agent.wait()
+                    submission.cancel()
+        if self._agent is not None:
+            await self._readings.submit_forever(self._agent.client)
 
     async def _defer_meter(self, key: PublicKey) -> None:
         """Until its service record, a meter's readings would get no verdict, and block the queue."""
@@ -391,6 +396,8 @@ class LiveSite:
         )
         on_adoption = partial(self._record_adoption, planner)
         self._agent = SiteAgent(core, self._verifier, on_adoption=on_adoption, may_have_signed=True)
+        if self._monitor:
+            self._monitor.use_client(self._agent.client)
         self._has_agent.set()
         self._record_members(setup.members)
 

@@ -13,6 +13,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.hosting.recent_failures import MAX_FAILURE_SEARCH_BLOCK_COUNT, RecentFailures
 from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
+from gridquorum.validator.peers import IDLE_STATUS_INTERVAL_MS
 from gridquorum.validator.voting.joint_recovery import is_non_voting
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
 
@@ -66,16 +67,18 @@ class HealthTracker:
         """Call several times a second."""
         node = self._node
         state, height = node.chain.tip.state, node.chain.height
+        lacks_quorum = self._count_voters() < node.committee.quorum
         is_block_due = (
             market.get_open_round(state) is not None
             or node.clock.get_time_ms() >= market.get_due_time_ms(state)
             or node.dissemination.has_obligations
-            or self._count_voters() < node.committee.quorum
+            or lacks_quorum
         )
         if not is_block_due:
             self._stall = None
         elif self._stall is None or self._stall[0] != height:
-            self._stall = (height, node.clock.get_monotonic_ms())
+            now_ms = node.clock.get_monotonic_ms()
+            self._stall = (height, self._estimate_quorum_loss_ms(now_ms) if lacks_quorum else now_ms)
 
     def get_ledger_status(self) -> LedgerStatus:
         node, clock = self._node, self._node.clock
@@ -144,8 +147,15 @@ class HealthTracker:
             for index, peer in self._node.peers.by_index.items()
             if (peer.is_connected or includes_disconnected)
             and peer.status
-            and now_ms - peer.status_ms < MAX_REPORT_AGE_MS
+            and now_ms - peer.compute_silence_start_ms(peer.status_ms) < MAX_REPORT_AGE_MS
         }
+
+    def _estimate_quorum_loss_ms(self, now_ms: float) -> float:
+        """An idle peer's silence is noticed later, which must not postpone the report of a halt."""
+        reports, peers = self._get_reports(), self._node.peers.by_index.items()
+        times_ms = [peer.status_ms for index, peer in peers if peer.status and index not in reports]
+        expiry_ms = max(times_ms, default=now_ms) + MAX_REPORT_AGE_MS
+        return min(max(expiry_ms, now_ms - IDLE_STATUS_INTERVAL_MS), now_ms)
 
     def _count_voters(self) -> int:
         """Count the reachable validators, with this one, that have not lost votes of the current term."""

@@ -36,6 +36,8 @@ MAX_BACKLOG_BYTES: Final = 2 << 20
 # The buffers of all peers' connections together hold this many of the largest frame.
 MAX_BUFFERED_FRAME_COUNT: Final = 3
 VOTE_CPU_S: Final = 100e-6
+# Statuses come more often, and the kernel gives up on one that stays unacknowledged.
+PEER_PROBE_IDLE_S: Final = 10
 # A peer that is paused for longer gets no new connection, whose greeting would cost more time.
 MAX_ADMITTED_PAUSE_S: Final = 1.0
 
@@ -86,6 +88,7 @@ class PeerLinks:
             node.limits.max_peer_frame_bytes,
             accepts_compression=True,
             accepts_deltas=True,
+            probe_idle_s=PEER_PROBE_IDLE_S,
         )
 
     def find_peer(self, key: PublicKey) -> int | None:

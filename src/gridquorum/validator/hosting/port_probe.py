@@ -23,6 +23,8 @@ PROBE_LIMITS: Final = network.ConnectionLimits(
 PROBE_TIMEOUT_S: Final = 3.0
 PROBE_SPACING_S: Final = 1.0
 SEAT_POLL_S: Final = 0.05
+# Until a peer that runs sends frequent statuses, once this validator watches it.
+WATCH_DELAY_S: Final = 3 * STATUS_INTERVAL_MS / 1000
 # Every peer that runs dials again within this time.
 GREETING_TIMEOUT_S: Final = 2.5 * MAX_BACKOFF_S
 # An address that has answered is probed again after this long, or after its validator has restarted.
@@ -114,6 +116,10 @@ class PortProbe:
         instance = peer.status.instance if peer.status else None
         if self._is_due(index, instance):
             is_answered = await self._try_connect(index)
+            if not is_answered:
+                peer.is_being_probed = True
+                await asyncio.sleep(WATCH_DELAY_S)
+            peer.is_being_probed = False
             peer.is_port_unreachable = self._is_alive(index) and not is_answered
             if is_answered:
                 self._record_success(index, instance)

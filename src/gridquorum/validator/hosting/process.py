@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, cast
 
+from msgspec import structs
+
 from gridquorum import network
 from gridquorum.common.runtime import tune_runtime
 from gridquorum.health.problems import Problem, ProblemCode
@@ -185,32 +187,37 @@ class ValidatorProcess:
     def receive_from_client(self, connection: Connection, frame: bytes) -> None:
         message = _decode_client_message(frame)
         if isinstance(message, StatusRequest):
-            self.send_to_client(connection, self._create_status_report(message.request_id))
+            self.send_to_client(connection, self._create_status_report(message.request_id, message.is_brief))
         elif isinstance(message, WitnessAnswer):
             raise DecodeError("unrequested WitnessAnswer")
         else:
             self.node.receive_from_client(connection, message)
             self._perform_input_effects()
 
-    def _create_status_report(self, request_id: int) -> StatusReport:
-        status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
-        statistics = self.get_statistics()
-        return StatusReport(
+    def _create_status_report(self, request_id: int, is_brief: bool = False) -> StatusReport:
+        status = self.get_status()
+        report = StatusReport(
             request_id,
             status.height,
             status.view,
             status.leader,
             status.is_voting,
             status.connected_peer_count,
-            statistics.round_count,
-            statistics.stage_totals_ms,
+            clock_ms=self.node.clock.local.get_time_ms(),
+            ledger=self.health.get_ledger_status(),
+        )
+        if is_brief:
+            return report
+        statistics, disk_usage = self.get_statistics(), shutil.disk_usage(self._data_directory)
+        return structs.replace(
+            report,
+            round_count=statistics.round_count,
+            stage_totals_ms=statistics.stage_totals_ms,
             # Compressed sizes would show a member whether its own entry repeats another site's bid.
             sent_bytes=self._traffic.sent_frame_bytes,
             received_bytes=self._traffic.received_frame_bytes,
             disk_used_bytes=disk_usage.used,
             disk_free_bytes=self._disk.measure_free_bytes(),
-            clock_ms=self.node.clock.local.get_time_ms(),
-            ledger=self.health.get_ledger_status(),
             problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
 

@@ -153,7 +153,7 @@ class LeaderMonitor:
         pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(peers.down_indexes)
         if leader := peers.by_index.get(self._simplex.leader):
             # Asks for a step at the time at which the leader will count as down.
-            timer.has_passed(leader.heard_ms + silence_ms)
+            timer.has_passed(leader.compute_silence_start_ms(leader.heard_ms) + silence_ms)
 
     def find_complaint_terms(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> range:
         """Return no term, or the current one and those after it that would be ended as they begin."""
