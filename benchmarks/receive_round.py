@@ -14,7 +14,6 @@ from pathlib import Path
 import numpy as np
 
 from gridquorum import market
-from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.protocol.authenticators import MacKey
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch
@@ -27,7 +26,7 @@ from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.dissemination import Dissemination
-from gridquorum.validator.batches.segments import split_batch_prefix
+from gridquorum.validator.batches.segments import create_batch_compressor
 from gridquorum.validator.hosting.allocator import tune_allocator
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import BatchMessage, PeerMessage, get_batch_end
@@ -42,7 +41,7 @@ def create_rounds(genesis, validator_key, round_count):
     random, site_count, district = np.random.default_rng(1), len(genesis.sites), genesis.fingerprint
     keys = [create_key("bid", site) for site in range(site_count)]
     mac_keys = [MacKey(key, validator_key.public_key, district) for key in keys]
-    links = [(FrameEncoder(), DeltaCompressor(split_batch_prefix)) for _ in range(VALIDATOR_COUNT)]
+    links = [(FrameEncoder(), create_batch_compressor()) for _ in range(VALIDATOR_COUNT)]
     power_w = random.integers(0, 400_000, (site_count, *VECTOR_SHAPE))
     for number in range(1, round_count + 1):
         power_w[:, 0, 30:49] += random.integers(-999, 999, (site_count, 19))

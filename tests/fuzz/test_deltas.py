@@ -1,68 +1,117 @@
 """The kernel that expands a peer's deltas agrees with a plain decoder on every input."""
 
 import random
+import struct
+from itertools import islice
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gridquorum.network.deltas import DeltaDecompressor
-from gridquorum.protocol.encoding import encode
+from gridquorum.network.deltas import PAGE_SIZE, DeltaCompressor, DeltaDecompressor, Segment
 from gridquorum.protocol.errors import DecodeError
 
 SUFFIX = b"suffix!!"
+HEADER = struct.Struct(">IHBB")
+PAGE_COUNT = 12
 
 
-def iterate_bits(data):
-    return (byte >> shift & 1 for byte in data for shift in range(7, -1, -1))
+def read_bytes(stream, size):
+    if len(data := bytes(islice(stream, size))) < size:
+        raise EOFError
+    return data
 
 
-def expand_delta(history, slots, sizes, group_bits, byte_bits, values):
-    """Return the content, or None for an invalid delta."""
-    group_counts = [-(-size // 8) for size in sizes]
-    flags = list(iterate_bits(group_bits))[: sum(group_counts)]
-    if len(slots) != len(sizes) or len(group_bits) != -(-sum(group_counts) // 8):
-        return None
-    if sum(flags) != len(byte_bits) or sum(iterate_bits(byte_bits)) != len(values):
-        return None
-    flags, masks, values, segments = iter(flags), iterate_bits(byte_bits), iter(values), []
-    for slot, size, group_count in zip(slots, sizes, group_counts, strict=True):
-        changes = []
-        for _ in range(group_count):
-            changes += [next(values) if next(masks) else 0 for _ in range(8)] if next(flags) else [0] * 8
-        previous = history.get(slot, b"").ljust(size, b"\0")
-        segments.append(bytes(previous[index] ^ changes[index] for index in range(size)))
-    history.update((slot, segment) for slot, segment in zip(slots, segments, strict=True) if slot is not None)
-    return b"".join(segments)
+def read_changes(stream, start, size):
+    """Yield the position and the XOR of each byte that the tree for `size` bytes from `start` names."""
+    (value,) = read_bytes(stream, 1)
+    if size == 1:
+        yield start, value
+    for bit in range(8) if size > 1 else ():
+        if value >> bit & 1:
+            yield from read_changes(stream, start + bit * size // 8, size // 8)
 
 
-def create_delta(generator, is_damaged):
-    """Unlike a compressor's, it may repeat a slot, and have zeros as values, or bits in the padding."""
-    sizes = [generator.choice((0, 1, 8, generator.randrange(100))) for _ in range(generator.randrange(6))]
-    slots = [generator.choice((None, 0, 1, 2, 2**31 - 1)) for _ in sizes]
-    group_count = sum(-(-size // 8) for size in sizes)
-    group_bits = generator.randbytes(-(-group_count // 8))
-    byte_bits = generator.randbytes(sum(list(iterate_bits(group_bits))[:group_count]))
-    fields = [slots, sizes, group_bits, byte_bits, generator.randbytes(sum(iterate_bits(byte_bits)))]
-    if is_damaged:
-        field = fields[index := generator.randrange(len(fields))]
-        item = type(field)([generator.randrange(256)])
-        position = generator.randrange(len(field) + 1)
-        start, end = field[:position], field[position + 1 :]
-        fields[index] = generator.choice((start, field + item, start + end, start + item + end))
-    return fields
+def expand_delta(history, data):
+    """Return the content. Raises EOFError for an invalid delta."""
+    stream, content = iter(data), b""
+    content_size, page_count, literal_start, literal_end = HEADER.unpack(read_bytes(stream, HEADER.size))
+    old_count = len(history) // PAGE_SIZE
+    if content_size > 1 << 18 or not 0 <= page_count - old_count <= -(-content_size // PAGE_SIZE) + 512:
+        raise EOFError
+    history += bytes(PAGE_SIZE * (page_count - old_count))
+    while first_byte := bytes(islice(stream, 1)):
+        page, last_index = divmod(int.from_bytes(first_byte + read_bytes(stream, 3), "little"), 1 << 18)
+        if page == 0:
+            content += read_bytes(stream, last_index + 1)
+            continue
+        positions = range(PAGE_SIZE * page, PAGE_SIZE * page + last_index + 1)
+        if positions.stop > len(history):
+            raise EOFError
+        for position in positions[literal_start:literal_end]:
+            (history[position],) = read_bytes(stream, 1)
+        for start in positions[::512]:
+            for position, change in read_changes(stream, start, 512):
+                if position in positions:
+                    history[position] ^= change
+        content += history[positions.start : positions.stop]
+    if len(content) != content_size:
+        raise EOFError
+    return content
+
+
+def create_tree(generator, depth):
+    value = generator.getrandbits(8) & generator.choice((0, 0x11, 0x81, 0xFF))
+    children = (create_tree(generator, depth - 1) for _ in range(value.bit_count() if depth else 0))
+    return bytes([value]) + b"".join(children)
+
+
+def create_delta(generator):
+    """Unlike a compressor's, its segments may overlap, and have zero masks, or changes beyond their ends."""
+    sizes = [
+        generator.choice((1, 8, 512, generator.randrange(1, 700))) for _ in range(generator.randrange(4))
+    ]
+    literal_range = slice(generator.randrange(20), generator.randrange(256))
+    data = HEADER.pack(sum(sizes), PAGE_COUNT, literal_range.start, literal_range.stop)
+    for size in sizes:
+        page = generator.randrange(PAGE_COUNT - 2)
+        data += (page << 18 | size - 1).to_bytes(4, "little")
+        data += generator.randbytes(len(range(size)[literal_range]) if page else size)
+        data += b"".join(create_tree(generator, 3) for _ in range(0, size if page else 0, 512))
+    return data
+
+
+def damage_delta(generator, data):
+    position = generator.randrange(generator.choice((HEADER.size + 4, len(data))))
+    start, item, end = data[:position], generator.randbytes(1), data[position + 1 :]
+    return generator.choice((start, data + item, start + end, start + item + end))
 
 
 @given(st.integers(0, 2**64))
 def test_kernel_agrees_with_the_plain_decoder(seed):
     generator = random.Random(seed)
-    for _ in range(20):
-        decompressor, history = DeltaDecompressor(), {}
-        for is_damaged in (False, False, False, True):
-            fields = create_delta(generator, is_damaged)
-            if (expected := expand_delta(history, *fields)) is None:
-                assert is_damaged
-                with pytest.raises(DecodeError):
-                    decompressor.decompress(encode(fields), SUFFIX)
-            else:
-                assert decompressor.decompress(encode(fields), SUFFIX) == expected + SUFFIX
+    for _ in range(10):
+        decompressor, history = DeltaDecompressor(), bytearray(PAGE_SIZE)
+        for data in (create_delta(generator) for _ in range(3)):
+            assert decompressor.decompress(data, SUFFIX) == expand_delta(history, data) + SUFFIX
+        data = damage_delta(generator, create_delta(generator))
+        try:
+            expected = expand_delta(history, data)
+        except EOFError:
+            with pytest.raises(DecodeError):
+                decompressor.decompress(data, SUFFIX)
+        else:
+            assert decompressor.decompress(data, SUFFIX) == expected + SUFFIX
+
+
+@given(st.integers(0, 2**64))
+def test_plain_decoder_expands_segments_that_grow_shrink_and_repeat_an_owner(seed):
+    generator, segments, history = random.Random(seed), [], bytearray(PAGE_SIZE)
+    compressor = DeltaCompressor(lambda _: segments, range(generator.randrange(9), generator.randrange(99)))
+    number = None
+    for _ in range(6):
+        sizes = [generator.choice((0, 1, 256, 513, generator.randrange(900))) for _ in range(3)] + [4]
+        segments[:] = [Segment(generator.choice((None, b"a", b"b")), generator.randbytes(n)) for n in sizes]
+        content = b"".join(segment.data for segment in segments)
+        number, _, data = compressor.compress(content, number)
+        assert expand_delta(history, data) == content

@@ -16,7 +16,7 @@ from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.validator.batches.segments import split_batch_prefix
+from gridquorum.validator.batches.segments import create_batch_compressor
 from gridquorum.validator.messages import BatchMessage, get_batch_end
 
 MAX_FRAME_SIZE = 1 << 20
@@ -75,7 +75,7 @@ def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always(pa
 @pytest.mark.parametrize(("is_shifted", "max_size"), [(False, 110), (True, 960)])
 def test_relay_of_a_town_refers_to_the_bids_of_its_last_round(is_shifted, max_size):
     rng, (encoder, decoder) = random.Random(1), (FrameEncoder(), FrameDecoder())
-    compressor = DeltaCompressor(split_batch_prefix)
+    compressor = create_batch_compressor()
     bids = [(rng.randbytes(32), rng.randbytes(768)) for _ in range(50_000 // 31)]
     for _ in range(2):
         rng.shuffle(bids)

@@ -14,7 +14,8 @@ class TokenBucket:
 
     def get_level(self, now: float) -> float:
         if now > self._updated:
-            self._level = min(self._level + (now - self._updated) * self._rate, self._capacity)
+            level = self._level + (now - self._updated) * self._rate
+            self._level = level if level < self._capacity else self._capacity
             self._updated = now
         return self._level
 

@@ -126,7 +126,19 @@ class Simplex:
             self.add_verified_vote(vote)
 
     def is_vote_needed(self, vote: Vote) -> bool:
-        return self._is_needed(vote.statement) and not self.tally.contains(vote)
+        return self.is_statement_needed(vote.statement) and not self.tally.contains(vote)
+
+    def is_statement_needed(self, statement: Statement) -> bool:
+        if statement.view <= self.finalized.view or statement.view < self.committee.first_view:
+            return False
+        if statement.kind == VoteKind.NOTARIZE:
+            return statement.view not in self.notarizations
+        if statement.kind == VoteKind.NULLIFY:
+            known = self.nullifications.get(self.committee.get_term(statement.view))
+            return statement.block_digest == ZERO_DIGEST and (
+                not known or statement.view < known.statement.view
+            )
+        return True
 
     def add_verified_vote(self, vote: Vote) -> None:
         if not self.is_vote_needed(vote):
@@ -138,7 +150,7 @@ class Simplex:
 
     def add_certificate(self, certificate: Certificate) -> bool:
         """Return False if the certificate is needed, but invalid."""
-        if not self._is_needed(certificate.statement):
+        if not self.is_statement_needed(certificate.statement):
             return True
         if is_valid := self.committee.is_certificate_valid(certificate):
             self.add_verified_certificate(certificate)
@@ -147,7 +159,7 @@ class Simplex:
     def add_verified_certificate(self, certificate: Certificate) -> None:
         for vote in certificate.get_votes():
             self.tally.note_latest(vote)
-        if self._is_needed(certificate.statement):
+        if self.is_statement_needed(certificate.statement):
             self._accept_certificate(certificate)
 
     def set_complaint(self, validator: int, terms: range) -> None:
@@ -240,18 +252,6 @@ class Simplex:
         objectors = self.tally.get_nullifiers(term)
         objectors.update(validator for validator, terms in self._complaints.items() if term in terms)
         return self.leader in objectors or len(objectors) > self.committee.max_faulty
-
-    def _is_needed(self, statement: Statement) -> bool:
-        if statement.view <= self.finalized.view or statement.view < self.committee.first_view:
-            return False
-        if statement.kind == VoteKind.NOTARIZE:
-            return statement.view not in self.notarizations
-        if statement.kind == VoteKind.NULLIFY:
-            known = self.nullifications.get(self.committee.get_term(statement.view))
-            return statement.block_digest == ZERO_DIGEST and (
-                not known or statement.view < known.statement.view
-            )
-        return True
 
     def _accept_certificate(self, certificate: Certificate) -> None:
         statement = certificate.statement

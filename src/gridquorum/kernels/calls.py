@@ -36,10 +36,10 @@ def kernel(function: FunctionT) -> FunctionT:
     @functools.wraps(function)
     def call_kernel(start: int, stop: int, *arguments: Any) -> None:
         entry_point = get_entry_point(function)
-        range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
-        if _threads is None or range_count < 2:
+        if _threads is None or stop - start < 2 * MIN_ROW_COUNT_PER_THREAD:
             _run_range(entry_point, signature, start, stop, arguments)
         else:
+            range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
             checked = _run_range(entry_point, signature, start, stop, arguments, is_run=False)
             limits = [start + (stop - start) * index // range_count for index in range(range_count + 1)]
             _run_ranges(_threads, entry_point, list(pairwise(limits)), signature, checked)

@@ -3,28 +3,35 @@
 In a shared zstd stream, a member that can observe the link sees whether its own entry repeats another site's
 bid. Here a chunk's size is a sum with one term per segment, which only that segment's owner can influence.
 
-A chunk has the XOR of the segments with their predecessors: its nonzero bytes, a bit for each byte of the
-nonzero groups of 8 bytes, and a bit for each group.
+Both ends keep a history, in which the sender gives each owner some pages. A chunk is `_HEADER` and the
+segments. A segment starts with 4 bytes, which hold its first page and its size less one. On page 0 its bytes
+follow as they are. On any other page its literal range follows, and then its XOR with the history as a tree
+of masks: one for every 512 bytes has a bit for each block of 64, a block's mask has a bit for each group of
+8, and a group's mask has a bit for each byte. What a set bit stands for follows its mask.
 """
 
 from collections.abc import Callable, Sequence
-from itertools import accumulate, pairwise
+from struct import Struct
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
-from msgspec import Meta
 from numpy.typing import NDArray
 
 from gridquorum.kernels import Input, Output, kernel
 from gridquorum.network.compression import MAX_CONTENT_SIZE, StreamCompressor
-from gridquorum.protocol.encoding import Index, Record, encode, get_decoder
 from gridquorum.protocol.errors import DecodeError
 
 MAX_SEGMENT_COUNT: Final = 512
-# These hold a relay's bids of a full round at 50,000 sites, three times over.
-MAX_HISTORY_BYTES: Final = 4 << 20
-MAX_SLOT_COUNT: Final = 8192
-_GROUP_SIZE: Final = 8
+PAGE_SIZE: Final = 256
+# This holds a relay's bids of a full round at 50,000 sites, twice over.
+MAX_PAGE_COUNT: Final = 1 << 14
+# The content's size, the history's page count, and the start and the end of the literal range.
+_HEADER: Final = Struct(">IHBB")
+_SEGMENT_HEADER_SIZE: Final = 4
+_SIZE_BIT_COUNT: Final = 18
+_GROUP_SIZE, _BLOCK_SIZE, _TREE_SIZE = 8, 64, 512
+
+_Bytes = NDArray[np.uint8]
 
 
 class Segment(NamedTuple):
@@ -33,136 +40,225 @@ class Segment(NamedTuple):
     data: bytes
 
 
-class _Delta(Record, frozen=True):
-    # By segment. The sender gives each owner a slot.
-    slots: Annotated[tuple[Index | None, ...], Meta(max_length=MAX_SEGMENT_COUNT)]
-    sizes: Annotated[tuple[Index, ...], Meta(max_length=MAX_SEGMENT_COUNT)]
-    group_bits: bytes
-    byte_bits: bytes
-    values: bytes
+def _count_pages(size: int) -> int:
+    return -(-size // PAGE_SIZE)
 
 
-_decode_delta: Final[Callable[[bytes], _Delta]] = get_decoder(_Delta)
+def _count_new_pages(content_size: int) -> int:
+    """Return the most that one chunk adds to a history."""
+    return _count_pages(content_size) + MAX_SEGMENT_COUNT
 
 
-def _join_groups(segments: Sequence[bytes]) -> NDArray[np.uint64]:
-    """No group has bytes of two segments."""
-    padded = [segment.ljust(len(segment) + -len(segment) % _GROUP_SIZE, b"\0") for segment in segments]
-    return np.frombuffer(b"".join(padded), np.uint64)
-
-
-class _History:
-    """The latest segment in each slot. Both ends of a stream hold the same."""
-
-    def __init__(self) -> None:
-        self.size = 0
-        self.segments: dict[int | None, bytes] = {}
-
-    def list_predecessors(self, slots: Sequence[int | None], sizes: Sequence[int]) -> list[bytes]:
-        """Each is cut or padded to its successor's size."""
-        pairs = zip(slots, sizes, strict=True)
-        return [self.segments.get(slot, b"")[:size].ljust(size, b"\0") for slot, size in pairs]
-
-    def store(self, slots: Sequence[int | None], segments: Sequence[bytes]) -> None:
-        for slot, segment in zip(slots, segments, strict=True):
-            if slot is not None:
-                self.size += len(segment) - len(self.segments.get(slot, b""))
-                self.segments[slot] = segment
+def _extend_history(history: _Bytes, page_count: int) -> _Bytes:
+    if page_count * PAGE_SIZE <= len(history):
+        return history
+    extended = np.zeros(PAGE_SIZE << (page_count - 1).bit_length(), np.uint8)
+    extended[: len(history)] = history
+    return extended
 
 
 class DeltaCompressor(StreamCompressor):
     is_delta = True
 
-    def __init__(self, split_content: Callable[[bytes], Sequence[Segment]]) -> None:
-        """`split_content` returns at most MAX_SEGMENT_COUNT segments, which concatenate to the content."""
+    def __init__(
+        self, split_content: Callable[[bytes], Sequence[Segment]], literal_range: range = range(0)
+    ) -> None:
+        """`split_content` returns at most MAX_SEGMENT_COUNT segments, which concatenate to the content.
+
+        The bytes of each segment in `literal_range`, which ends below 256, are expected never to repeat.
+        """
         super().__init__()
         self._split_content = split_content
+        self._literal_range = literal_range.start, literal_range.stop
         self._restart_stream()
 
     def _restart_stream(self) -> None:
-        self._history = _History()
-        self._slots: dict[bytes, int] = {}
+        self._history: _Bytes = np.zeros(0, np.uint8)
+        self._page_count = 1
+        # By owner, the first page and the size of its pages.
+        self._allocations: dict[bytes, tuple[int, int]] = {}
 
     def _is_stream_full(self) -> bool:
-        return (
-            self._history.size + MAX_CONTENT_SIZE > MAX_HISTORY_BYTES
-            or len(self._slots) + MAX_SEGMENT_COUNT > MAX_SLOT_COUNT
-        )
+        return self._page_count + _count_new_pages(MAX_CONTENT_SIZE) > MAX_PAGE_COUNT
 
     def _compress_content(self, content: bytes) -> bytes:
-        owners, segments = zip(*self._split_content(content), strict=True)
-        slots = tuple(
-            None if owner is None else self._slots.setdefault(owner, len(self._slots)) for owner in owners
-        )
-        sizes = tuple(map(len, segments))
-        groups = _join_groups(segments) ^ _join_groups(self._history.list_predecessors(slots, sizes))
-        self._history.store(slots, segments)
-        values = groups[is_group_set := groups != 0].view(np.uint8)
-        group_bits, byte_bits = np.packbits(is_group_set).tobytes(), np.packbits(values).tobytes()
-        return encode(_Delta(slots, sizes, group_bits, byte_bits, values[values != 0].tobytes()))
+        segments = [
+            (0 if owner is None else self._allocate_pages(owner, len(data)), len(data))
+            for owner, data in self._split_content(content)
+            if data
+        ]
+        self._history = _extend_history(self._history, self._page_count)
+        # The masks add less than a quarter, and three bytes to a short segment.
+        chunk = np.empty(len(content) * 5 // 4 + (_SEGMENT_HEADER_SIZE + 4) * len(segments), np.uint8)
+        arrays = np.array(segments, np.int64), np.frombuffer(content, np.uint8), self._history, chunk
+        _write_delta(0, 1, *arrays, size := np.zeros(1, np.int64), *self._literal_range)
+        if not size.item():
+            raise ValueError(f"the segments do not add up to the {len(content)} bytes of `content`")
+        header = _HEADER.pack(len(content), self._page_count, *self._literal_range)
+        return header + chunk[: size.item()].tobytes()
+
+    def _allocate_pages(self, owner: bytes, size: int) -> int:
+        page, capacity = self._allocations.get(owner, (0, 0))
+        if size > capacity:
+            page, self._page_count = self._page_count, self._page_count + _count_pages(size)
+            self._allocations[owner] = page, PAGE_SIZE * _count_pages(size)
+        return page
 
 
 class DeltaDecompressor:
     def __init__(self) -> None:
+        self._is_complete = np.zeros(1, np.bool_)
         self.restart_stream()
 
     def restart_stream(self) -> None:
-        self._history = _History()
+        self._history: _Bytes = np.zeros(0, np.uint8)
+        self._page_count = 1
 
     def decompress(self, data: bytes, suffix: bytes) -> bytes:
         """Return the chunk's content, followed by `suffix`."""
-        delta, history = _decode_delta(data), self._history
-        if len(delta.slots) != len(delta.sizes) or sum(delta.sizes) > MAX_CONTENT_SIZE:
-            raise DecodeError(f"a delta lacks a slot, or expands to more than {MAX_CONTENT_SIZE} bytes")
-        buffer = bytearray().join([*history.list_predecessors(delta.slots, delta.sizes), suffix])
-        bits = np.frombuffer(b"".join((delta.group_bits, delta.byte_bits, delta.values)), np.uint8)
-        byte_bits_start, values_start = len(delta.group_bits), len(bits) - len(delta.values)
-        sizes, content = np.array(delta.sizes, np.int64), np.frombuffer(buffer, np.uint8)
-        is_complete = np.zeros(1, np.bool_)
-        _apply_delta(0, 1, sizes, bits, byte_bits_start, values_start, content, is_complete)
-        if not is_complete.item():
-            raise DecodeError(f"a delta's bits do not match its sizes and its {len(delta.values)} values")
-        frame, ends = bytes(buffer), accumulate(delta.sizes, initial=0)
-        history.store(delta.slots, [frame[start:end] for start, end in pairwise(ends)])
-        if history.size > MAX_HISTORY_BYTES or len(history.segments) > MAX_SLOT_COUNT:
-            raise DecodeError(f"a stream of deltas has {history.size} bytes in {len(history.segments)} slots")
-        return frame
+        if len(data) < _HEADER.size:
+            raise DecodeError(f"a delta of {len(data)} bytes has no header")
+        size, page_count, literal_start, literal_end = _HEADER.unpack_from(data)
+        if size > MAX_CONTENT_SIZE:
+            raise DecodeError(f"a delta expands to more than {MAX_CONTENT_SIZE} bytes")
+        if page_count != self._page_count:
+            self._set_page_count(page_count, size)
+        chunk, content = np.frombuffer(data, np.uint8, -1, _HEADER.size), np.empty(size, np.uint8)
+        is_complete = self._is_complete
+        _apply_delta(0, 1, chunk, self._history, content, is_complete, page_count, literal_start, literal_end)
+        if not is_complete:
+            raise DecodeError(f"a delta's segments do not match its {size} bytes and its {page_count} pages")
+        return b"".join((content.data, suffix))
+
+    def _set_page_count(self, page_count: int, content_size: int) -> None:
+        max_count = min(self._page_count + _count_new_pages(content_size), MAX_PAGE_COUNT)
+        if not self._page_count <= page_count <= max_count:
+            raise DecodeError(f"a stream of deltas goes from {self._page_count} to {page_count} pages")
+        self._history, self._page_count = _extend_history(self._history, page_count), page_count
+
+
+def _copy_bytes(source: _Bytes, target: _Bytes) -> int:
+    """Return the number of bytes, which is that of the shorter array."""
+    size = min(len(source), len(target))
+    for index in range(size):
+        target[index] = source[index]
+    return size
+
+
+def _write_tree(segment: _Bytes, previous: _Bytes, start: int, chunk: _Bytes, offset: int) -> int:
+    """Write the changes of `_TREE_SIZE` bytes from `start` on, and return the offset after them."""
+    tree_offset, tree_mask, offset = offset, 0, offset + 1
+    for block in range(8):
+        block_offset, block_mask, offset = offset, 0, offset + 1
+        for group in range(8):
+            first = start + _BLOCK_SIZE * block + _GROUP_SIZE * group
+            group_offset, group_mask, offset = offset, 0, offset + 1
+            for bit in range(min(_GROUP_SIZE, len(segment) - first)):
+                if segment[first + bit] != previous[first + bit]:
+                    chunk[offset] = segment[first + bit] ^ previous[first + bit]
+                    offset, group_mask = offset + 1, group_mask | 1 << bit
+            if group_mask:
+                chunk[group_offset], block_mask = group_mask, block_mask | 1 << group
+            else:
+                offset = group_offset
+        if block_mask:
+            chunk[block_offset], tree_mask = block_mask, tree_mask | 1 << block
+        else:
+            offset = block_offset
+    chunk[tree_offset] = tree_mask
+    return offset
+
+
+@kernel
+def _write_delta(
+    start: int,
+    stop: int,
+    segments: Annotated[NDArray[np.int64], Input(np.int64, "segment", 2)],
+    content: Annotated[_Bytes, Input(np.uint8, "content byte")],
+    history: Annotated[_Bytes, Output(np.uint8, "history byte")],
+    chunk: Annotated[_Bytes, Output(np.uint8, "chunk byte")],
+    chunk_size: Annotated[NDArray[np.int64], Output(np.int64, "row")],
+    literal_start: int,
+    literal_end: int,
+) -> None:
+    """`segments` has pages and sizes. The range has one row: the chunk's size, which stays 0 on an error."""
+    offset = position = 0
+    for index in range(len(segments)):
+        page, size = segments[index, 0], segments[index, 1]
+        segment, previous = content[position:][:size], history[PAGE_SIZE * page :][:size]
+        if len(segment) != size or (page > 0 and len(previous) != size):
+            return
+        position += size
+        for byte in range(_SEGMENT_HEADER_SIZE):
+            chunk[offset + byte] = (page << _SIZE_BIT_COUNT | size - 1) >> 8 * byte & 0xFF
+        offset += _SEGMENT_HEADER_SIZE
+        if page == 0:
+            offset += _copy_bytes(segment, chunk[offset:])
+            continue
+        offset += _copy_bytes(segment[literal_start:literal_end], chunk[offset:])
+        _copy_bytes(segment[literal_start:literal_end], previous[literal_start:literal_end])
+        for tree_start in range(0, size, _TREE_SIZE):
+            offset = _write_tree(segment, previous, tree_start, chunk, offset)
+        _copy_bytes(segment, previous)
+    chunk_size[0] = offset if position == len(content) else 0
+
+
+def _read_byte(chunk: _Bytes, offset: int) -> int:
+    """Beyond the end it is 0. The caller checks its offset afterwards."""
+    return np.int64(chunk[offset]) if offset < len(chunk) else 0  # type: ignore[return-value]
+
+
+def _apply_tree(chunk: _Bytes, offset: int, segment: _Bytes, start: int) -> int:
+    """Return the offset after the tree. A change beyond `segment` is ignored."""
+    tree_mask, offset = _read_byte(chunk, offset), offset + 1
+    for block in range(8):
+        if tree_mask >> block & 1:
+            block_mask, offset = _read_byte(chunk, offset), offset + 1
+            for group in range(8):
+                if block_mask >> group & 1:
+                    group_mask, offset = _read_byte(chunk, offset), offset + 1
+                    first = start + _BLOCK_SIZE * block + _GROUP_SIZE * group
+                    for bit in range(_GROUP_SIZE):
+                        is_set = group_mask >> bit & 1
+                        if first + bit < len(segment):
+                            segment[first + bit] ^= is_set * _read_byte(chunk, offset)
+                        offset += is_set
+    return offset
 
 
 @kernel
 def _apply_delta(
     start: int,
     stop: int,
-    sizes: Annotated[NDArray[np.int64], Input(np.int64, "segment")],
-    bits: Annotated[NDArray[np.uint8], Input(np.uint8, "delta byte")],
-    byte_bits_start: int,
-    values_start: int,
-    content: Annotated[NDArray[np.uint8], Output(np.uint8, "content byte")],
+    chunk: Annotated[_Bytes, Input(np.uint8, "chunk byte")],
+    history: Annotated[_Bytes, Output(np.uint8, "history byte")],
+    content: Annotated[_Bytes, Output(np.uint8, "content byte")],
     is_complete: Annotated[NDArray[np.bool_], Output(np.bool_, "row")],
+    page_count: int,
+    literal_start: int,
+    literal_end: int,
 ) -> None:
-    """XOR the values into the segments at the start of `content`. The range has one row, for the result.
-
-    `bits` has the group bits, the byte bits and the values, each of which must be used up exactly.
-    """
-    group, mask_index, value_index, segment_start = 0, byte_bits_start, values_start, 0
-    for size in sizes:
-        segment = content[segment_start : segment_start + size]
-        segment_start += size
-        for group_start in range(0, len(segment), _GROUP_SIZE):
-            if group >> 3 >= byte_bits_start:
+    """The range has one row, for whether the segments use up `chunk` and fill `content` exactly."""
+    is_complete[0], offset, position = False, 0, 0
+    while offset < len(chunk):
+        word = 0
+        for byte in range(_SEGMENT_HEADER_SIZE):
+            word |= _read_byte(chunk, offset + byte) << 8 * byte
+        page, size = word >> _SIZE_BIT_COUNT, (word & (1 << _SIZE_BIT_COUNT) - 1) + 1
+        offset += _SEGMENT_HEADER_SIZE
+        if size > len(content) - position:
+            return
+        if page == 0:
+            _copy_bytes(chunk[offset:], content[position:][:size])
+            offset += size
+        else:
+            segment = history[PAGE_SIZE * page : PAGE_SIZE * page_count][:size]
+            if len(segment) != size:
                 return
-            if bits[group >> 3] & (0x80 >> (group & 7)):
-                if mask_index >= values_start:
-                    return
-                for offset in range(_GROUP_SIZE):
-                    if bits[mask_index] & (0x80 >> offset):
-                        if value_index >= len(bits):
-                            return
-                        if group_start + offset < len(segment):
-                            segment[group_start + offset] ^= bits[value_index]
-                        value_index += 1
-                mask_index += 1
-            group += 1
-    is_complete[0] = (
-        (group + 7) >> 3 == byte_bits_start and mask_index == values_start and value_index == len(bits)
-    )
+            _copy_bytes(chunk[offset:], segment[literal_start:literal_end])
+            offset += len(segment[literal_start:literal_end])
+            for tree_start in range(0, size, _TREE_SIZE):
+                offset = _apply_tree(chunk, offset, segment, tree_start)
+            _copy_bytes(segment, content[position:])
+        position += size
+    is_complete[0] = offset == len(chunk) and position == len(content)

@@ -1,15 +1,16 @@
 """Batches, headers and blocks."""
 
-from functools import cached_property
 from itertools import chain
 from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Meta, Raw
 
+from gridquorum.protocol.caching import cached_property
 from gridquorum.protocol.changes import Recovery, Upgrade
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, encode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
+from gridquorum.protocol.entry_scanner import KIND
 from gridquorum.protocol.entry_table import BoolArray, EntryTable
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.merkle import Document, MerkleTree
@@ -47,6 +48,11 @@ class Batch(Record, frozen=True, dict=True):
     @cached_property
     def entries(self) -> tuple[Entry, ...]:
         return tuple(map(parse_entry, self.entry_bytes))
+
+    @cached_property
+    def entry_kinds(self) -> list[int]:
+        kinds: list[int] = self.table.rows[:, KIND].tolist()
+        return kinds
 
     @cached_property
     def size(self) -> int:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Annotated, Any, Final, NamedTuple, cast
 
 import numpy as np
@@ -104,7 +105,7 @@ class EntryTable(Sequence[Entry]):
         if len(tables) <= 1:
             return tables[0] if tables else cls.from_entries(())
         rows = np.concatenate([table.rows for table in tables])
-        offsets = np.cumsum([0, *(len(table.data) for table in tables[:-1])])
+        offsets = np.array([0, *accumulate(len(table.data) for table in tables[:-1])])
         rows[:, START] += offsets.repeat([len(table.rows) for table in tables])
         digests = b"".join([table.digests for table in tables])
         return cls(np.concatenate([table.data for table in tables]), rows, digests)

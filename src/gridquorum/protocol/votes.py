@@ -99,7 +99,7 @@ class Committee:
         return view % self._view_count == 0
 
     def get_leader(self, view: int) -> int:
-        return self.get_term(view) % self.size
+        return view // self.term_length % self.size
 
     def sign_vote(self, statement: Statement, signer: int, key: SigningKey) -> Vote:
         return Vote(statement, signer, key.sign(self.district, Purpose.VOTE, encode(statement)))

@@ -25,6 +25,7 @@ from gridquorum.validator.voting.voter import Voter
 
 # Below collection.SLACK_MS, so a batch that shortens the window is seen before that window ends.
 MAX_DEFERRAL_MS: Final = 10.0
+_ROUTINE_TYPES: Final = (BatchMessage, Submit, Acknowledgement)
 
 
 class StepKind(Enum):
@@ -45,20 +46,20 @@ class StepDeferral:
 
     def record_message(self, message: PeerMessage | ClientMessage, now_ms: float) -> None:
         """Routine messages are those of a healthy round."""
-        match message:
-            case Vote():
-                is_routine = message.statement.kind != VoteKind.NULLIFY
-            case BatchMessage() | Submit() | Acknowledgement():
-                is_routine = True
-            case BlockProposal():
-                is_routine = message.context.view == self._simplex.view
-            case _:
-                is_routine = isinstance(message, Status) and message.complaint_term is None
+        if type(message) in _ROUTINE_TYPES:
+            is_routine = True
+        elif isinstance(message, Vote):
+            is_routine = message.statement.kind != VoteKind.NULLIFY
+        elif isinstance(message, BlockProposal):
+            is_routine = message.context.view == self._simplex.view
+        else:
+            is_routine = isinstance(message, Status) and message.complaint_term is None
         self.record_input(is_routine, now_ms)
 
     def record_input(self, is_routine: bool, now_ms: float) -> None:
         self._has_input = True
-        self._full_step_ms = min(self._full_step_ms, now_ms + MAX_DEFERRAL_MS if is_routine else now_ms)
+        if (due_ms := now_ms + MAX_DEFERRAL_MS if is_routine else now_ms) < self._full_step_ms:
+            self._full_step_ms = due_ms
 
     def choose_step(self, timer: Timer) -> StepKind:
         """A step without new input has another cause, such as a timer or a lost connection."""

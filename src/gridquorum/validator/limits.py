@@ -1,13 +1,12 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
 from collections.abc import Callable, Iterable
-from typing import Final
+from typing import Final, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.entry_scanner import KIND
 from gridquorum.protocol.payloads import ProposalApproval, VoteEvidence
 from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
@@ -25,7 +24,7 @@ _MAX_WAIT_FACTOR: Final = 2.5
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
 _COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal, ProposalApproval)
-_COSTLY_KINDS: Final = tuple(item.__struct_config__.tag for item in _COSTLY_PAYLOAD_TYPES)
+_COSTLY_KINDS: Final = tuple(cast(int, item.__struct_config__.tag) for item in _COSTLY_PAYLOAD_TYPES)
 _COSTLY_ENTRY_WEIGHT: Final = 16
 # In pools and blocks a unit of weight counts as at least this, so their sizes also bound the execution time.
 _MIN_BYTES_PER_WEIGHT: Final = 512
@@ -36,7 +35,7 @@ def get_entry_weight(entry: Entry) -> int:
 
 
 def _sum_entry_weights(batch: Batch) -> int:
-    kinds = batch.table.rows[:, KIND].tolist()
+    kinds = batch.entry_kinds
     return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * sum(map(kinds.count, _COSTLY_KINDS))
 
 

@@ -108,7 +108,9 @@ def get_batch_end(frame: bytes) -> int:
     Only those join the compressed stream. Readings would push the last round's bids out of its window, and an
     answer to one peer would restart it for all.
     """
-    tags = _split_batch_frame(frame)[2] if frame.startswith(_BATCH_FRAME_START) else _EMPTY_TAGS
+    if not frame.startswith(_BATCH_FRAME_START):
+        return 0
+    tags = _split_batch_frame(frame)[2]
     return 0 if tags == _EMPTY_TAGS else len(frame) - len(tags)
 
 

@@ -137,7 +137,7 @@ class Node:
         self._vote_queue = VoteQueue(simplex, lanes)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
-        self._prechecker = Prechecker(signatures, self.stage_times, clock, outbox)
+        self._prechecker = Prechecker(signatures, limits, self.stage_times, clock, outbox)
         self._peer_service = PeerService(simplex, chain, store, dissemination, self.voter, limits, outbox)
         self.catch_up = CatchUp(nonce, simplex, chain, store, peers, pacemaker, limits, outbox, self._commit)
         self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
@@ -183,12 +183,12 @@ class Node:
                     self.peers.record_vote(peer, message.statement)
                     self._proposal_repair.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
+            case messages.BatchMessage():
+                self._intake.receive_batch(peer, message)
             case Certificate() if self.loss_recovery.parent:
                 self.simplex.add_certificate(message)
             case Certificate():
                 self.catch_up.receive_certificate(peer, message)
-            case messages.BatchMessage():
-                self._intake.receive_batch(peer, message)
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
             case messages.BlockProposal():
@@ -266,8 +266,7 @@ class Node:
             if self.chain.height > height or not (self._outbox.has_effects or self.voter.is_undecided):
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
-        if not (self.executor.is_busy or self.vote_log.is_syncing or self.voter.has_proposal):
-            self._prechecker.start_job(self.dissemination.collection)
+        self._start_precheck(kind)
         is_awaited = queue and (is_own_vote_due or self.voter.is_undecided)
         if not is_awaited or self.executor.is_busy or self.vote_log.is_syncing:
             return timer.wake_ms
@@ -450,6 +449,13 @@ class Node:
         if not self._prechecker.has_work(collection):
             self._speculator.execute_prediction(timer.time_ms)
         return False
+
+    def _start_precheck(self, kind: StepKind) -> None:
+        collection = self.dissemination.collection
+        if not (collection and self._prechecker.is_job_due(collection, kind is StepKind.FULL)):
+            return
+        if not (self.executor.is_busy or self.vote_log.is_syncing or self.voter.has_proposal):
+            self._prechecker.start_job(collection)
 
     def _log_output(self, timer: Timer) -> None:
         output = self.simplex.take_output()

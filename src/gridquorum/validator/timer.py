@@ -30,7 +30,8 @@ class Timer:
 
     def request_wake(self, deadline_ms: float) -> None:
         """Ask for another step no later than `deadline_ms`."""
-        self.wake_ms = min(self.wake_ms, deadline_ms)
+        if deadline_ms < self.wake_ms:
+            self.wake_ms = deadline_ms
 
     def has_time_passed(self, time_ms: int) -> bool:
         """The time is on the wall clock, like a block's."""

@@ -35,6 +35,9 @@ class VoteQueue:
 
     def receive(self, vote: Vote) -> None:
         kind, view, own_view = vote.statement.kind, vote.statement.view, self._simplex.view
+        # A third of the votes come after their certificate.
+        if not self._simplex.is_statement_needed(vote.statement):
+            return
         if kind == VoteKind.NOTARIZE:
             votes, may_wait = self._notarize_votes, view == own_view
         else:
@@ -50,10 +53,12 @@ class VoteQueue:
         return len(self._notarize_votes) + len(self._finalize_votes)
 
     def count_due_votes(self, is_own_vote_due: bool) -> None:
-        if self._is_due(self._finalize_votes):
+        if self._finalize_votes and self._is_due(self._finalize_votes):
             self._count_votes(self._finalize_votes)
         votes = self._notarize_votes
-        if len(votes) >= self._simplex.committee.quorum if is_own_vote_due else self._is_due(votes):
+        if votes and (
+            len(votes) >= self._simplex.committee.quorum if is_own_vote_due else self._is_due(votes)
+        ):
             self._count_votes(votes)
 
     def count_all_votes(self) -> None:
@@ -64,7 +69,7 @@ class VoteQueue:
         if len(votes) >= self._group_size:
             return True
         min_count, tally = self._simplex.committee.quorum - len(votes), self._simplex.tally
-        return any(len(tally.get_signers(vote.statement)) >= min_count for vote in votes)
+        return any(len(tally.get_signers(item)) >= min_count for item in {vote.statement for vote in votes})
 
     def _count_votes(self, votes: list[Vote]) -> None:
         """One group at a time, since a certificate makes the other votes needless."""

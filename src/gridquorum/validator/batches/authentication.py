@@ -66,23 +66,23 @@ class BatchAuthenticator:
 
     def check_tags(self, batch: Batch, tags: bytes) -> TagCheck:
         """A short tag never matches."""
-        table = batch.table
-        digests, classes = np.frombuffer(table.digests, np.uint8), np.empty(len(table), np.uint8)
+        table, entry_count = batch.table, len(batch.entry_bytes)
+        classes = np.empty(entry_count, np.uint8)
         _classify_entries(
             0,
-            len(table),
+            entry_count,
             table.data,
             table.rows,
-            digests.reshape(-1, DIGEST_SIZE),
+            np.ndarray((entry_count, DIGEST_SIZE), np.uint8, table.digests),
             np.frombuffer(tags, np.uint8),
             self._site_keys,
             np.empty(TAG_SIZE, np.uint8),
             classes,
             get_sodium_address(_MAC_FUNCTION),
         )
-        if not batch.forged_indexes and classes.tobytes().count(_TAGGED_BID) == len(table):
+        if not batch.forged_indexes and classes.tobytes().count(_TAGGED_BID) == entry_count:
             return TagCheck(_group_bidders(table.rows), _NO_INDEXES)
-        classes[[index for index in batch.forged_indexes if index < len(table)]] = _OTHER
+        classes[[index for index in batch.forged_indexes if index < entry_count]] = _OTHER
         return TagCheck(_group_bidders(table.rows[classes != _OTHER]), np.flatnonzero(classes != _TAGGED_BID))
 
     def compute_tags(self, digest: Digest, max_site_count: int) -> ByteArray:

@@ -5,7 +5,7 @@ just before it ends. They could still use all of it in every round. So the waits
 add up over a solve, and a long solve that exceeds their budget continues with that shorter window.
 """
 
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Set
 from typing import Final, NamedTuple
 
@@ -75,17 +75,25 @@ class Collection:
         max_window_ms = MAX_WINDOW_MS + MAX_WINDOW_MS_PER_SITE * len(self.awaited_sites)
         self._full_end_ms = self._short_end_ms = now_ms + (max_window_ms if self.missing_sites else SLACK_MS)
         # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
-        self._rules = (_WindowRule(0.25, 1.5, max_window_ms / 4), *_WINDOW_RULES)
+        rules = (
+            _WindowRule(0.25, 1.5, max_window_ms / 4),
+            *_WINDOW_RULES,
+            _SHORT_WINDOW_RULE,
+            _RELAY_WINDOW_RULE,
+        )
+        # Those whose share is not in yet. The next one is last.
+        self._pending_rules = sorted(rules, reverse=True)
         self._arrivals: list[_Arrival] = []
         # The batches that have brought a site's first bid, with the number of those sites.
         self.unchecked_batches: deque[tuple[PooledBatch, int]] = deque()
-        self.precheck_count = 0
+        self.unchecked_site_count = self.precheck_count = 0
         # The last arguments and result of `find_missing`.
         self._selected_digests: set[Digest] = set()
         self._unselected_sites: set[int] | None = None
         self._relay_end_ms = self._full_end_ms
         # By relay, its bids for this round that came in time and late, with those that another has delivered.
-        self._timely_bid_counts, self._late_bid_counts = Counter[int](), Counter[int]()
+        self._timely_bid_counts: defaultdict[int, int] = defaultdict(int)
+        self._late_bid_counts: defaultdict[int, int] = defaultdict(int)
 
     @property
     def window_end_ms(self) -> float:
@@ -111,7 +119,8 @@ class Collection:
 
     def get_bidders(self, pooled: PooledBatch) -> Set[int]:
         """Return the sites of which `pooled` has a bid for this round."""
-        named, unnamed = (pooled.bidders.get(request_id, _NO_SITES) for request_id in self.request_ids)
+        named = pooled.bidders.get(self.request_ids[0], _NO_SITES)
+        unnamed = pooled.bidders.get(self.request_ids[1])
         return named | unnamed if unnamed else named
 
     def add(self, pooled: PooledBatch, now_ms: float) -> None:
@@ -126,12 +135,15 @@ class Collection:
         self.missing_sites -= sites
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
         self.unchecked_batches.append((pooled, len(sites)))
-        for rule in self._rules:
-            self._full_end_ms = self._apply_rule(rule, self._full_end_ms, now_ms)
-        self._relay_end_ms = self._apply_rule(_RELAY_WINDOW_RULE, self._relay_end_ms, now_ms)
-        self._short_end_ms = min(
-            self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms
-        )
+        self.unchecked_site_count += len(sites)
+        heard_count = len(self.awaited_sites) - len(self.missing_sites)
+        while self._pending_rules and heard_count >= self._pending_rules[-1].share * len(self.awaited_sites):
+            self._apply_rule(self._pending_rules.pop(), now_ms)
+
+    def take_unchecked_batch(self) -> tuple[PooledBatch, int]:
+        pooled, site_count = self.unchecked_batches.popleft()
+        self.unchecked_site_count -= site_count
+        return pooled, site_count
 
     def find_missing(self, batches: Iterable[PooledBatch]) -> Set[int]:
         """The result is valid until the next call. A leader calls this in each step, with more batches."""
@@ -149,7 +161,7 @@ class Collection:
         return dict.fromkeys(timely_counts, False) | {
             relay: True
             for relay, count in self._late_bid_counts.items()
-            if count >= max(MIN_LATE_BID_COUNT, MIN_LATE_BIDS_PER_TIMELY_BID * timely_counts[relay])
+            if count >= max(MIN_LATE_BID_COUNT, MIN_LATE_BIDS_PER_TIMELY_BID * timely_counts.get(relay, 0))
         }
 
     def find_omitted_relays(self, missing_sites: Set[int]) -> set[int]:
@@ -161,11 +173,14 @@ class Collection:
             if arrival_ms <= deadline_ms and not sites.isdisjoint(missing_sites)
         }
 
-    def _apply_rule(self, rule: _WindowRule, end_ms: float, now_ms: float) -> float:
-        heard_count = len(self.awaited_sites) - len(self.missing_sites)
-        if heard_count < rule.share * len(self.awaited_sites):
-            return end_ms
-        return min(end_ms, now_ms + rule.factor * (now_ms - self.opened_ms) + rule.slack_ms)
+    def _apply_rule(self, rule: _WindowRule, now_ms: float) -> None:
+        end_ms = now_ms + rule.factor * (now_ms - self.opened_ms) + rule.slack_ms
+        if rule is _RELAY_WINDOW_RULE:
+            self._relay_end_ms = min(self._relay_end_ms, end_ms)
+            return
+        self._short_end_ms = min(self._short_end_ms, end_ms)
+        if rule is not _SHORT_WINDOW_RULE:
+            self._full_end_ms = min(self._full_end_ms, end_ms)
 
     def _add_acknowledgement_wait(self, end_ms: float) -> float:
         return end_ms + (end_ms - self.opened_ms) / 4

@@ -429,8 +429,10 @@ class Dissemination:
         if not self.pool.unacknowledged:
             self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)
-        for collection in filter(None, (self.collection, self.early_collection)):
-            collection.add(pooled, now_ms)
+        if self.collection:
+            self.collection.add(pooled, now_ms)
+        if self.early_collection:
+            self.early_collection.add(pooled, now_ms)
         return pooled
 
     def _check_signatures(self, pooled: PooledBatch) -> bool:

@@ -71,7 +71,7 @@ class Attestations:
             self._remove(validator, digest)
 
     def remove_digests(self, digests: Iterable[Digest]) -> None:
-        for digest in digests:
+        for digest in digests if self._validators else ():
             self.attested.pop(digest, None)
             for validator in self._validators.pop(digest, ()):
                 del self._digests[validator][digest]
@@ -80,7 +80,7 @@ class Attestations:
         self.remove_digests(included_digests)
         self._block_count += 1
         expired_count = self._block_count - ATTESTATION_BLOCK_COUNT
-        for validator, named in enumerate(self._digests):
+        for validator, named in enumerate(self._digests if self._validators else ()):
             while named and named[digest := next(iter(named))] <= expired_count:
                 self._remove(validator, digest)
 
@@ -138,7 +138,8 @@ class BatchPool:
     def add(self, pooled: PooledBatch) -> None:
         """Replace any copy: a leader can predict a relay's batch, and have that relay fetch it first."""
         digest, quota = pooled.batch.digest, self._quotas[pooled.source]
-        self.remove(digest)
+        if digest in self.batches:
+            self.remove(digest)
         while quota.sizes and not quota.has_room(pooled.size):
             self.remove(next(iter(quota.sizes)))
         if quota.has_room(pooled.size):

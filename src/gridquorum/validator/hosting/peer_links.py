@@ -1,22 +1,20 @@
 """A validator's connections to its peers, and the limits on what each peer may send."""
 
 import logging
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from typing import Final
+from typing import Final, get_args
 
 from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.network.buffer_limit import BufferLimit
 from gridquorum.network.connection import INPUT_ERRORS, TlsConnection
-from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
-from gridquorum.validator.batches.segments import split_batch_prefix
+from gridquorum.validator.batches.segments import create_batch_compressor
 from gridquorum.validator.catch_up.serving import PeerRequest
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import (
@@ -41,6 +39,7 @@ PEER_PROBE_IDLE_S: Final = 10
 # A peer that is paused for longer gets no new connection, whose greeting would cost more time.
 MAX_ADMITTED_PAUSE_S: Final = 1.0
 
+_REQUEST_TYPES: Final = get_args(PeerRequest)
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 # Handling these changes the consensus state, the chain or the store.
 _STATEFUL_TYPES: Final = (Vote, Certificate, messages.WitnessProof, *_RESPONSE_TYPES)
@@ -75,9 +74,9 @@ class PeerLinks:
         self._traffic = traffic
         self._receive = receive
         self._dialers: dict[int, network.Dialer] = {}
-        self._compressor = DeltaCompressor(split_batch_prefix)
+        self._compressor = create_batch_compressor()
         self._buffer_limit = BufferLimit()
-        self._owed_response_counts: Counter[int] = Counter()
+        self._owed_response_counts = [0] * committee.size
         node.catch_up.get_partial_bytes = self._get_partial_bytes
         cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
         self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
@@ -130,16 +129,16 @@ class PeerLinks:
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if connection := self.connections.get(peer):
-            connection.max_send_buffer_size = self._node.limits.max_peer_frame_bytes
+            connection.max_send_buffer_size = max_size = self._node.limits.max_peer_frame_bytes
             connection.send(frame, self._compressor, messages.get_batch_end(frame))
-            self._buffer_limit.track(connection, MAX_BUFFERED_FRAME_COUNT * connection.max_send_buffer_size)
+            self._buffer_limit.track(connection, MAX_BUFFERED_FRAME_COUNT * max_size)
 
     def deliver_frame(self, peer: int, frame: bytes) -> None:
         message = _decode_message(frame)
-        if isinstance(message, _RESPONSE_TYPES):
+        if type(message) in _RESPONSE_TYPES:
             self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
         # A peer that asks without reading would fill a send buffer that is sized for a snapshot.
-        if isinstance(message, PeerRequest) and self.connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES:
+        if type(message) in _REQUEST_TYPES and self.connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES:
             return
         try:
             self._node.receive_from_peer(peer, message)

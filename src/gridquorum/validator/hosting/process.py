@@ -105,6 +105,7 @@ class ValidatorProcess:
             genesis, index, signing_key, store, clock, nonce, earlier, worker_count, lanes
         )
         self._roster = node.chain.tip.state.roster
+        self._tip_header = node.chain.tip.header
         self._scrubber = Scrubber(store)
         self._retired_keys: set[bytes] = set()
         self._address = (listen_host, committee.cards[index].port)
@@ -239,20 +240,22 @@ class ValidatorProcess:
         # Input is read after each job. A slow validator may find that the others need no vote of it.
         if self._perform_effects():
             wake_ms = 0.0
-        retired_keys = self.node.chain.tip.state.metering.retired_meters.keys()
-        if self._retired_keys != retired_keys:
-            self._retired_keys = set(retired_keys)
-            self.client_links.close_revoked_connections()
-        if self._roster is not self.node.chain.tip.state.roster:
-            self._roster = self.node.chain.tip.state.roster
-            self.client_links.close_revoked_connections()
+        if self._tip_header is not self.node.chain.tip.header:
+            self._follow_tip()
         if self._known_epochs is not self.node.handovers.epochs:
             self._known_epochs = self.node.handovers.epochs
             self.peer_links.connect_committee()
             # The successors can connect only from now on.
             self.port_probe.restart_greeting_timeout()
-        self.client_links.release_bidders()
         return wake_ms
+
+    def _follow_tip(self) -> None:
+        self._tip_header, state = self.node.chain.tip.header, self.node.chain.tip.state
+        retired_keys = state.metering.retired_meters.keys()
+        if self._retired_keys != retired_keys or self._roster is not state.roster:
+            self._retired_keys, self._roster = set(retired_keys), state.roster
+            self.client_links.close_revoked_connections()
+        self.client_links.release_bidders()
 
     def _perform_input_effects(self) -> None:
         """Jobs execute blocks and sync votes, and the remaining effects would be lost after an error."""

@@ -98,7 +98,10 @@ class JointRecovery:
         return [
             index
             for index, peer in self._peers.by_index.items()
-            if not (peer.status and is_non_voting(peer.status.voting_floor, max(peer.status.view, view)))
+            if (status := peer.status) is None
+            or not (
+                is_non_voting(status.voting_floor, view) and is_non_voting(status.voting_floor, status.view)
+            )
         ]
 
     def step(self) -> bool:

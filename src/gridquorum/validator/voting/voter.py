@@ -71,8 +71,7 @@ class Voter:
     @property
     def has_proposal(self) -> bool:
         """For a view after the tip's."""
-        tip_view = self._chain.tip.context.view
-        return any(view > tip_view for view in self._candidates[self._simplex.leader])
+        return max(self._candidates[self._simplex.leader], default=0) > self._chain.tip.context.view
 
     @property
     def is_undecided(self) -> bool:
