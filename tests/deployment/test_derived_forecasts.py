@@ -1,11 +1,11 @@
 """An agent derives the columns that its user does not send: loads, a supplier's prices and solar output."""
 
 import datetime
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.live.config import load_site_setup
@@ -47,7 +47,7 @@ def create_file(first_interval, **columns):
 
 def record_bill(site, interval, power_kw, is_estimated=False):
     metered_wh = (round(250 * power_kw), 0)
-    site.record_bill(SimpleNamespace(interval=interval, metered_wh=metered_wh, is_estimated=is_estimated))
+    site.record_bill(Bill(0, interval, (0, 0), metered_wh, (0, 0), is_estimated, (), 0, 0))
 
 
 def set_time(site, time_ms):

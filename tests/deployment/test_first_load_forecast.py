@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from tests.deployment.test_derived_forecasts import get_loads_kw, load_site
 from tests.deployment.test_live_site import START, run_with_site
-from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.district import District
 from tests.market_scenarios.sites import create_grid, create_load, create_site
 
@@ -26,7 +25,7 @@ def compute_first_bill(first_reading_s):
 
 @pytest.mark.parametrize(
     "first_reading_s",
-    [0, pytest.param(160, marks=mark_known_bug("journal/bugs/bug-first-load-forecast-low.md"))],
+    [0, 40, 160],
 )
 def test_first_load_forecast_is_the_power_since_the_first_reading(root, first_reading_s):
     bill = replace(compute_first_bill(first_reading_s), interval=START - 1)

@@ -139,6 +139,8 @@ class Bill(Record, frozen=True):
     is_blackout: bool = False
     # In the site's first bill, in one a day, and after each change. Otherwise None: the last ones still hold.
     meters: tuple[BilledMeter, ...] | None = None
+    # By market, or empty: the time at a measured interval's ends in which the row stands in for readings.
+    extrapolated_ms: tuple[Counter, ...] = ()
 
     @property
     def total_micros(self) -> int:

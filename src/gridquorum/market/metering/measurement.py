@@ -115,6 +115,7 @@ def _create_series(samples: ValidSamples, points: Int64Array, limits_wh: Int64Ar
     )
     distances_ms = distances_ms * (distances_ms > NEGLIGIBLE_MS)
     uncertain_ms = np.minimum(distances_ms[..., :-1] + distances_ms[..., 1:], installed_ms)
+    outside_ms = distances_ms * (points[..., IS_ENCLOSED] == 0)
     net_wh, slack_wh = drawn_wh - supplied_wh, np.zeros((2, *drawn_wh.shape), np.int64)
     cells = uncertain_ms.nonzero()
     supply_wh, draw_wh = limits_wh[cells[:2]].T
@@ -135,4 +136,5 @@ def _create_series(samples: ValidSamples, points: Int64Array, limits_wh: Int64Ar
         slack_above_wh=slack_wh[ABOVE],
         slack_below_wh=slack_wh[BELOW],
         offset_wh=samples.offsets_wh,
+        extrapolated_ms=np.minimum(outside_ms[..., :-1] + outside_ms[..., 1:], installed_ms),
     )

@@ -13,9 +13,10 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 # The rows of a slack.
 ABOVE, BELOW = range(2)
 _FIELD_COUNT: Final = 6
-# The low bits of a code are the quality, and each further one is a mask of Series.
+# The low bits of a code are the quality, each further one is a mask, and the rest is `extrapolated_ms`.
 _QUALITY_BITS: Final = 3
 _MASKS: Final = slice(3, 9)
+_TIME_SHIFT: Final = _QUALITY_BITS + _MASKS.stop - _MASKS.start
 
 
 class Series(NamedTuple):
@@ -40,6 +41,8 @@ class Series(NamedTuple):
     slack_below_wh: Int64Array
     # The net change of the gateway's offsets that no later one takes back.
     offset_wh: Int64Array
+    # The time before the first valid reading and after the last, in which the row stands in for them.
+    extrapolated_ms: Int64Array
 
     @property
     def slack_wh(self) -> Int64Array:
@@ -71,7 +74,7 @@ def pack_series(meters: Int64Array, series: Series) -> SeriesChunk:
     fields = (
         series.net_wh,
         counterflow_wh,
-        codes,
+        codes + (series.extrapolated_ms << _TIME_SHIFT),
         series.slack_above_wh,
         series.slack_below_wh,
         series.offset_wh,
@@ -105,6 +108,7 @@ def _create_series(fields: Int64Array) -> Series:
     net_wh, counterflow_wh, codes, above_wh, below_wh, offset_wh = np.ascontiguousarray(fields)
     masks = ((codes & 1 << _QUALITY_BITS + index) > 0 for index in range(_MASKS.stop - _MASKS.start))
     gross_wh = np.abs(net_wh) + counterflow_wh
+    quality = codes & (1 << _QUALITY_BITS) - 1
     return Series._make(
-        (net_wh, gross_wh, codes & (1 << _QUALITY_BITS) - 1, *masks, above_wh, below_wh, offset_wh)
+        (net_wh, gross_wh, quality, *masks, above_wh, below_wh, offset_wh, codes >> _TIME_SHIFT)
     )

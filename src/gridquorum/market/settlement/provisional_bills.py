@@ -19,6 +19,7 @@ from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.billed_meters import BilledMeter
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, Line
+from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 
 
@@ -65,12 +66,16 @@ def write_bills(
     for market, sites in enumerate(position.cut_sites):
         for site in sites:
             cut_markets[site] += (market,)
+    energy = run.observation.energy
+    extrapolated_ms = (energy.extrapolated_ms * (energy.quality == Quality.MEASURED))[:site_count]
+    extrapolated_sites = np.flatnonzero(extrapolated_ms.any(1)).tolist()
+    by_site_ms = {site: tuple(extrapolated_ms[site].tolist()) for site in extrapolated_sites}
     bills = map(
         Bill,
         range(site_count),
         repeat(settlement.unsettled_interval - 1),
         map(tuple, position.power_w.tolist()),
-        map(tuple, run.observation.energy.net_wh[:site_count].tolist()),
+        map(tuple, energy.net_wh[:site_count].tolist()),
         repeat((0,) * MARKET_COUNT),
         np.asarray(run.is_estimated.any(1)).tolist(),
         _list_lines(postings, site_count),
@@ -84,6 +89,7 @@ def write_bills(
         cut_markets,
         run.is_blackout.tolist(),
         map(_describe_due_meters(old.days, site_count).get, range(site_count)),
+        map(by_site_ms.get, range(site_count), repeat(())),
     )
     return list(bills)
 

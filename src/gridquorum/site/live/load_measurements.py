@@ -104,9 +104,12 @@ class LoadMeasurements:
         return self._create_measurements(interval, values)
 
     def measure_bill(self, bill: Bill) -> Forecast | None:
-        if bill.is_estimated or not self._metered_columns:
+        covered_fractions = 1 - np.array(bill.extrapolated_ms or 0) / INTERVAL_MS
+        if bill.is_estimated or not covered_fractions.all() or not self._metered_columns:
             return None
         metered_kw = np.array(bill.metered_wh) / (1000 * INTERVAL_HOURS)
+        # The deviation from the row is that of the time with readings.
+        metered_kw += (metered_kw - np.array(bill.scheduled_w) / 1000) * (1 / covered_fractions - 1)
         if (expectation := self._log.compute_mean(bill.interval)) is None:
             if not self.needs_bill():
                 return None
