@@ -64,6 +64,9 @@ class Process:
     def terminate(self):
         self._process.terminate()
 
+    def send_signal(self, number):
+        self._process.send_signal(number)
+
     def wait(self):
         return self._process.wait(60)
 
@@ -101,7 +104,8 @@ class LiveDistrict(ExitStack):
         result = subprocess.run(command, input=text, capture_output=True, text=True)
         assert result.returncode == 0, result.stderr
 
-    def found(self, installation, parameters):
+    def found(self, installation, parameters, has_feeder=False):
+        """With `has_feeder`, all members are on one feeder, whose check meter is in the directory "check"."""
         root, commands = self.root, [("card", "auditor", self.root / "auditor", "--name", "auditor")]
         for index, port in enumerate(founders.find_free_ports(len(self.validators))):
             (directory := self.get_config(index).parent).mkdir()
@@ -120,9 +124,17 @@ class LiveDistrict(ExitStack):
                 )
             )
         grid_kw = 400 * len(self.site_names)
+        if has_feeder:
+            meter_card = root / "check/check.meter.card"
+            commands.append(
+                ("card", "meter", root / "check", "--serial", "check", "--electricity-kw", grid_kw)
+            )
+            commands.append(
+                ("card", "feeder", root / "feeder", "--name", "north", "--meter-card", meter_card)
+            )
         for name in self.site_names:
             (directory := root / name).mkdir()
-            devices = SITE_DEVICES.format(name=name, load_kw=SITE_KW)
+            devices = 'feeder = "north"' * has_feeder + SITE_DEVICES.format(name=name, load_kw=SITE_KW)
             founders.write_private_file(
                 directory / "devices.toml",
                 founders.GRID_DEVICES.replace("2000", str(grid_kw)) if name == "grid" else devices,
