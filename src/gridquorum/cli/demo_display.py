@@ -65,9 +65,9 @@ def print_summary(console: Console, report: Report) -> None:
     console.print(table)
     account = report.balancing_account["electricity"]
     console.print(
-        f"Drift was {account['drift_kwh']:,.0f} kWh: {account['repaid_kwh']:,.0f} repaid (the grid's meter "
-        f"shows {account['grid_repaid_kwh']:,.0f}), {account['scheduled_kwh']:,.0f} scheduled, "
-        f"{account['carried_kwh']:,.0f} carried, {account['written_off_kwh']:,.0f} written off."
+        f"Drift was {account['drift_kwh']:z,.0f} kWh: {account['repaid_kwh']:z,.0f} repaid (the grid's meter "
+        f"shows {account['grid_repaid_kwh']:z,.0f}), {account['scheduled_kwh']:z,.0f} scheduled, "
+        f"{account['carried_kwh']:z,.0f} carried, {account['written_off_kwh']:z,.0f} written off."
     )
     console.print(
         f"{len(report.validators)} validators served identical blocks at all "
