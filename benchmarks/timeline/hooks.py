@@ -38,6 +38,8 @@ class Hooks:
         self._tracer = None
         self._round = NO_ROUND
         self._is_collected = False
+        # That of the tip, which the stages are of. After an early opening, `_round` is the next one.
+        self._tip_round = NO_ROUND
         self._queued_events = set()
 
         @wrap_method(ControlledProcess, "__init__")
@@ -72,6 +74,7 @@ class Hooks:
 
         def record_round(method, dissemination, *args):
             method(dissemination, *args)
+            self._tip_round = dissemination.collection.round_id if dissemination.collection else NO_ROUND
             collection = dissemination.early_collection or dissemination.collection
             self._open_round(Event.ROUND_OPENED, collection.round_id if collection else NO_ROUND)
 
@@ -81,6 +84,8 @@ class Hooks:
         @wrap_method(StageTimes, "mark")
         def record_stage(method, stage_times, stage):
             method(stage_times, stage)
+            if stage is Stage.COLLECTION and self._tip_round != self._round:
+                return
             is_repeated = stage is Stage.COLLECTION and self._is_collected
             self._is_collected |= stage is Stage.COLLECTION
             if stage in EVENT_BY_STAGE and self._round != NO_ROUND and not is_repeated:
