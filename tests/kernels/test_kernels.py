@@ -14,6 +14,7 @@ import gridquorum
 from gridquorum import kernels
 from gridquorum.kernels import calls, loading
 from gridquorum.market.exchange import update, zones
+from gridquorum.protocol.bulk_verification import NO_LANES, verify_item_list
 from gridquorum.protocol.units import VECTOR_SHAPE
 
 NAMES = ["first-1.o", "second-2.o"]
@@ -167,3 +168,13 @@ def test_validator_loads_every_kernel_before_it_starts_and_never_imports_numba()
 def test_agent_and_meter_import_no_compiler():
     modules = list_modules("import gridquorum.cli.main, gridquorum.site.agent_core, gridquorum.meter.policy")
     assert not modules & {"numba", "llvmlite"}
+
+
+@pytest.mark.parametrize(("entry_count", "expected_ranges"), [(249, []), (250, [[(0, 125), (125, 250)]])])
+def test_costly_rows_are_split_among_threads_sooner(entry_count, expected_ranges, monkeypatch, request):
+    ranges = []
+    monkeypatch.setattr(calls, "_run_ranges", lambda *arguments: ranges.append(arguments[2]))
+    kernels.set_thread_count(4)
+    request.addfinalizer(lambda: kernels.set_thread_count(1))
+    verify_item_list([bytes(100)] * entry_count, b"", NO_LANES)
+    assert ranges == expected_ranges

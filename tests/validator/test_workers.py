@@ -64,7 +64,7 @@ async def test_failed_sync_on_a_thread_stops_the_validator_before_its_vote(distr
 
 @pytest.mark.parametrize(
     ("site_count", "core_count", "host_count", "expected_count"),
-    [(400, 4, 31, 0), (40_000, 4, 31, 3), (40_000, 32, 31, 4), (4000, 32, 1, 0), (4000, 8, 16, 3)],
+    [(400, 4, 31, 0), (40_000, 4, 31, 3), (40_000, 32, 31, 7), (4000, 32, 1, 0), (4000, 8, 16, 3)],
 )
 def test_only_a_large_district_with_idle_cores_has_workers(
     monkeypatch, site_count, core_count, host_count, expected_count

@@ -29,17 +29,18 @@ def set_thread_count(thread_count: int) -> None:
     _thread_count = thread_count
 
 
-def kernel(function: FunctionT) -> FunctionT:
+def kernel(function: FunctionT, row_cost: int = 1) -> FunctionT:
+    """`row_cost` is the time of a row, in multiples of that for a site's vector."""
     register_kernel(function)
     signature = Signature(function)
 
     @functools.wraps(function)
     def call_kernel(start: int, stop: int, *arguments: Any) -> None:
         entry_point = get_entry_point(function)
-        if _threads is None or stop - start < 2 * MIN_ROW_COUNT_PER_THREAD:
+        if _threads is None or (stop - start) * row_cost < 2 * MIN_ROW_COUNT_PER_THREAD:
             _run_range(entry_point, signature, start, stop, arguments)
         else:
-            range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
+            range_count = min(_thread_count, (stop - start) * row_cost // MIN_ROW_COUNT_PER_THREAD)
             checked = _run_range(entry_point, signature, start, stop, arguments, is_run=False)
             limits = [start + (stop - start) * index // range_count for index in range(range_count + 1)]
             _run_ranges(_threads, entry_point, list(pairwise(limits)), signature, checked)

@@ -6,6 +6,7 @@ encoding. So only its acceptance counts, and only for an input that can be none 
 every other input.
 """
 
+from functools import partial
 from typing import Annotated, Final, NewType
 
 import numpy as np
@@ -24,6 +25,8 @@ NO_LANES: Final = LaneFunction(0)
 LANE_COUNT: Final = 8
 # A call takes the same time for any number of used lanes, which is more than libsodium needs for one.
 MIN_USED_LANE_COUNT: Final = 2
+# In lanes, the range of a thread then takes at least 1.5 ms.
+_ROW_COST: Final = 8
 _MAX_PREFIX_SIZE: Final = 64
 _MESSAGE_SIZE: Final = _MAX_PREFIX_SIZE + MAX_ENTRY_SIZE
 _POINT_SIZE: Final = 32
@@ -97,7 +100,7 @@ def _copy_bytes(source: ByteArray, target: ByteArray, size: int) -> None:
         target[offset] = source[offset]
 
 
-@kernel
+@partial(kernel, row_cost=_ROW_COST)
 def _verify_items(
     start: int,
     stop: int,

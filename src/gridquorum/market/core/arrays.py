@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,7 @@ from gridquorum.protocol.steps import StepBits
 from gridquorum.protocol.units import MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 Mask = NDArray[np.bool_]
+ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 # The parameters of kernels, which have a row for each site of an exchange.
 Rows = Annotated[Int64Array, Input(np.int64, "row", *VECTOR_SHAPE)]
@@ -58,6 +59,12 @@ def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
     """Return the index of each of `sites` in the distinct `sorted_sites`, or -1."""
     rows = sorted_sites.searchsorted(sites)
     return np.where(np.concatenate((sorted_sites, [-1]))[rows] == sites, rows, -1)
+
+
+def replace_rows(values: NDArray[ScalarT], indexes: Int64Array, rows: NDArray[ScalarT]) -> NDArray[ScalarT]:
+    replaced = values.copy()
+    replaced[indexes] = rows
+    return replaced
 
 
 def sum_rows(values: Int64Array, indexes: Int64Array, row_count: int) -> Int64Array:

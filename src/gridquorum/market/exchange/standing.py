@@ -8,7 +8,7 @@ from typing import Annotated, Any, Final
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from gridquorum.kernels import Input, kernel
 from gridquorum.market.core.arrays import (
@@ -20,12 +20,13 @@ from gridquorum.market.core.arrays import (
     RowZones,
     StepRows,
     find_rows,
+    replace_rows,
 )
 from gridquorum.market.exchange.answer_layers import AnswerLayer, copy_vector, gather_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Observation, Requests
 from gridquorum.market.exchange.weights import PRICE_FLOOR, Weights, compute_steps
-from gridquorum.market.exchange.zones import ArrayT, Zones
+from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -84,20 +85,14 @@ class AskedRows(Struct, frozen=True):
         if self.standing is None:
             steps = asked.step_bits, asked.requests.step_bits
             return SiteColumns(asked.zones, asked.width_w, asked.weights, *steps, has_bid)
-
-        def merge_rows(rows: ArrayT, asked_rows: ArrayT) -> ArrayT:
-            merged = rows.copy()
-            merged[self.sites] = asked_rows
-            return merged
-
-        old = self.standing.columns
+        old, sites = self.standing.columns, self.sites
         return SiteColumns(
             old.zones,
             old.width_w,
-            Weights(*map(merge_rows, astuple(old.weights), astuple(asked.weights))),
-            merge_rows(old.step_bits, asked.step_bits),
-            merge_rows(old.request_bits, asked.requests.step_bits),
-            merge_rows(old.has_bid, has_bid),
+            old.weights.replace_rows(sites, asked.weights),
+            replace_rows(old.step_bits, sites, asked.step_bits),
+            replace_rows(old.request_bits, sites, asked.requests.step_bits),
+            replace_rows(old.has_bid, sites, has_bid),
         )
 
     def include_all_sites(self) -> "AskedRows":
@@ -133,7 +128,7 @@ class AskedRows(Struct, frozen=True):
             requests=Requests(asked.requests.zone_prices, reference_w, columns.request_bits[sites]),
             zones=columns.zones.select(sites, standing.flow_w),
             width_w=columns.width_w[sites],
-            weights=Weights(*(values[sites] for values in astuple(columns.weights))),
+            weights=columns.weights.select(sites),
             step_bits=step_bits,
             total_step_w=total_step_w,
             standing_step_w=asked.total_step_w + asked.standing_step_w - total_step_w,

@@ -25,6 +25,7 @@ from gridquorum.market.core.arrays import (
     RowZones,
     StepRows,
     ZoneValues,
+    replace_rows,
 )
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.zones import Zones
@@ -97,6 +98,18 @@ class Weights(Struct, frozen=True):
     is_rigid: Mask
     # The last ones before an anchored round, which start the next solve. Closing's suit only its hard pushes.
     searched: Logarithms
+
+    def select(self, sites: Int64Array) -> "Weights":
+        logarithms = self.logarithms[sites]
+        searched = logarithms if self.searched is self.logarithms else self.searched[sites]
+        return Weights(logarithms, self.is_rigid[sites], searched)
+
+    def replace_rows(self, sites: Int64Array, rows: "Weights") -> "Weights":
+        """Until a search closes, `searched` is `logarithms`, and needs no copy of its own."""
+        logarithms = searched = replace_rows(self.logarithms, sites, rows.logarithms)
+        if self.searched is not self.logarithms or rows.searched is not rows.logarithms:
+            searched = replace_rows(self.searched, sites, rows.searched)
+        return Weights(logarithms, replace_rows(self.is_rigid, sites, rows.is_rigid), searched)
 
 
 def limit_widths(width_w: Int64Array) -> Int64Array:
@@ -339,10 +352,28 @@ def damp_weights(last: Weights, adapted: Weights, step_count: int) -> Weights:
     if not (passed_counts := [count for count in DAMPING_EIGHTHS if step_count >= count]):
         return adapted
     rise_eighths, fall_eighths = DAMPING_EIGHTHS[max(passed_counts)]
-    change = adapted.logarithms - last.logarithms
-    change = np.where(change > 0, change * rise_eighths + 4 >> 3, -(-change * fall_eighths + 4 >> 3))
-    logarithms = (last.logarithms + change).astype(np.int16)
+    logarithms, rows = np.empty_like(last.logarithms), (last.logarithms, adapted.logarithms)
+    _damp_weights(0, len(logarithms), rise_eighths, fall_eighths, *rows, logarithms)
     return Weights(logarithms, adapted.is_rigid, logarithms)
+
+
+@kernel
+def _damp_weights(
+    start: int,
+    stop: int,
+    rise_eighths: int,
+    fall_eighths: int,
+    last: _WeightRows,
+    adapted: _WeightRows,
+    damped: _NewWeightRows,
+) -> None:
+    for row in range(start, stop):
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                index = (row, market, interval)
+                change = adapted[index] - last[index]
+                change = change * rise_eighths + 4 >> 3 if change > 0 else -(-change * fall_eighths + 4 >> 3)
+                damped[index] = last[index] + change
 
 
 @kernel

@@ -74,9 +74,9 @@ class Zones(Struct, frozen=True):
         """Return each site's value, in a shape that broadcasts against the rows of `sites`."""
         return cast(ArrayT, values[self.site_zones[sites], _MARKETS] if self.feeders else values[0])
 
-    def spread_signs(self, signs: Int64Array) -> Int64Array:
+    def spread_signs(self, signs: Int64Array, sites: slice | Int64Array = slice(None)) -> Int64Array:
         """Give each site the first sign on its path to the district that is not 0."""
-        return self.spread(self.tree.inherit_values(signs, signs == 0))
+        return self.spread(self.tree.inherit_values(signs, signs == 0), sites)
 
     def find_sites(self, zone: int) -> Mask:
         """Return by site and market whether the limits of `zone` cover it."""

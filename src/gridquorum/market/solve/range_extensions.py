@@ -1,5 +1,7 @@
 """Credit must neither stop a plan nor set an unusual price, so a release widens the bid ranges that do."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -20,12 +22,13 @@ COUPLING_GROWTH_FACTOR: Final = 4
 
 
 def _plan_extension(
-    solve: Solve, is_trusted: Mask, signs: Int64Array, needed_w: Int64Array
+    solve: Solve, is_trusted: Mask, get_signs: Callable[[Int64Array], Int64Array], needed_w: Int64Array
 ) -> Int64Array | None:
     """Return what a release adds to the ranges that keep trusted sites from helping, if any.
 
-    `signs` is 1 where a site's market lacks supply, and -1 where it lacks draw. `needed_w` is the range to
-    add there. A CHP or a heat pump may be limited in the other market, whose range then grows in proportion.
+    For given sites, `get_signs` is 1 where a market lacks supply, and -1 where it lacks draw. `needed_w` is
+    the range to add there. A CHP or a heat pump may be limited in the other market, whose range then grows in
+    proportion.
     """
     bids, extension_count = solve.bids, len(solve.task.range_extensions_w)
     if extension_count >= MAX_RANGE_EXTENSION_COUNT:
@@ -33,10 +36,8 @@ def _plan_extension(
     power_w, allowed_w, bounds_w = bids.answers.power_w, bids.limits.allowed_w, bids.bounds_w
     # Few sites are at a range that can grow, and only their vectors need further passes.
     sites = np.flatnonzero(((measure_range(power_w) >= allowed_w) & (allowed_w < bounds_w)).any((1, 2)))
-    signs, needed_w = np.broadcast_to(signs, power_w.shape), np.broadcast_to(needed_w, bounds_w.shape)
-    power_w, signs, allowed_w, bounds_w, needed_w = (
-        values[sites] for values in (power_w, signs, allowed_w, bounds_w, needed_w)
-    )
+    signs, needed_w = get_signs(sites), np.broadcast_to(needed_w, bounds_w.shape)[sites]
+    power_w, allowed_w, bounds_w = power_w[sites], allowed_w[sites], bounds_w[sites]
     is_helping = power_w * signs < 0
     helping_w = measure_range(power_w * is_helping)
     is_limited = (helping_w >= allowed_w) & (measure_range(-signs) > 0)
@@ -70,7 +71,8 @@ def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> In
         return None
     # A shortage, which is an excess of draw, needs supply.
     needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
-    return _plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
+    get_signs = partial(solve.exchange.zones.spread_signs, np.sign(excess_w))
+    return _plan_extension(solve, is_trusted, get_signs, needed_w)
 
 
 def plan_switching_extension(solve: Solve, is_trusted: Mask, is_scarce: Mask) -> Int64Array | None:
@@ -101,9 +103,12 @@ def plan_scarcity_extension(
     if solve.task.containment is not None or not (is_unusual := np.abs(prices) > usual_prices).any():
         return None
     spread, is_failing = solve.exchange.zones.spread, is_failing[:, None, None]
-    is_high = np.where(
-        is_failing, np.abs(spread(prices)) > scarcity_price, spread(is_unusual.astype(np.int64))
-    )
-    signs = np.sign(spread(prices)) * is_high
+
+    def get_signs(sites: Int64Array) -> Int64Array:
+        site_prices = spread(prices, sites)
+        is_high = np.where(is_failing[sites], np.abs(site_prices) > scarcity_price, spread(is_unusual, sites))
+        signs: Int64Array = np.sign(site_prices) * is_high
+        return signs
+
     needed_w = solve.bids.limits.allowed_w * np.where(is_failing, 1, RANGE_GROWTH_FACTOR - 1)
-    return _plan_extension(solve, is_trusted, signs, needed_w)
+    return _plan_extension(solve, is_trusted, get_signs, needed_w)

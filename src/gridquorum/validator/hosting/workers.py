@@ -12,7 +12,7 @@ from gridquorum.validator.effects import Job
 
 # Below this, no job takes long enough to pay for the switches between threads.
 MIN_SITE_COUNT_FOR_WORKERS: Final = 2000
-MAX_WORKER_COUNT: Final = 4
+MAX_WORKER_COUNT: Final = 7
 # A write, a sync, an execution and the jobs of all signature queues, so that no job waits for a thread.
 MAX_JOB_COUNT: Final = 3 * MAX_WORKER_COUNT + 5
 # The event loop waits this long for the GIL after each system call while a block is being executed.
