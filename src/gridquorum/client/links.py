@@ -21,14 +21,15 @@ UPDATE_LIMITS: Final = ConnectionLimits(
     frames_per_second=4096,
     max_send_buffer_size=4 << 20,
     accepts_compression=True,
+    is_client=True,
 )
 # A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes, and
 # all its time on handshakes that they abandon. So the intervals and timeouts grow with the district.
 SITES_PER_KEEPALIVE_SECOND: Final = 1000
-# A handshake costs a validator 1.3 ms. These windows keep its clients' redials under a third of a core, and
+# These windows keep a validator's handshakes to the 2,000 a second that its relay processes can finish, and
 # bring its own sites back first. Each is per SITES_PER_KEEPALIVE_SECOND sites, so a small district has none.
-RELAY_REDIAL_WINDOW_S: Final = 0.6
-STANDBY_REDIAL_WINDOW_S: Final = 4.5
+RELAY_REDIAL_WINDOW_S: Final = 0.15
+STANDBY_REDIAL_WINDOW_S: Final = 0.4
 # Of a connection that is polled. Each standby has its turn within this time, up to 1,000 sites.
 STANDBY_PROBE_IDLE_S: Final = 60
 UNREACHABLE_TIMEOUT_MS: Final = 10_000

@@ -31,6 +31,7 @@ READ_LIMITS: Final = ConnectionLimits(
     bytes_per_second=256 << 20,
     frames_per_second=16_384,
     max_send_buffer_size=1 << 20,
+    is_client=True,
 )
 # Both apply to an answer, and to each step of a handshake. The link's round trips come on top.
 READ_TIMEOUT_S: Final = 5.0

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import ssl
 import time
-from typing import Final, cast
+from typing import Final, Protocol, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import StreamCompressor
@@ -38,6 +38,26 @@ _logger: Final = logging.getLogger(__name__)
 _log_budget: Final = TokenBucket(rate=1 / 60, capacity=10)
 
 
+class _Closable(Protocol):
+    remote_key: PublicKey
+
+    def close(self, cause: str) -> None: ...
+
+
+def close_after_error(connection: _Closable, error: Exception) -> None:
+    """Call with what the handling of the connection's input has raised."""
+    connection.close(str(error) if isinstance(error, DecodeError) else repr(error))
+    if isinstance(error, DecodeError):
+        return
+    if not isinstance(error, INPUT_ERRORS):
+        # Reported here because a transport would discard an OSError, such as a handler's full disk.
+        context = {"message": "a connection handler failed", "exception": error}
+        asyncio.get_running_loop().call_exception_handler(context)
+    elif _log_budget.try_spend(1, time.monotonic()):
+        key = connection.remote_key.hex()
+        _logger.error("a frame of key %s caused an error; please report it", key, exc_info=error)
+
+
 class ReceiveBudget:
     """Each byte and frame costs the time that `limits` allow for it. A second's worth may come at once."""
 
@@ -57,12 +77,14 @@ class TlsConnection(asyncio.Protocol):
     _transport: asyncio.Transport
     _loss_monitor: LossMonitor
 
-    def __init__(self, context: ssl.SSLContext, is_server: bool, handshake: Handler) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, is_server: bool, handshake: Handler, server_name: str | None = None
+    ) -> None:
         self.remote_key: PublicKey = b""
         self.close_cause = "the remote end closed the connection"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.session = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self.session = context.wrap_bio(self._incoming, self._outgoing, is_server, server_name)
         self._handler = handshake
         self._budget = ReceiveBudget(HANDSHAKE_LIMITS)
         self.max_frame_size = HANDSHAKE_LIMITS.max_frame_size
@@ -217,18 +239,8 @@ class TlsConnection(asyncio.Protocol):
                 self._advance_tls_handshake()
             if self._is_tls_up and not (self._is_paused or self._is_closed):
                 pause_s = self._deliver_frames(received_size, self._decrypt())
-        except DecodeError as error:
-            self.close(str(error))
-        except INPUT_ERRORS as error:
-            self.close(repr(error))
-            if _log_budget.try_spend(1, time.monotonic()):
-                _logger.exception(
-                    "a frame of key %s caused an error; please report it", self.remote_key.hex()
-                )
         except Exception as error:
-            # Reported here because a transport would discard an OSError, such as a handler's full disk.
-            self.close(repr(error))
-            self._loop.call_exception_handler({"message": "a connection handler failed", "exception": error})
+            close_after_error(self, error)
         if self._is_closed:
             return
         if pause_s and self.remote_key:

@@ -14,6 +14,7 @@ from gridquorum.network.connection import (
 )
 from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
 from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler
+from gridquorum.network.shards import format_server_name
 from gridquorum.network.tcp import MAX_ROUND_TRIP_S, open_transport
 from gridquorum.network.tls import get_client_context, get_server_key
 from gridquorum.protocol.encoding import Digest, decode
@@ -24,6 +25,9 @@ MIN_BACKOFF_S: Final = 0.05
 MAX_BACKOFF_S: Final = 0.8
 # Dialers do not all start at once, so one that has never connected skips `redial_window_s` this often.
 EARLY_REDIAL_COUNT: Final = 4
+# Of `redial_window_s`, by the number of consecutive handshakes that have begun and failed. An attempt at a
+# closed port costs a validator nothing, but these may mean that it gets more than it can finish.
+WINDOW_FACTORS: Final = (1, 1, 4, 12)
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
 # Of TLS, the challenge and the verdict. TCP takes one more.
@@ -51,7 +55,8 @@ class DialedConnection(TlsConnection):
         limits: ConnectionLimits,
         handler: Handler,
     ) -> None:
-        super().__init__(get_client_context(), is_server=False, handshake=self)
+        server_name = format_server_name(key.public_key) if limits.is_client else None
+        super().__init__(get_client_context(), is_server=False, handshake=self, server_name=server_name)
         self._card, self._key, self._district = card, key, district
         self._limits, self._final_handler = limits, handler
         self._has_responded = False
@@ -180,16 +185,18 @@ class Dialer:
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()
         backoff_s, early_count = MIN_BACKOFF_S, EARLY_REDIAL_COUNT
+        failure_count = 0
         while True:
-            start_s = loop.time()
+            start_s, previous_connection = loop.time(), self.connection
             try:
                 connection = await connect(*self._arguments, on_open=self._set_connection)
             except (HandshakeError, ConnectionError) as error:
                 if isinstance(error, HandshakeError) and not isinstance(self.last_error, HandshakeError):
                     _logger.warning("%s", error)
                 self.last_error = error
+                failure_count = 0 if self.connection is previous_connection else failure_count + 1
             else:
-                self.last_error, early_count = None, 0
+                self.last_error, early_count, failure_count = None, 0, 0
                 await connection.closed.wait()
                 self.connection = None
                 if loop.time() - start_s > STABLE_CONNECTION_S:
@@ -197,9 +204,8 @@ class Dialer:
             # An attempt that timed out has already waited.
             delay_s = start_s + backoff_s * random.uniform(0.5, 1) - loop.time()
             early_count -= 1
-            await asyncio.sleep(
-                max(delay_s, 0 if early_count >= 0 else random.uniform(0, self._redial_window_s))
-            )
+            window_s = self._redial_window_s * WINDOW_FACTORS[min(failure_count, len(WINDOW_FACTORS) - 1)]
+            await asyncio.sleep(max(delay_s, 0 if early_count >= 0 else random.uniform(0, window_s)))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
 

@@ -25,6 +25,8 @@ class ConnectionLimits(NamedTuple):
     accepts_deltas: bool = False
     # The idle time after which the connection is probed; by default `keepalive_s`.
     probe_idle_s: int | None = None
+    # Set at both ends: the dialer names its shard, so that a relay process can hold the connection.
+    is_client: bool = False
 
 
 @dataclass(slots=True)

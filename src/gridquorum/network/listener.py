@@ -32,6 +32,10 @@ def divide_descriptors() -> tuple[int, int]:
     return unauthenticated_count, descriptor_count - unauthenticated_count
 
 
+def describe_unknown_key(key: PublicKey) -> str:
+    return f"key {key.hex()} is not a member's, or this validator has no seat"
+
+
 class Listener:
     """At a limit it evicts an old connection and never refuses a new one.
 
@@ -45,6 +49,7 @@ class Listener:
         self.public_key = tls_key.public_key
         self.district = district
         self._authorize = authorize
+        self._is_closed = False
         # Both map to connections in the order of their arrival.
         self._unauthenticated: dict[str, list[TlsConnection]] = {}
         self._authenticated: dict[PublicKey, list[TlsConnection]] = {}
@@ -61,11 +66,15 @@ class Listener:
 
     async def start(self, host: str, port: int) -> None:
         self._server = await asyncio.get_running_loop().create_server(
-            lambda: _AcceptedConnection(self), host, port, backlog=ACCEPT_BACKLOG, reuse_address=True
+            self.create_connection, host, port, backlog=ACCEPT_BACKLOG, reuse_address=True
         )
+
+    def create_connection(self) -> "AcceptedConnection":
+        return AcceptedConnection(self)
 
     def close(self) -> None:
         """Stop accepting, and close every accepted connection."""
+        self._is_closed = True
         self._server.close()
         for connection in self.list_connections():
             connection.close()
@@ -74,7 +83,7 @@ class Listener:
         groups = (*self._unauthenticated.values(), *self._authenticated.values())
         return [connection for connections in groups for connection in connections]
 
-    def register(self, connection: "_AcceptedConnection") -> None:
+    def register(self, connection: "AcceptedConnection") -> None:
         if self._unauthenticated_count >= self._max_unauthenticated_count:
             # A flood from one address evicts only that address's connections.
             address = max(self._unauthenticated, key=lambda address: len(self._unauthenticated[address]))
@@ -83,24 +92,24 @@ class Listener:
             oldest.close("too many unauthenticated connections")
         self._unauthenticated.setdefault(connection.address, []).append(connection)
         self._unauthenticated_count += 1
-        if not self._server.is_serving():
+        if self._is_closed:
             connection.close()
 
-    def unregister(self, connection: "_AcceptedConnection") -> None:
+    def unregister(self, connection: "AcceptedConnection") -> None:
         self._remove_unauthenticated(connection.address, connection)
         if connection in (connections := self._authenticated.get(connection.remote_key, [])):
             connections.remove(connection)
 
-    def admit(self, connection: "_AcceptedConnection", key: PublicKey | None) -> None:
-        grant = None if key is None else self._authorize(key)
-        if key is None or grant is None:
-            cause = "the signature is invalid"
-            if key is not None:
-                cause = f"key {key.hex()} is not a member's, or this validator has no seat"
-            connection.send(encode(Verdict(cause)))
-            connection.close(cause)
-            return
-        limits, handler = grant
+    def admit(self, connection: "AcceptedConnection", key: PublicKey) -> None:
+        """Answer a dialer that has proved `key`."""
+        if grant := self._authorize(key):
+            self.attach(connection, key, *grant)
+        else:
+            connection.refuse(describe_unknown_key(key))
+
+    def attach(
+        self, connection: "AcceptedConnection", key: PublicKey, limits: ConnectionLimits, handler: Handler
+    ) -> None:
         self._remove_unauthenticated(connection.address, connection)
         connections = self._authenticated.setdefault(key, [])
         connections.append(connection)
@@ -119,7 +128,7 @@ class Listener:
                 del self._unauthenticated[address]
 
 
-class _AcceptedConnection(TlsConnection):
+class AcceptedConnection(TlsConnection):
     """A connection that is its own handshake handler."""
 
     def __init__(self, listener: Listener) -> None:
@@ -140,12 +149,23 @@ class _AcceptedConnection(TlsConnection):
         self._listener.unregister(self)
         super().connection_lost(exc)
 
+    def refuse(self, cause: str) -> None:
+        self.send(encode(Verdict(cause)))
+        self.close(cause)
+
+    def get_descriptor(self) -> int:
+        """Return -1 once it is closed."""
+        return -1 if self._is_closed else int(self._transport.get_extra_info("socket").fileno())
+
     def handle_connect(self, connection: Connection) -> None:
         self.send(encode_challenge(self._listener.district, self._nonce))
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         listener = self._listener
-        listener.admit(self, verify_response(frame, listener.district, self._nonce, listener.public_key))
+        if key := verify_response(frame, listener.district, self._nonce, listener.public_key):
+            listener.admit(self, key)
+        else:
+            self.refuse("the signature is invalid")
 
     def handle_disconnect(self, connection: Connection) -> None:
         pass

@@ -34,6 +34,7 @@ CLIENT_LIMITS: Final = network.ConnectionLimits(
     # Only the client can reconnect, so only it needs to notice a dead connection quickly.
     keepalive_s=60,
     probe_idle_s=300,
+    is_client=True,
 )
 PROOF_HISTORY_BYTES: Final = 16_000
 # In the buffers of all client connections together, beside room for two answers with a full block.

@@ -18,6 +18,7 @@ from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
 from gridquorum.network.connection import INPUT_ERRORS
+from gridquorum.network.relay_processes import RelayingListener, Setup
 from gridquorum.protocol.client_messages import (
     ClientMessage,
     ServerMessage,
@@ -38,7 +39,7 @@ from gridquorum.storage.scrubber import Scrubber
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.effects import Effects, Job
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
-from gridquorum.validator.hosting.client_links import ClientLinks
+from gridquorum.validator.hosting.client_links import MAX_BUFFERED_BYTES, PROOF_HISTORY_BYTES, ClientLinks
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.lane_library import choose_lane_function
@@ -124,12 +125,13 @@ class ValidatorProcess:
             for proof in handovers:
                 node.witnesses.receive_proof(proof)
         self._known_epochs = node.handovers.epochs
+        self.listener = self._create_listener(worker_count)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
         tune_allocator(len(self.node.genesis.sites))
-        failure, district = self._stepper.start(), self.node.committee.district
-        listener = await network.listen(*self._address, self._tls_key, district, self._authorize)
+        failure, listener = self._stepper.start(), self.listener
+        await listener.start(*self._address)
         self.peer_links.connect_committee()
         tune_runtime()
         self._stepper.queue_step()
@@ -221,6 +223,14 @@ class ValidatorProcess:
             disk_free_bytes=self._disk.measure_free_bytes(),
             problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
+
+    def _create_listener(self, process_count: int) -> network.Listener:
+        district = self.node.committee.district
+        if not process_count:
+            return network.Listener(self._tls_key, district, self._authorize)
+        max_buffered_size = MAX_BUFFERED_BYTES // process_count + 2 * self.node.limits.max_block_bytes
+        setup = Setup(self._tls_key.seed, district, PROOF_HISTORY_BYTES, max_buffered_size)
+        return RelayingListener(setup, process_count, self._authorize, self._traffic)
 
     def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)

@@ -12,7 +12,11 @@ from gridquorum.validator.node import Node
 
 # The largest frame is a proof with one header. Before it, a client may send its entries in flight.
 WITNESS_LIMITS: Final = network.ConnectionLimits(
-    max_frame_size=256 << 10, bytes_per_second=512 << 10, frames_per_second=256, max_send_buffer_size=1024
+    max_frame_size=256 << 10,
+    bytes_per_second=512 << 10,
+    frames_per_second=256,
+    max_send_buffer_size=1024,
+    is_client=True,
 )
 ANSWER_TIMEOUT_S: Final = 10.0
 
