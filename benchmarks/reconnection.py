@@ -80,6 +80,9 @@ class Subscriber:
 async def run_clients(genesis, sites, served_flags):
     verifier, subscribers = Verifier(genesis), []
     for index, site in enumerate(sites):
+        # A standby that has subscribed before the first block would get no update.
+        while site and not served_flags[0]:
+            await asyncio.sleep(POLL_S)
         subscribers.append(Subscriber(verifier, site, served_flags))
         if index % CLIENTS_PER_POLL == 0:
             await asyncio.sleep(2 * POLL_S)

@@ -25,9 +25,19 @@ KeyPath = Annotated[
     Path | None, typer.Option("--key", help="The member's key file; by default the config's.")
 ]
 SiteId = Annotated[str | None, typer.Option("--site", help="For a simulation, instead of --key.")]
+ReplicaAddress = Annotated[
+    str | None, typer.Option("--replica", metavar="HOST:PORT", help="Read past heights from this replica.")
+]
 Fingerprint = Annotated[
     str | None, typer.Option(help="The district's fingerprint, which the genesis must have.")
 ]
+
+
+def parse_address(option: str, text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 1 << 16):
+        raise InputError(f"{option} is {text!r}; expected HOST:PORT")
+    return host, int(port)
 
 
 def find_feeder(members: "Members", name: str) -> int:
@@ -86,12 +96,17 @@ def is_finished_run(path: Path) -> bool:
     return (path / REPORT_FILE_NAME).exists()
 
 
-def create_reader(path: Path, credentials: "Credentials") -> "Reader":
-    from gridquorum.client import Reader, Verifier
+def create_reader(path: Path, credentials: "Credentials", replica: str | None = None) -> "Reader":
+    from gridquorum.client import Reader, ReplicaReader, Verifier
 
     verifier = Verifier(credentials.genesis, credentials.read_handovers())
+    address = None if replica is None else parse_address("--replica", replica)
     if not is_finished_run(path):
-        return Reader(verifier, credentials.key)
+        return (
+            ReplicaReader(verifier, credentials.key, address)
+            if address
+            else Reader(verifier, credentials.key)
+        )
     from gridquorum.audit.copy_reader import CopyReader
     from gridquorum.simulation.run_audit import load_run
 

@@ -21,6 +21,7 @@ from gridquorum.cli import (
     meter,
     payments,
     read,
+    replica,
     restrict,
     scenario,
     serve,
@@ -120,4 +121,5 @@ app.command("ruling")(cases.run_ruling)
 app.command("restrict")(restrict.run_restrict)
 app.command("read")(read.run_read)
 app.command("serve")(serve.run_serve)
+app.command("replica")(replica.run_replica)
 app.command("worker")(simulate.run_worker)

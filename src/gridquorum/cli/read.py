@@ -11,6 +11,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    ReplicaAddress,
     SiteId,
     create_reader,
     find_feeder,
@@ -44,17 +45,19 @@ def run_read(
         str | None, typer.Option("--feeder", help="Print the prices of this feeder.")
     ] = None,
     fingerprint: Fingerprint = None,
+    replica: ReplicaAddress = None,
 ) -> None:
     """Read from the ledger, and verify the answer against the genesis."""
     from gridquorum.audit.formatting import format_block
     from gridquorum.audit.proof_file import write_proof_file
+    from gridquorum.client.verifying_reader import describe_source
     from gridquorum.config.times import format_offset_time
     from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
     if feeder_name is not None and subject != "prices":
         raise InputError("--feeder applies only to `read prices`")
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
-    reader = create_reader(district_path, credentials)
+    reader = create_reader(district_path, credentials, replica)
     methods: dict[str, Callable[[int | None, int | None], Awaitable[Verified[Any]]]] = {
         "block": reader.read_block,
         "entries": reader.read_own_entries,
@@ -74,7 +77,9 @@ def run_read(
     result = run_reads(reader, read_subject())
     header = result.proof.header
     time = format_offset_time(header.context.time_ms)
-    typer.echo(f"Verified at height {result.height} ({time}), from validator {result.validator}", err=True)
+    typer.echo(
+        f"Verified at height {result.height} ({time}), from {describe_source(result.validator)}", err=True
+    )
     if header.rules_version < RULES_VERSION:
         typer.echo(f"Executing this height again needs {describe_rules(header.rules_version)}", err=True)
     if proof_path is not None:

@@ -12,6 +12,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    ReplicaAddress,
     SiteId,
     create_reader,
     load_credentials,
@@ -40,6 +41,7 @@ def run_serve(
     certificate_path: Annotated[Path | None, typer.Option("--certificate", help="For TLS, as PEM.")] = None,
     private_key_path: Annotated[Path | None, typer.Option("--private-key", help="The certificate's.")] = None,
     fingerprint: Fingerprint = None,
+    replica: ReplicaAddress = None,
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
@@ -55,7 +57,7 @@ def run_serve(
     certificate = None
     if certificate_path and private_key_path:
         certificate = ServerCertificate(certificate_path, private_key_path)
-    follower = create_follower(district_path, fingerprint, key_path, site_id)
+    follower = create_follower(district_path, fingerprint, key_path, site_id, replica)
     directory = district_path if district_path.is_dir() else district_path.parent
     token_path = token_path or directory / TOKEN_FILE_NAME
     token = ensure_token(token_path)
@@ -69,7 +71,11 @@ def run_serve(
 
 
 def create_follower(
-    district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
+    district_path: Path,
+    fingerprint: str | None,
+    key_path: Path | None,
+    site_id: str | None,
+    replica: str | None = None,
 ) -> "Follower":
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.gateway.follower import Follower
@@ -79,7 +85,7 @@ def create_follower(
     from gridquorum.simulation.run_audit import load_run
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
-    reader = create_reader(district_path, credentials)
+    reader = create_reader(district_path, credentials, replica)
     # A founder's gateway starts while no validator is up.
     if credentials.key.public_key not in reader.members.client_keys:
         reader.members = read_members(district_path, credentials)

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal, NoReturn
 
 import typer
 
+from gridquorum.cli.district import parse_address
 from gridquorum.cli.scenario import print_warnings
 from gridquorum.cli.services import FAILURE_EXIT_CODE
 from gridquorum.protocol.errors import InputError
@@ -117,7 +118,7 @@ def run_worker(
     from gridquorum.simulation.control import Role
     from gridquorum.simulation.worker.supervisor import Worker
 
-    worker = Worker(_parse_address("--launcher", launcher), Role(role), advertise, data_directory, first_port)
+    worker = Worker(parse_address("--launcher", launcher), Role(role), advertise, data_directory, first_port)
     worker.run(WORKER_CONNECT_TIMEOUT_S)
 
 
@@ -130,7 +131,7 @@ def create_worker_plan(
         return None
     if listen_address is None or validator_host_count is None or site_host_count is None:
         raise InputError("--listen, --validator-hosts and --site-hosts must be given together")
-    return WorkerPlan(_parse_address("--listen", listen_address), validator_host_count, site_host_count)
+    return WorkerPlan(parse_address("--listen", listen_address), validator_host_count, site_host_count)
 
 
 def run_or_exit(scenario: "Scenario", options: "RunOptions", listener: "RunListener") -> "Report":
@@ -160,10 +161,3 @@ def run_or_exit(scenario: "Scenario", options: "RunOptions", listener: "RunListe
 def exit_with_failure(message: str) -> NoReturn:
     typer.echo(f"error: {message}", err=True)
     raise typer.Exit(FAILURE_EXIT_CODE)
-
-
-def _parse_address(option: str, text: str) -> tuple[str, int]:
-    host, _, port = text.rpartition(":")
-    if not (host and port.isdecimal() and 0 < int(port) < 1 << 16):
-        raise InputError(f"{option} is {text!r}; expected HOST:PORT")
-    return host, int(port)

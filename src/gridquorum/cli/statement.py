@@ -9,6 +9,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    ReplicaAddress,
     SiteId,
     create_reader,
     load_credentials,
@@ -32,6 +33,7 @@ def run_statement(
     start: PeriodStart = None,
     end: PeriodEnd = None,
     fingerprint: Fingerprint = None,
+    replica: ReplicaAddress = None,
 ) -> None:
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
     from gridquorum.audit.statement.flags import describe_flag
@@ -42,7 +44,7 @@ def run_statement(
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     members = read_members(district_path, credentials)
     site = identify_site(members, credentials, site_id)
-    reader = create_reader(district_path, credentials)
+    reader = create_reader(district_path, credentials, replica)
     reader.members = members
     with show_progress("Reading") as on_progress:
         records, statement = run_reads(reader, read_statement(reader, members, site, period, on_progress))

@@ -6,6 +6,7 @@ from gridquorum.client.monitor import DistrictMonitor
 from gridquorum.client.observer import Observer
 from gridquorum.client.outbox import QueueFullError, SubmitResult
 from gridquorum.client.reader import Reader
+from gridquorum.client.replica_reader import ReplicaReader
 from gridquorum.client.site_client import SiteClient, VerifiedRequest, VerifiedRow
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError, Verified, VerifyingReader
@@ -17,6 +18,7 @@ __all__ = [
     "QueueFullError",
     "ReadError",
     "Reader",
+    "ReplicaReader",
     "Schedule",
     "SiteClient",
     "SubmitResult",

@@ -27,6 +27,9 @@ from gridquorum.protocol.units import Int64Array
 
 T = TypeVar("T")
 
+# Takes the place of a validator's index.
+REPLICA: Final = -1
+
 _OWN_QUERIES: Final = (Query.OWN_ENTRIES, *SITE_QUERIES)
 
 
@@ -44,6 +47,10 @@ class Verified(Generic[T]):
     result: ReadResult
 
 
+def describe_source(source: int) -> str:
+    return "the replica" if source == REPLICA else f"validator {source}"
+
+
 class VerifyingReader(ABC):
     """Each read is at `height` or the latest, from `validator` or the first with a valid answer.
 
@@ -57,7 +64,7 @@ class VerifyingReader(ABC):
         self.throttle: Callable[[], Awaitable[None]] | None = None
         self._verifier, self._public_key = verifier, public_key
         self._order = create_validator_order(verifier.committee.size, public_key, None)
-        self._heights = [0] * verifier.committee.size
+        self._heights = dict.fromkeys(range(REPLICA, verifier.committee.size), 0)
 
     @cached_property
     def members(self) -> Members:
@@ -176,10 +183,10 @@ class VerifyingReader(ABC):
     ) -> Verified[T]:
         if chosen is not None and chosen not in self._order:
             raise ValueError(f"`validator` = {chosen}, expected 0 to {len(self._order) - 1}")
-        min_height = max(self._heights) if chosen is None else self._heights[chosen]
+        min_height = max(self._heights.values()) if chosen is None else self._heights[chosen]
         causes = []
-        for validator in list(self._order) if chosen is None else [chosen]:
-            if self.throttle:
+        for validator in self._list_sources(height) if chosen is None else [chosen]:
+            if self.throttle and validator != REPLICA:
                 await self.throttle()
             try:
                 result = await self._request(validator, query, height)
@@ -198,13 +205,19 @@ class VerifyingReader(ABC):
             except (DecodeError, VerificationError, ReadError, HandshakeError, OSError) as error:
                 if isinstance(error, DecodeError | VerificationError):
                     self.invalid_counts[validator] += 1
-                causes.append(f"validator {validator}: {str(error) or 'timed out'}")
-                self._order.remove(validator)
-                self._order.append(validator)
+                causes.append(f"{describe_source(validator)}: {str(error) or 'timed out'}")
+                self._demote_source(validator, error)
             else:
                 self._heights[validator] = max(self._heights[validator], result_height)
                 return Verified(value, result_height, result.proof, validator, result)
         raise ReadError("; ".join(causes))
+
+    def _list_sources(self, height: int | None) -> list[int]:
+        return list(self._order)
+
+    def _demote_source(self, source: int, error: Exception) -> None:
+        self._order.remove(source)
+        self._order.append(source)
 
     @abstractmethod
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult: ...

@@ -8,18 +8,15 @@ from gridquorum.client import Reader, ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import encode
 from gridquorum.simulation.control import HashReplica, ReplicaHash
-from gridquorum.validator.hosting.client_links import CLIENT_LIMITS
+from gridquorum.validator.hosting.client_links import count_concurrent_block_reads
 
-# Enough to hide a round trip.
-MAX_CONCURRENT_READ_COUNT: Final = 8
 # A validator that restored a snapshot serves older blocks only once it has fetched them.
 BACKFILL_TIMEOUT_S: Final = 60.0
 RETRY_DELAY_S: Final = 0.25
 
 
 async def hash_replica(reader: Reader, request: HashReplica, max_block_bytes: int) -> ReplicaHash:
-    # A validator closes a connection whose unread answers exceed its send buffer.
-    read_count = min(max(CLIENT_LIMITS.max_send_buffer_size // max_block_bytes, 1), MAX_CONCURRENT_READ_COUNT)
+    read_count = count_concurrent_block_reads(max_block_bytes)
     content, tip = sha256(), None
     # Downwards, like a backfill, so that the timeout limits each of its steps and not its whole duration.
     all_heights = range(request.height, 0, -request.spacing)

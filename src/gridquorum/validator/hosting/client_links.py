@@ -41,6 +41,8 @@ PROOF_HISTORY_BYTES: Final = 16_000
 MAX_BUFFERED_BYTES: Final = 48 << 20
 # A connection with this many waiting updates gets no more until it has been sent them.
 MAX_QUEUED_UPDATE_COUNT: Final = 16
+# Enough to hide a round trip.
+MAX_CONCURRENT_READ_COUNT: Final = 8
 # File descriptors for the disk, the workers and the interpreter. The store fails without them.
 RESERVED_DESCRIPTOR_COUNT: Final = 128
 
@@ -50,6 +52,11 @@ _CHEAP_FRAME_STARTS: Final = frozenset(
     for message_type in (Submit, Subscribe, RowRequest, StatusRequest, BranchCheck)
     for field_count in range(len(message_type.__struct_fields__) + 1)
 )
+
+
+def count_concurrent_block_reads(max_block_bytes: int) -> int:
+    """A validator closes a connection whose unread answers exceed its send buffer."""
+    return min(max(CLIENT_LIMITS.max_send_buffer_size // max_block_bytes, 1), MAX_CONCURRENT_READ_COUNT)
 
 
 class ClientLinks:
