@@ -3,6 +3,8 @@
 import asyncio
 import os
 import signal
+import subprocess
+import sys
 from contextlib import asynccontextmanager
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from gridquorum.network.shards import format_server_name, get_shard
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
+from tests.district.support import list_descendants, read_process_state
 from tests.network.endpoints import DISTRICT, LIMITS, TLS_KEY, RecordingHandler
 from tests.network.support import run_in_loop, wait_until
 
@@ -166,3 +169,22 @@ async def test_burst_of_clients_waits_for_a_process_that_is_busy():
         os.kill(pid, signal.SIGCONT)
         await attempts
         assert len(server.handler.connections) == 401
+
+
+def test_process_ends_with_a_killed_validator_even_if_it_is_stopped():
+    script = (
+        "import asyncio; from tests.network.test_relay_processes import CLIENT_KEYS, run_server\n"
+        "async def main():\n"
+        "    async with run_server() as server:\n"
+        "        for key in CLIENT_KEYS: await server.connect(key)\n"
+        "        print(flush=True); await asyncio.Future()\n"
+        "asyncio.run(main())"
+    )
+    root = Path(__file__).parents[2]
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, cwd=root) as validator:
+        validator.stdout.readline()
+        pids = list_descendants(validator.pid)
+        os.kill(pids[0], signal.SIGSTOP)
+        validator.kill()
+    assert len(pids) == 2
+    asyncio.run(wait_until(lambda: not any(map(read_process_state, pids))))

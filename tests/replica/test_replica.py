@@ -131,9 +131,12 @@ async def run_district(root, monkeypatch, caplog):
             with create_reader(root, "bakery/owner.key", port) as reader:
                 await reader.read_members()
                 assert (await reader.read_own_row(height)).validator == REPLICA
-            with closing(
-                ReplicaReader(Verifier(genesis), SigningKey.generate(), ("127.0.0.1", port))
-            ) as reader, pytest.raises(ReadError, match=r"the replica: [^;]* is not a member's"):
+            with (
+                closing(
+                    ReplicaReader(Verifier(genesis), SigningKey.generate(), ("127.0.0.1", port))
+                ) as reader,
+                pytest.raises(ReadError, match=r"the replica: [^;]* is not a member's"),
+            ):
                 await reader.read_header(1)
 
         shutil.copytree(root / "validator-0/data", root / "copy", ignore=shutil.ignore_patterns("*.tmp"))

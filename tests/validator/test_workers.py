@@ -1,6 +1,8 @@
 """Real validators with worker threads, which only a large district has by default."""
 
 import errno
+import os
+import signal
 import sys
 import threading
 from types import SimpleNamespace
@@ -11,6 +13,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage import disk
 from gridquorum.storage.errors import StorageError
 from gridquorum.validator.hosting import process, workers
+from tests.district.support import read_process_state
 from tests.fixtures.district import RunningDistrict
 from tests.fixtures.generate import FOUNDER_NAMES, found_district
 from tests.network.support import run_in_loop
@@ -18,7 +21,7 @@ from tests.network.support import run_in_loop
 
 @pytest.fixture
 def district(tmp_path, monkeypatch):
-    """Validator `i` has `i` workers."""
+    """Validator `i` has `i` workers, and as many relay processes."""
     worker_counts = iter(range(len(FOUNDER_NAMES)))
     monkeypatch.setattr(process, "choose_worker_count", lambda *_: next(worker_counts))
     monkeypatch.setattr(sys, "setswitchinterval", lambda _: None)
@@ -72,3 +75,23 @@ def test_only_a_large_district_with_idle_cores_has_workers(
     monkeypatch.setattr(workers, "count_cores", lambda: core_count)
     committee = SimpleNamespace(cards=[SimpleNamespace(host=index % host_count) for index in range(31)])
     assert workers.choose_worker_count(site_count, committee, 0) == expected_count
+
+
+@run_in_loop
+async def test_sites_bid_again_after_all_relay_processes_were_killed(district):
+    async with district:
+        await publish_first_schedule(district)
+        validators = list(district.validators.values())
+        pids = {pid for validator in validators for pid in validator.list_relay_pids()}
+        assert len(pids) == 1 + 2 + 3
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        # Only validator 0 holds its clients itself.
+        validators[0].client_links.authorize = lambda _: None
+        validators[0].client_links.close_connections()
+
+        district.clock.set_time((district.clock.get_time_ms() // INTERVAL_MS + 1) * INTERVAL_MS)
+        await district.wait_for_bids(2)
+        new_pids = {pid for validator in validators for pid in validator.list_relay_pids()}
+        assert len(new_pids - pids) == len(pids)
+    assert not any(map(read_process_state, pids | new_pids))

@@ -26,10 +26,11 @@ UPDATE_LIMITS: Final = ConnectionLimits(
 # A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes, and
 # all its time on handshakes that they abandon. So the intervals and timeouts grow with the district.
 SITES_PER_KEEPALIVE_SECOND: Final = 1000
-# These windows keep a validator's handshakes to the 2,000 a second that its relay processes can finish, and
-# bring its own sites back first. Each is per SITES_PER_KEEPALIVE_SECOND sites, so a small district has none.
-RELAY_REDIAL_WINDOW_S: Final = 0.15
-STANDBY_REDIAL_WINDOW_S: Final = 0.4
+# A handshake costs 1.3 ms. The first windows keep them to the 2,000 a second that a validator's relay
+# processes can finish, and the second ones to a third of a core. Its own sites come back first.
+# Each is per SITES_PER_KEEPALIVE_SECOND sites, so a small district has none.
+RELAY_REDIAL_WINDOWS_S: Final = (0.15, 0.6)
+STANDBY_REDIAL_WINDOWS_S: Final = (0.4, 4.5)
 # Of a connection that is polled. Each standby has its turn within this time, up to 1,000 sites.
 STANDBY_PROBE_IDLE_S: Final = 60
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
@@ -212,9 +213,11 @@ class Links:
             self._handler.handle_disconnect(validator)
 
     def _get_limits(self, validator: int) -> ConnectionLimits:
-        window_s = RELAY_REDIAL_WINDOW_S if validator == self._initial_order[0] else STANDBY_REDIAL_WINDOW_S
+        is_relay = validator == self._initial_order[0]
+        min_s, max_s = RELAY_REDIAL_WINDOWS_S if is_relay else STANDBY_REDIAL_WINDOWS_S
         keepalive_s = self.keepalive_s
-        return UPDATE_LIMITS._replace(keepalive_s=keepalive_s, redial_window_s=window_s * (keepalive_s - 1))
+        windows_s = min_s * (keepalive_s - 1), max_s * (keepalive_s - 1)
+        return UPDATE_LIMITS._replace(keepalive_s=keepalive_s, redial_windows_s=windows_s)
 
     def _set_probe_times(self, validators: Iterable[int | None]) -> None:
         """Losing a relay that has standbys can cost a round, so that one keeps all of its probes."""

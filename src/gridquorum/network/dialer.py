@@ -23,11 +23,11 @@ from gridquorum.protocol.keys import SigningKey
 
 MIN_BACKOFF_S: Final = 0.05
 MAX_BACKOFF_S: Final = 0.8
-# Dialers do not all start at once, so one that has never connected skips `redial_window_s` this often.
+# Dialers do not all start at once, so one that has never connected skips `redial_windows_s` this often.
 EARLY_REDIAL_COUNT: Final = 4
-# Of `redial_window_s`, by the number of consecutive handshakes that have begun and failed. An attempt at a
-# closed port costs a validator nothing, but these may mean that it gets more than it can finish.
-WINDOW_FACTORS: Final = (1, 1, 4, 12)
+# An attempt at a closed port costs a validator nothing, but handshakes that begin and fail may mean that it
+# gets more than it can finish. Each consecutive one after the first widens the window by this factor.
+WINDOW_GROWTH: Final = 4
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
 # Of TLS, the challenge and the verdict. TCP takes one more.
@@ -165,7 +165,7 @@ class Dialer:
         # Why the latest attempt failed; None before the first failure and while connected.
         self.last_error: Exception | None = None
         self._arguments = (card, key, district, limits, handler)
-        self._redial_window_s = limits.redial_window_s
+        self._min_window_s, self._max_window_s = limits.redial_windows_s
         # Set from the start of the handshake on. It may have closed.
         self.connection: DialedConnection | None = None
         # How long the four round trips of a new connection take, judging by TCP's latest one.
@@ -185,7 +185,7 @@ class Dialer:
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()
         backoff_s, early_count = MIN_BACKOFF_S, EARLY_REDIAL_COUNT
-        failure_count = 0
+        window_s, has_handshake_failed = self._min_window_s, False
         while True:
             start_s, previous_connection = loop.time(), self.connection
             try:
@@ -194,9 +194,17 @@ class Dialer:
                 if isinstance(error, HandshakeError) and not isinstance(self.last_error, HandshakeError):
                     _logger.warning("%s", error)
                 self.last_error = error
-                failure_count = 0 if self.connection is previous_connection else failure_count + 1
+                is_repeated, has_handshake_failed = (
+                    has_handshake_failed,
+                    self.connection is not previous_connection,
+                )
+                is_widened = is_repeated and has_handshake_failed
+                window_s = (
+                    min(WINDOW_GROWTH * window_s, self._max_window_s) if is_widened else self._min_window_s
+                )
             else:
-                self.last_error, early_count, failure_count = None, 0, 0
+                self.last_error, early_count = None, 0
+                window_s, has_handshake_failed = self._min_window_s, False
                 await connection.closed.wait()
                 self.connection = None
                 if loop.time() - start_s > STABLE_CONNECTION_S:
@@ -204,7 +212,6 @@ class Dialer:
             # An attempt that timed out has already waited.
             delay_s = start_s + backoff_s * random.uniform(0.5, 1) - loop.time()
             early_count -= 1
-            window_s = self._redial_window_s * WINDOW_FACTORS[min(failure_count, len(WINDOW_FACTORS) - 1)]
             await asyncio.sleep(max(delay_s, 0 if early_count >= 0 else random.uniform(0, window_s)))
             backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 

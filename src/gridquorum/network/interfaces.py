@@ -19,8 +19,9 @@ class ConnectionLimits(NamedTuple):
     accepts_compression: bool = False
     # The connection closes once it has been unanswered for this long, plus `tcp.KEEPALIVE_PROBE_COUNT` s.
     keepalive_s: int = 1
-    # After an attempt or a connection has ended, a dialer waits a random part of this time at least.
-    redial_window_s: float = 0.0
+    # After an attempt or a connection has ended, a dialer waits a random part of a window at least. That is
+    # the first of these, and grows to the second while handshakes fail.
+    redial_windows_s: tuple[float, float] = (0.0, 0.0)
     # With `accepts_compression`. Expanding deltas needs a kernel, which only a validator has loaded.
     accepts_deltas: bool = False
     # The idle time after which the connection is probed; by default `keepalive_s`.

@@ -1,8 +1,10 @@
 """What validators and site hosts share: the control connection and the simulated clock."""
 
 import asyncio
+import re
 import resource
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -70,7 +72,18 @@ class ControlledProcess:
             loop.default_exception_handler(context)
 
 
-def measure_usage() -> control.Usage:
-    resident_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
-    peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    return control.Usage(time.process_time(), resident_bytes, peak_bytes)
+def measure_usage(child_pids: Iterable[int] = ()) -> control.Usage:
+    """Return the sums over this process and `child_pids`."""
+    cpu_s, peak_bytes = time.process_time(), 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    resident_bytes = _read_memory_bytes("self", "VmRSS")
+    for pid in child_pids:
+        cpu_s += int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+        resident_bytes += _read_memory_bytes(pid, "VmRSS")
+        peak_bytes += _read_memory_bytes(pid, "VmHWM")
+    return control.Usage(cpu_s, resident_bytes, peak_bytes)
+
+
+def _read_memory_bytes(pid: int | str, field: str) -> int:
+    """A process that has ended has no such field."""
+    match = re.search(rf"{field}:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    return 1024 * int(match[1]) if match else 0

@@ -122,7 +122,7 @@ class ValidatorHost(ControlledProcess):
             case control.GetUsage():
                 statistics = validator.get_statistics()
                 return structs.replace(
-                    measure_usage(),
+                    measure_usage(validator.list_relay_pids()),
                     sent_bytes=statistics.sent_bytes,
                     received_bytes=statistics.received_bytes,
                     round_count=statistics.round_count,

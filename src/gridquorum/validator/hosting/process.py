@@ -125,12 +125,12 @@ class ValidatorProcess:
             for proof in handovers:
                 node.witnesses.receive_proof(proof)
         self._known_epochs = node.handovers.epochs
-        self.listener = self._create_listener(worker_count)
+        self._listener = self._create_listener(worker_count)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
         tune_allocator(len(self.node.genesis.sites))
-        failure, listener = self._stepper.start(), self.listener
+        failure, listener = self._stepper.start(), self._listener
         await listener.start(*self._address)
         self.peer_links.connect_committee()
         tune_runtime()
@@ -171,6 +171,10 @@ class ValidatorProcess:
         stage_times, traffic = self.node.stage_times, self._traffic
         totals_ms = {str(stage): total_ms for stage, total_ms in stage_times.totals_ms.items()}
         return Statistics(stage_times.round_count, totals_ms, traffic.sent_bytes, traffic.received_bytes)
+
+    def list_relay_pids(self) -> list[int]:
+        processes = self._listener.processes if isinstance(self._listener, RelayingListener) else {}
+        return [process.pid for process in processes.values()]
 
     def notify_clock_change(self) -> None:
         self._stepper.queue_step()
