@@ -31,6 +31,13 @@ def test_margin_covers_the_losses(start_district, kind):
     assert district.schedule.power_kw["works"][ELECTRICITY] == approx(980, abs=3)
 
 
+def test_first_plan_already_has_the_margin(start_district, kind):
+    """The grid connection declares its limit only with its first bid."""
+    district = start_lossy_district(start_district, kind, create_load(600), create_flexible_load(600, 0.6))
+    district.run_until(-14)
+    assert district.schedule.power_kw["works"][ELECTRICITY] == approx(980, abs=3)
+
+
 def test_margin_gives_way_to_a_fixed_load(start_district, kind):
     district = start_lossy_district(start_district, kind, create_load(995))
     district.run_until(0.1)

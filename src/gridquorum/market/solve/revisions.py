@@ -47,6 +47,8 @@ MAX_TRIGGER_COUNTS: Final = {
 }
 # Many sites get new forecasts together, and the next solve serves them as well.
 MAX_REQUEST_REVISION_COUNT: Final = 2
+# A cold search of at most this many steps begins again.
+MAX_RESTARTED_STEP_COUNT: Final = 3
 
 
 def may_take_in(solve: Solve, revision: Revision, time_ms: int, sender: int | None = None) -> bool:
@@ -106,7 +108,9 @@ def take_in_pending(state: State, solve: Solve, block: BlockInput) -> State:
     """`block` has closed a round of `solve`, which continues even if that round has ended it."""
     task = defer_late_task(solve.task, block.time_ms)
     task = replace(task, revisions=task.revisions + solve.pending_revisions)
-    return revise_solve(state, solve, block, task, is_continued=solve.failure_cause is None)
+    # A continued search is a warm one, which would ask too few sites for a cold start.
+    is_starting = solve.is_cold and solve.search.step_count <= MAX_RESTARTED_STEP_COUNT
+    return revise_solve(state, solve, block, task, solve.failure_cause is None and not is_starting)
 
 
 def take_in_drift(state: State, solve: Solve, block: BlockInput) -> State:

@@ -16,6 +16,7 @@ from gridquorum.market.metering.metering import is_reading_pending
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.settlement import record_tariff
 from gridquorum.market.settlement.utility_invoices import apply_invoice
+from gridquorum.market.solve.revisions import take_in_request
 from gridquorum.market.state import State
 from gridquorum.market.transition.installations import apply_service, record_readings
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
@@ -23,7 +24,7 @@ from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Reason, Revision
 from gridquorum.protocol.payloads import ProposalApproval, Reading
 from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 
@@ -102,9 +103,20 @@ def _apply_entry(state: State, entry: Entry, findings: Findings, time_ms: int, h
         case UtilityInvoice():
             return _apply_invoice(state, signer, payload, findings)
         case Tariff():
-            settlement = record_tariff(topology, state.settlement, signer, payload)
-            return settlement if isinstance(settlement, Reason) else replace(state, settlement=settlement)
+            return _apply_tariff(state, signer, payload, time_ms)
     return state
+
+
+def _apply_tariff(state: State, signer: PublicKey, tariff: Tariff, time_ms: int) -> State | Reason:
+    """The grid connection's first one arrives with its first bid, with the limit that a margin needs."""
+    topology = state.roster.topology
+    if isinstance(settlement := record_tariff(topology, state.settlement, signer, tariff), Reason):
+        return settlement
+    is_first = tariff.site in topology.grid_sites[-1:] and tariff.site not in state.settlement.tariffs
+    state = replace(state, settlement=settlement)
+    if not (is_first and topology.parameters.feeder_loss_ppm):
+        return state
+    return take_in_request(state, tariff.site, Revision.LIMIT, time_ms) or state
 
 
 def _apply_payments(
