@@ -237,7 +237,8 @@ def test_search_selects_its_sites_in_each_round_and_closing_keeps_them():
     run, rounds = SearchRun(LinearSites(0, 400), balance_tolerance_w=2000), []
     run.run_to_verdict()
     run.change_terms(target_w=np.full(VECTOR_SHAPE, 100_000))
-    while run.search.verdict is None:
+    # Closing can end in its first round, and goes on while a verdict awaits a site.
+    while run.search.verdict is None or rounds[-2][0] != Phase.CLOSING:
         phase = run.search.phase
         run.run_round()
         rounds.append((phase, run.search.sites.tolist()))

@@ -24,8 +24,14 @@ from gridquorum.market.core.arrays import (
 )
 from gridquorum.market.exchange.answer_layers import AnswerLayer, copy_vector, gather_answers
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.update import Exchange, Observation, Requests
-from gridquorum.market.exchange.weights import PRICE_FLOOR, Weights, compute_steps
+from gridquorum.market.exchange.update import (
+    STANDING_STEP_DIVISOR,
+    Exchange,
+    Observation,
+    Requests,
+    divide_by_steps,
+)
+from gridquorum.market.exchange.weights import MIN_WEIGHT, OCTAVE, PRICE_FLOOR, Weights, compute_steps
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
@@ -33,6 +39,10 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64
 # A share's weight doubles with its price's change per round, from this fraction of the price, so many times.
 SPEED_DIVISOR: Final = 2048
 MAX_SPEED_BITS: Final = 7
+# The standing sites stall a price if they have this multiple of the asked sites' steps, and a round moves it
+# by less than this fraction of its magnitude plus PRICE_FLOOR.
+STALLING_STEP_FACTOR: Final = 2
+STALLED_PRICE_DIVISOR: Final = 128
 _WHOLE_SHARE: Final = 1 << 40
 
 
@@ -135,6 +145,30 @@ class AskedRows(Struct, frozen=True):
         )
         return AskedRows(sites, exchange, answers, standing)
 
+    def lower_standing_weights(self, observation: Observation) -> "AskedRows":
+        """Halve the standing sites' weights where they stall a price whose imbalance persists.
+
+        Only an answer adapts a weight, so theirs would keep that price from reaching the next site's cost.
+        """
+        exchange, min_weights = self.exchange, observation.min_weights
+        if (standing := self.standing) is None or not (
+            is_stalled := _find_stalled(exchange, observation)
+        ).any():
+            return self
+        columns, prices = standing.columns, exchange.requests.zone_prices
+        zones, logarithms = columns.zones, columns.weights.logarithms
+        lowered = np.maximum(logarithms - OCTAVE, zones.spread(min_weights))
+        logarithms = np.where(zones.spread(is_stalled), lowered, logarithms)
+        step_bits = compute_steps(columns.width_w, logarithms, exchange.step_scale, prices, zones)
+        weights = Weights(logarithms, columns.weights.is_rigid, logarithms)
+        is_standing = np.ones(len(step_bits), np.bool_)
+        is_standing[self.sites] = False
+        return replace(
+            self,
+            exchange=replace(exchange, standing_step_w=zones.sum_steps(step_bits, is_standing)),
+            standing=replace(standing, columns=replace(columns, weights=weights, step_bits=step_bits)),
+        )
+
     def _select_references(self, sites: Int64Array, answers: Answers) -> Int64Array:
         """`answers` are those of `sites`."""
         reference_w, rows = np.empty_like(answers.power_w), find_rows(self.sites, sites)
@@ -157,6 +191,19 @@ class AskedRows(Struct, frozen=True):
         layers = (first, AnswerLayer(sites, gather_answers(layers, sites))) if len(sites) else (first,)
         flow_w, volume_w = sums_w
         return StandingSites(columns, layers, is_standing & ~is_renewed, flow_w, volume_w, flow_w.sum(0))
+
+
+def _find_stalled(exchange: Exchange, observation: Observation) -> Mask:
+    """Return by zone the prices that the standing sites stall. A persistent imbalance lowers the minimum."""
+    prices, step_w = exchange.requests.zone_prices, observation.free_step_w
+    standing_step_w = observation.congestion.sum_pool(exchange.standing_step_w)
+    change = divide_by_steps(
+        observation.imbalance_w, step_w + standing_step_w // STANDING_STEP_DIVISOR, prices
+    )
+    is_stalled: Mask = (observation.min_weights < MIN_WEIGHT) & (
+        standing_step_w > STALLING_STEP_FACTOR * step_w
+    )
+    return is_stalled & (STALLED_PRICE_DIVISOR * np.abs(change) < np.abs(prices) + PRICE_FLOOR)
 
 
 @kernel

@@ -266,7 +266,8 @@ def adapt_min_weights(
     A price moves by the imbalance over the sum of the steps. With a fixed minimum, a small shortage would
     take hundreds of rounds to reach a costly device. A price that moves too fast doubles the minimum too,
     since it would overshoot that device's cost. So does a `total_step_w` at which rounding would move it,
-    unless no site has moved.
+    unless no site has moved against an imbalance beyond MIN_PERSISTENT_IMBALANCE_W. With steps of a few W, a
+    smaller one would give every site an offset, and their responses, which move the price, would round to 0.
     """
     adapted, response_w = np.empty_like(min_weights), _MIN_TOTAL_RESPONSE_W * isqrt(site_count)
     by_zone = min_weights, imbalance_w, previous_imbalance_w, prices, imbalance_price, total_step_w
@@ -300,7 +301,8 @@ def _adapt_min_weights(
                 is_slow = abs(imbalance_prices[index]) < max(price, _MIN_SPEED_PRICE) // _SPEED_DIVISOR
                 is_persistent = abs(imbalance_w) > max(abs(previous_w) >> 1, MIN_PERSISTENT_IMBALANCE_W)
                 min_step_w = (min_response_w << PRICE_BITS) // (price + PRICE_FLOOR)
-                min_step_w *= abs(imbalance_w - previous_w) > MAX_RIGID_CHANGE_W
+                has_moved = abs(imbalance_w - previous_w) > MAX_RIGID_CHANGE_W
+                min_step_w *= has_moved or abs(imbalance_w) <= MIN_PERSISTENT_IMBALANCE_W
                 is_persistent &= total_step_w[index] >= 3 * min_step_w  # A change divides the steps by 2.8.
                 is_kept = has_same_sign and is_slow and total_step_w[index] >= min_step_w
                 change = is_persistent * -_MIN_WEIGHT_CHANGE if is_kept else OCTAVE

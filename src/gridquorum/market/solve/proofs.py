@@ -80,10 +80,11 @@ def _is_nearly_balanced(
 ) -> bool:
     """Apply test 3, and the lower limits that failed closings have left."""
     exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
-    if not certificate.are_prices_steady(tolerances, exchange.price_deviations):
-        return False
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
+    # Where no site moves, an imbalance of a few W passes test 3, but keeps the price drifting.
+    if not certificate.are_prices_steady(tolerances, exchange.price_deviations * is_moving):
+        return False
     step_w = observation.free_step_w + observation.congestion.sum_pool(exchange.standing_step_w)
     imbalances_w = imbalance_w, exchange.accepted_imbalance_w
     if not certificate.are_imbalances_small(tolerances, *imbalances_w, step_w, is_moving, search.site_count):

@@ -148,12 +148,16 @@ def evaluate_round(search: Search, answers: Answers, round_input: RoundInput) ->
 def reopen_search(search: Search, answers: Answers | None = None) -> Search:
     """Continue without the proof and the verdict. `answers`, which are of all sites, replace the last ones.
 
-    The next round asks all sites, with the full step scale, which they need to follow a jump.
+    The next round asks all sites, with the full step scale, which they need to follow a jump. Other `answers`
+    have another optimum, so the damping of the weights and prices begins again.
     """
     evaluation, search = search.get_evaluation(), include_all_sites(search)
+    if answers is not None:
+        search = replace(
+            search, answers=answers, resumed_step_count=-search.step_count, consecutive_step_count=0
+        )
     return replace(
         search,
-        answers=search.answers if answers is None else answers,
         phase=Phase.BALANCING if search.phase == Phase.BALANCING else Phase.SEARCHING,
         proof=None,
         verdict=None,
@@ -221,12 +225,11 @@ def _adapt_weights(
         return search
     is_adapted = is_step | ~round_input.is_late[search.sites]
     exchange = adapt_exchange(search.exchange, observation, previous, previous.has_bid, is_adapted)
-    if search.phase == Phase.SEARCHING:
-        step_count = search.resumed_step_count + search.step_count
-        exchange = replace(
-            exchange, weights=damp_weights(search.exchange.weights, exchange.weights, step_count)
-        )
-    return replace(search, exchange=exchange)
+    if search.phase != Phase.SEARCHING:
+        return replace(search, exchange=exchange)
+    step_count = search.resumed_step_count + search.step_count
+    exchange = replace(exchange, weights=damp_weights(search.exchange.weights, exchange.weights, step_count))
+    return search.replace_rows(replace(search.rows, exchange=exchange).lower_standing_weights(observation))
 
 
 def _find_failing_signs(search: Search, observation: Observation) -> Int64Array:

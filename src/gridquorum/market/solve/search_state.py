@@ -117,6 +117,7 @@ class Search(Struct, frozen=True, dict=True):
     active_round_count: int = 0
     active_bid_count: int = 0
     # The steps so far, the round of the last one, and the steps of an earlier search that this one resumes.
+    # A discarded bid changes the problem, and makes the last the negative of the steps until then.
     step_count: int = 0
     step_round: int = 0
     resumed_step_count: int = 0

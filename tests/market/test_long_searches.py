@@ -1,0 +1,58 @@
+"""Searches that ran until they were overdue, though their prices were nearly right."""
+
+import numpy as np
+import pytest
+
+from gridquorum.market.exchange import weights
+from gridquorum.market.solve.search import open_round, reopen_search, save_search
+from gridquorum.market.solve.search_state import Verdict
+from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from tests.market.linear_sites import LinearSites, SearchRun
+from tests.oracle.stressed_districts import StressedDistrict
+
+
+@pytest.mark.parametrize("seed", [3, 4])
+def test_standing_sites_do_not_stall_a_price_between_two_costs(seed):
+    """One site is marginal at 0.2. The new target takes all that it has, and 3 kW more at 0.3."""
+    sites, index = LinearSites(seed, 600), (0, 7)
+    sites.values[:, :, *index] = np.array([0.4, 0.3, 0.1, 0.05])[:, None]
+    sites.values[1, 0, *index], marginal_w = 0.2, sites.length_w[1, 0, *index] / 2
+    sites.base_w[1, *index] -= (
+        sites.base_w[:, *index].sum() + sites.length_w[:2, :, *index].sum() - marginal_w
+    )
+    run = SearchRun(sites)
+    run.run_to_verdict()
+    first_round, target_w = run.round, run.search.target_w.copy()
+    target_w[index] -= int(marginal_w) + 3000
+    run.change_terms(target_w)
+    assert run.run_to_verdict() == Verdict.CERTIFIED
+    assert run.search.prices[0, *index] / PRICE_SCALE == pytest.approx(0.3, rel=0.02)
+    assert run.round - first_round <= 60
+
+
+@pytest.mark.parametrize(("imbalance_w", "sign"), [(1, 1), (-32, 1), (33, -1), (-500, -1)])
+def test_tiny_steps_grow_again_once_only_rounding_remains(imbalance_w, sign):
+    def fill(value, dtype=np.int64):
+        return np.full((1, *VECTOR_SHAPE), value, dtype)
+
+    old = weights.LOWEST_MIN_WEIGHT + 2 * weights.OCTAVE
+    imbalances_w = fill(imbalance_w), fill(imbalance_w)
+    terms = fill(PRICE_SCALE // 25), fill(PRICE_SCALE // 300), fill(300)
+    new = weights.adapt_min_weights(fill(old, np.int16), *imbalances_w, *terms, site_count=30)
+    assert (np.sign(new - old) == sign).all()
+
+
+def test_price_that_drifts_with_the_rounding_of_held_rows_lets_the_search_end():
+    district = StressedDistrict(150005, 40)
+    district.driver.fault = "restarting"
+    assert max(district.driver.run_solve(district.change_inputs()).round_count for _ in range(5)) < 200
+
+
+def test_damping_begins_again_after_a_bid_is_discarded():
+    run = SearchRun(LinearSites(3))
+    while not run.search.exchange.price_deviations.any():
+        assert run.run_round() is None
+    assert open_round(reopen_search(run.search)).exchange.price_deviations.any()
+    reopened = reopen_search(run.search, run.search.answers)
+    assert not open_round(reopened).exchange.price_deviations.any()
+    assert save_search(reopened, 0).step_count == 0
