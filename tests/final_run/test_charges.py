@@ -21,10 +21,11 @@ from tests.final_run.districts import (
     settle_district,
     start_ledger,
 )
+from tests.known_bugs import mark_known_bug
 
 
-def settle_blackout(sites, minutes, has_powered_meters, max_depth=1):
-    """`sites` draw nothing in `minutes`, and otherwise follow their rows. Return each site's fees."""
+def settle_blackout(sites, minutes, has_powered_meters, max_depth=1, kinds=(LineKind.DEVIATION_ADDER,)):
+    """`sites` draw nothing in `minutes`, and otherwise follow their rows. Sum lines of `kinds` by site."""
     district = District(0, 12, 4, max_depth, 2, error_fraction=0)
     dark_minutes = np.diff(np.clip(15 * np.arange(district.interval_count + 1), minutes.start, minutes.stop))
     district.true_wh[sites] = district.true_wh[sites] * (15 - dark_minutes) // 15
@@ -33,7 +34,7 @@ def settle_blackout(sites, minutes, has_powered_meters, max_depth=1):
     outages = [(meter, minutes[1:]) for meter in np.flatnonzero(is_dark) if not has_powered_meters]
     ledger = settle_district(district, district.sign_all_readings(1, outages))
     assert ledger.findings == []
-    return ledger.sum_lines(LineKind.DEVIATION_ADDER)
+    return ledger.sum_lines(*kinds)
 
 
 @pytest.mark.parametrize("has_powered_meters", [False, True])
@@ -42,6 +43,18 @@ def settle_blackout(sites, minutes, has_powered_meters, max_depth=1):
 )
 def test_nobody_pays_a_deviation_fee_for_a_blackout_of_the_district(minutes, has_powered_meters):
     assert not settle_blackout(list(range(12)), minutes, has_powered_meters).any()
+
+
+@pytest.mark.parametrize(
+    "end_minute",
+    [1530, pytest.param(1620, marks=mark_known_bug("a day's final run ignores readings after its window"))],
+)
+def test_blackout_across_the_end_of_a_day_is_billed_alike_with_and_without_readings(end_minute):
+    powered, unpowered = (
+        settle_blackout(list(range(12)), range(1080, end_minute), has_powered_meters, kinds=())
+        for has_powered_meters in (True, False)
+    )
+    assert unpowered == pytest.approx(powered, rel=0.001)
 
 
 @pytest.mark.parametrize("max_depth", [1, 4])
