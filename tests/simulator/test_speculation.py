@@ -76,3 +76,12 @@ def test_block_time_stays_close_to_the_leaders_clock_and_increases():
         assert time_ms > tip_time_ms and abs(time_ms - now_ms) <= MAX_TIME_ERROR_MS
         tip_time_ms, kept_count = time_ms, kept_count + (time_ms != context.time_ms)
     assert kept_count >= 2
+
+
+def test_announced_time_is_kept_in_a_full_round_after_quick_ones():
+    announcer, announced_ms = TimeAnnouncer(), None
+    for now_ms in (10_000, 10_040, 10_080, 10_260):
+        context = Context(0, 1, 1, 0, bytes(32), now_ms, True)
+        proposal = announcer.set_times(BlockProposal(context, ()), now_ms, 0)
+        expected_ms, announced_ms = announced_ms, proposal.next_time_ms
+    assert proposal.context.time_ms == expected_ms

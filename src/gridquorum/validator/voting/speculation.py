@@ -27,7 +27,10 @@ MAX_CREDIT: Final = 2 * MISS_COST
 
 
 class TimeAnnouncer:
-    """The leader's part: it expects each round to last as long as the previous one."""
+    """The leader's part: it expects each round to last as long as the previous one.
+
+    It expects at least MAX_TIME_ERROR_MS, which covers any quicker round, and a full one after those.
+    """
 
     def __init__(self) -> None:
         self._proposal_time_ms = self._announced_time_ms = 0
@@ -37,9 +40,9 @@ class TimeAnnouncer:
         is_close = abs(now_ms - self._announced_time_ms) <= MAX_TIME_ERROR_MS
         if context.closes_round and is_close and self._announced_time_ms > tip_time_ms:
             context = structs.replace(context, time_ms=self._announced_time_ms)
-        duration_ms = now_ms - self._proposal_time_ms if context.closes_round else MAX_TIME_ERROR_MS
+        duration_ms = now_ms - self._proposal_time_ms if context.closes_round else 0
         self._proposal_time_ms = now_ms
-        self._announced_time_ms = max(now_ms + duration_ms, context.time_ms + 1)
+        self._announced_time_ms = max(now_ms + max(duration_ms, MAX_TIME_ERROR_MS), context.time_ms + 1)
         return BlockProposal(context, proposal.batch_digests, self._announced_time_ms)
 
 
