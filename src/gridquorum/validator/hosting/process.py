@@ -54,6 +54,8 @@ from gridquorum.validator.peers import list_peers
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 MAINTENANCE_POLL_SECONDS: Final = 0.25
+# Like workers, they need idle cores. Four finish the handshakes of a city's restarted validator.
+MAX_RELAY_PROCESS_COUNT: Final = 4
 
 _decode_client_message: Final = get_decoder(ClientMessage)
 
@@ -125,7 +127,7 @@ class ValidatorProcess:
             for proof in handovers:
                 node.witnesses.receive_proof(proof)
         self._known_epochs = node.handovers.epochs
-        self._listener = self._create_listener(worker_count)
+        self._listener = self._create_listener(min(worker_count, MAX_RELAY_PROCESS_COUNT))
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
