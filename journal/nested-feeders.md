@@ -56,8 +56,7 @@ so no limit, position or margin changes its meaning. A day's final run uses the 
 | Cost gaps above 0.1%; the largest; the largest less the slack's value | 97; 0.74%; 0.007% |
 
 **The slack.** The first run showed cost gaps of up to 1% beside lost opportunities of 0.01%, which looked like a weak certificate. It is the 0.1 kW below each binding limit, times its premium, which a costly reserve often sets there.
-One level pays the same for each limit. A smaller slack would have changed flat districts, so it stays. The 0.1% target is missed in those districts.
-The differential first subtracted the slack's value, and so passed. It now reports `cost of the slack`, and `test_slack_of_nested_limits_keeps_the_cost_bound` is expected to fail.
+One level pays the same for each limit. The differential first subtracted the slack's value, and so passed. It now reports `cost of the slack`, and [the slack is a tenth as large](bugs/bug-feeder-slack-misses-cost-bound.md).
 
 **False schedules that were none.** In 17 solves the oracle called a published plan infeasible. Its rows for unlimited sides, at 1e9 kW, made Clarabel diverge. It now omits them.
 

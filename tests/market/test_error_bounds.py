@@ -60,7 +60,7 @@ def compute_error_kw(district):
 @pytest.mark.parametrize("seed", range(20))
 def test_constant_flow_below_a_limit_starts_no_correction(seed):
     generator = np.random.default_rng(seed)
-    # A plan aims 0.05% below a feeder's limit.
+    # A plan aims just below a feeder's limit.
     plant_kw = LIMIT_KW - 10 ** generator.uniform(0, 1.5)
     district = start_random_district(seed, generator, (*RESOLUTIONS_WH, 10_000), plant_kw=plant_kw)
     assert list_corrections(run_until(district, 31)) == []

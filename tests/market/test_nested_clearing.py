@@ -10,7 +10,6 @@ from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.scenario_feeders import FlowLimits
-from tests.known_bugs import mark_known_bug
 from tests.oracle.differential import run_district
 from tests.oracle.driver import Driver
 from tests.promises import nested_district
@@ -107,7 +106,6 @@ def test_limits_that_bind_on_several_levels_are_kept_at_the_optimal_cost():
     assert verdicts[0].is_certified and verdicts[0].binding_level_count >= 2
 
 
-@mark_known_bug("each binding limit keeps a slack of at least 0.1 kW")
 def test_slack_of_nested_limits_keeps_the_cost_bound():
     (verdict,) = run_district(5004, 1, 12, is_nested=True)
     assert "cost of the slack" not in verdict.list_violations()

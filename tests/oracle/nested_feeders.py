@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from tests.oracle.central import (
-    MIN_LIMIT_KW,
     SOLVER_TOLERANCE,
     build_district,
     get_feeder_limits,
@@ -22,7 +21,8 @@ HEAT_FEEDER_PROBABILITY = 0.3
 LIMIT_PROBABILITY = 0.8
 # A lower peak is not worth a limit.
 MIN_RELIEF_KW = 5.0
-SLACK_FRACTION = 0.0005
+SLACK_FRACTION = 0.00005
+MIN_SLACK_KW = 0.01
 SIGNS = (1, -1)
 
 
@@ -97,7 +97,7 @@ def measure_slack_cost(driver):
     cost, limits_kw = 0.0, get_feeder_limits(driver.scenario, driver.interval)
     for feeder, premium in get_premiums(driver).items():
         limit_kw = np.abs(np.where(premium > 0, *limits_kw[feeder][::-1]))
-        cost += DT * np.sum(np.abs(premium) * np.maximum(SLACK_FRACTION * limit_kw, MIN_LIMIT_KW))
+        cost += DT * np.sum(np.abs(premium) * np.maximum(SLACK_FRACTION * limit_kw, MIN_SLACK_KW))
     return (
         cost
         / solve_central(

@@ -15,7 +15,7 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W, Zones
-from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, PLAN_SLACK_DIVISOR, UNLIMITED_W
 from gridquorum.market.topology.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, sum_by_limit
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
@@ -45,6 +45,8 @@ class Margins(Struct, frozen=True):
     # The part of `margins_w` that the usual error adds to the losses.
     errors_w: Int64Array
     full_feeders: tuple[int, ...]
+    # Whether the first interval's margins are those of a correction.
+    is_correction: bool = False
 
     @property
     def grid_margins_w(self) -> Int64Array:
@@ -55,7 +57,7 @@ class Margins(Struct, frozen=True):
     def create_zones(self, topology: Topology) -> Zones:
         ranges_w = (self.limits_w - self.margins_w) * DIRECTION_SIGNS[:, None]
         by_feeder = dict(zip((self.limits[1:] - 1).tolist(), ranges_w[1:].swapaxes(1, 2), strict=True))
-        return Zones.create(topology.tree, by_feeder, self.full_feeders)
+        return Zones.create(topology.tree, by_feeder, self.full_feeders, self.is_correction)
 
     def find_excesses(self, topology: Topology, power_w: Int64Array) -> Int64Array:
         """Return how far the sites' vectors reach into each margin; negative where they leave room."""
@@ -74,7 +76,7 @@ class Margins(Struct, frozen=True):
         """The arrays have a row for every limit."""
         new_limits_w, new_margins_w = self.limits_w.copy(), self.margins_w.copy()
         new_limits_w[..., 0], new_margins_w[..., 0] = limits_w[self.limits], margins_w[self.limits]
-        return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w)
+        return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w, is_correction=True)
 
     def remove_later_limits(self) -> "Margins":
         is_first = np.arange(HORIZON) == 0
@@ -105,7 +107,7 @@ def compute_margins(
     finite_w = stacked_w * (stacked_w < UNLIMITED_W)
     largest_w, usual_w = finite_w.max(-1), estimate_errors(errors_w)[limits]
     # Less than the slack that a solve leaves anyway is the rounding of registers and rows.
-    usual_w *= (usual_w > largest_w // LIMIT_SLACK_DIVISOR) & (largest_w > 0)
+    usual_w *= (usual_w > largest_w // PLAN_SLACK_DIVISOR) & (largest_w > 0)
     losses_w = largest_w * topology.parameters.feeder_loss_ppm // PPM
     losses_w[..., SUPPLY] = 0
     usual_w = np.maximum(usual_w * ~np.isin(limits, cuts.reduced_limits)[:, None, None], losses_w)

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from gridquorum.kernels import Indexes, Output, kernel
 from gridquorum.market.core.arrays import Mask, ZoneValues
-from gridquorum.market.exchange.zones import MIN_TOLERANCE_W, Zones
+from gridquorum.market.exchange.zones import MIN_SLACK_W, Zones
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
 
 # For each level of zones.
@@ -154,7 +154,7 @@ def _release_redundant_limits(
     tree, sides = congestion.zones.tree, congestion.sides
     if len(tree.levels) == 1:
         return congestion
-    is_redundant = (step_w == 0) & (sides * imbalance_w <= MIN_TOLERANCE_W)
+    is_redundant = (step_w == 0) & (sides * imbalance_w <= MIN_SLACK_W)
     return Congestion(
         congestion.zones, sides * ~(is_redundant & (tree.accumulate_subtrees(np.abs(sides)) > 1))
     )

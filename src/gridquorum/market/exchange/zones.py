@@ -15,14 +15,16 @@ from numpy.typing import NDArray
 from gridquorum.kernels import kernel
 from gridquorum.market.core.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
 from gridquorum.market.core.schedule import Premiums
-from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, UNLIMITED_W
-from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.topology.feeder_limits import LIMIT_SLACK_DIVISOR, PLAN_SLACK_DIVISOR, UNLIMITED_W
+from gridquorum.market.topology.feeder_tree import ROOT, FeederTree, get_node
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 # A retry divides that slack by this where it has set the price.
 SLACK_REDUCTION_DIVISOR: Final = 8
-# It aims at least this far below. The rounding of the rows may pass a smaller limit, such as 0, by the rest.
+# It aims at least 1 W below for each site, whose row is rounded, but between these two. The rounding may pass
+# a smaller limit, such as 0, by the rest.
+MIN_SLACK_W: Final = 10
 MIN_TOLERANCE_W: Final = 100
 _MARKETS: Final = np.arange(MARKET_COUNT)
 
@@ -44,7 +46,11 @@ class Zones(Struct, frozen=True):
 
     @classmethod
     def create(
-        cls, tree: FeederTree, limits_w: Mapping[int, Int64Array], full_feeders: Collection[int] = ()
+        cls,
+        tree: FeederTree,
+        limits_w: Mapping[int, Int64Array],
+        full_feeders: Collection[int] = (),
+        is_correction: bool = False,
     ) -> "Zones":
         """`limits_w` has each limited feeder's lowest and highest flow. `full_feeders` get less slack."""
         feeders = tuple(sorted(limits_w))
@@ -52,13 +58,20 @@ class Zones(Struct, frozen=True):
             np.array([-UNLIMITED_W, UNLIMITED_W])[:, None, None], (2, *VECTOR_SHAPE)
         )
         bounds_w = np.stack([unlimited_w, *(limits_w[feeder] for feeder in feeders)], 1)
-        slack_w = np.abs(bounds_w) // LIMIT_SLACK_DIVISOR
+        is_corrected = (np.arange(HORIZON) == 0) & is_correction
+        slack_w = np.abs(bounds_w) // np.where(is_corrected, LIMIT_SLACK_DIVISOR, PLAN_SLACK_DIVISOR)
         slack_w[:, np.array([False, *(item in full_feeders for item in feeders)])] //= SLACK_REDUCTION_DIVISOR
-        slack_w = np.maximum(slack_w, MIN_TOLERANCE_W * (bounds_w != 0))
+        site_counts = tree.sum_subtrees(np.ones_like(tree.site_nodes))[[ROOT, *map(get_node, feeders)]]
+        rounding_w = site_counts[..., None].clip(
+            np.where(is_corrected, MIN_TOLERANCE_W, MIN_SLACK_W), MIN_TOLERANCE_W
+        )
+        slack_w = np.maximum(slack_w, rounding_w)
         slack_w = np.minimum(slack_w, np.abs(bounds_w))
         zones = tree.select(feeders), tree.find_zones(feeders)[tree.site_nodes]
         lower_w, upper_w = bounds_w[0] + slack_w[0], bounds_w[1] - slack_w[1]
-        return cls(feeders, *zones, lower_w, upper_w, *slack_w.clip(MIN_TOLERANCE_W))
+        return cls(
+            feeders, *zones, lower_w, upper_w, *np.where(bounds_w, slack_w.clip(rounding_w), MIN_TOLERANCE_W)
+        )
 
     @property
     def shape(self) -> tuple[int, ...]:

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
-from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.exchange.zones import MIN_SLACK_W, MIN_TOLERANCE_W
 from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.encoding import encode, encode_vector64
 from gridquorum.protocol.stages import RepairTerms
@@ -126,7 +126,7 @@ def advance_repair(
     if repair.side == 0 and (has_switched or not movers or (repair.is_forced and repair.has_surplus)):
         return replace(repair, side=1)
     repair, excess_w = _add_missed_excesses(repair, _sum_flows(tree, least_w, limits_w) - limits_w)
-    if excess_w.max() <= MIN_TOLERANCE_W or repair.turn_count >= repair.max_turn_count:
+    if excess_w.max() <= MIN_SLACK_W or repair.turn_count >= repair.max_turn_count:
         return None
     if not repair.is_forced and repair.turn_count >= _count_unforced_turns(repair):
         if repair.was_feasible:
@@ -149,7 +149,7 @@ def _sum_flows(tree: FeederTree, least_w: Int64Array, limits_w: Int64Array) -> I
 def _add_missed_excesses(repair: Repair, excess_w: Int64Array) -> tuple[Repair, Int64Array]:
     """Apply rule 6."""
     total_w, missed = repair.least_w[:, list(repair.sites)].sum(1), repair.missed_excesses
-    if (scarce_w := repair.scarce_w) is not None and excess_w.max() <= MIN_TOLERANCE_W:
+    if (scarce_w := repair.scarce_w) is not None and excess_w.max() <= MIN_SLACK_W:
         missed += (MissedExcess(total_w, (scarce_w - excess_w) * (scarce_w > 0)),)
     added_w = np.zeros_like(excess_w)
     for item in missed:
@@ -167,7 +167,7 @@ def _count_unforced_turns(repair: Repair) -> int:
 
 
 def _begin_turn(repair: Repair, tree: FeederTree, excess_w: Int64Array) -> Repair:
-    prices, has_excess, group = repair.excess_prices, excess_w.max(1) > MIN_TOLERANCE_W, repair.turn_count
+    prices, has_excess, group = repair.excess_prices, excess_w.max(1) > MIN_SLACK_W, repair.turn_count
     halves = np.full(prices.size, FORCED_GROWTH_HALVES if repair.is_forced else GROWTH_HALVES)
     if repair.turn_count >= VARIED_TURN_COUNT:
         group, *draws = shake_128(encode((repair.seed, repair.turn_count))).digest(1 + prices.size)

@@ -40,7 +40,7 @@ from gridquorum.market.exchange.update import (
     update_exchange,
 )
 from gridquorum.market.exchange.weights import damp_weights
-from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.exchange.zones import MIN_SLACK_W
 from gridquorum.market.solve.active_set import choose_asked_sites, count_active_round, include_all_sites
 from gridquorum.market.solve.price_reset import record_reversals, reset_prices
 from gridquorum.market.solve.proofs import check_closing, check_search, is_closed
@@ -259,7 +259,7 @@ def _decide_verdict(search: Search, observation: Observation) -> Verdict | None:
         return Verdict.PROVISIONAL
     if (signs := search.failing_signs) is None or search.standing is not None:
         return None
-    least_excess_w = MIN_TOLERANCE_W if signs[1:].any() else search.balance_tolerance_w
+    least_excess_w = MIN_SLACK_W if signs[1:].any() else search.balance_tolerance_w
     if is_infeasibility_proven(search.exchange, observation, least_excess_w):
         return Verdict.INFEASIBLE
     return Verdict.UNCONVERGED if _has_smallest_steps(search) else None

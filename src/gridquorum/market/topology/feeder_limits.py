@@ -11,6 +11,8 @@ from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 
 UNLIMITED_W: Final = 1 << 60
 # A solve aims this share of a limit below it, so that it can end without an overload.
+PLAN_SLACK_DIVISOR: Final = 20_000
+# The largest such share: that of a correction in its own interval, where relief expires during the search.
 LIMIT_SLACK_DIVISOR: Final = 2000
 
 
