@@ -45,7 +45,9 @@ def test_limit_out_of_reach_is_relieved_and_then_reported():
     genesis, keys = district.district.genesis, district.district.keys
     district.submit(sign_entry(restriction, keys.feeders[0].owner, genesis.fingerprint))
     run_until(district, 20.5)
-    assert get_planned_flows_kw(district)[0] == pytest.approx(403, abs=3)
+    # The first attempt takes 2 s, and the set-points of the second change 3 s after it opens.
+    reachable_kw = (LIMIT_KW * 305 + 100 * 595) / 900
+    assert get_planned_flows_kw(district)[0] == pytest.approx(reachable_kw, abs=1.5)
     end = list_corrections(district)[-1]
     assert end.failure and not end.is_retried
     assert (end.failure.feeder_name, end.failure.imbalance_w) == ("feeder", pytest.approx(103_000, abs=3000))
