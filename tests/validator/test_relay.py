@@ -80,7 +80,17 @@ def test_large_districts_readings_never_share_a_batch_with_bids_and_wait_for_a_s
     assert take_payloads(None, MAX_DEFERRAL_MS + 1000) == [reading] * (200 - limits.round_window_weight)
 
 
-def test_only_a_bid_for_an_ended_solve_is_obsolete():
+def test_bid_is_obsolete_once_a_later_one_of_its_site_is_committed():
+    district, key = District(SITE_COUNT), SigningKey.generate()
+    district.open_solve()
+    district.commit(district.create_bids())
+    district.commit(district.create_bids())
+    bids = [Bid(0, 1, number, bytes(768)) for number in (1, 2, 3)] + [Bid(SITE_COUNT + 9, 1, 1, bytes(768))]
+    entries = [sign_entry(bid, key, bytes(32)) for bid in bids]
+    assert [is_obsolete(entry, district.state) for entry in entries] == [True, False, False, False]
+
+
+def test_bid_for_an_ended_solve_is_obsolete():
     district, key = District(SITE_COUNT), SigningKey.generate()
     entries = [sign_entry(Bid(0, solve, 1, bytes(768)), key, bytes(32)) for solve in (1, 2, 3)]
     district.run_solve()

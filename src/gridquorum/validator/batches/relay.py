@@ -61,11 +61,15 @@ class _PublishedBatch(NamedTuple):
 
 
 def is_obsolete(entry: Entry, state: market.State) -> bool:
-    """Whether `entry` is a bid for a solve that has ended, so that committing it can only reject it."""
-    return (
-        isinstance(entry.payload, Bid)
-        and entry.payload.solve + (state.solve is not None) <= state.solve_count
-    )
+    """Whether `entry` is a bid whose solve has ended, or that a later one has replaced.
+
+    Committing it could only reject it. Another bid for the same round is kept, since it proves equivocation.
+    """
+    if not isinstance(bid := entry.payload, Bid):
+        return False
+    if (solve := state.solve) is None or bid.solve != solve.number:
+        return bid.solve <= state.solve_count
+    return bid.site < solve.site_count and bid.round < int(solve.tracker.heard_rounds[bid.site])
 
 
 class Relay:
