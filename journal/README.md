@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Storage](storage.md)
 - [Transport](transport.md)
 - [Compression on the wire](wire-compression.md)
+- [The path of a message](message-path.md)
 - [Who checks which signature, and when](signature-checks.md)
 - [Membership](membership.md)
 - [Upgrades](upgrades.md)

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.validator.messages import PeerMessage
+from gridquorum.validator.messages import BatchMessage, PeerMessage
 
 T = TypeVar("T")
 
@@ -48,6 +48,19 @@ class Effects:
     jobs: list[Job] = field(default_factory=list)
     # Freeing a state takes a millisecond, which can wait until the messages have left.
     garbage: list[object] = field(default_factory=list)
+
+    def advance_batches(self, leader: int) -> None:
+        """Halve the leader's wait for the uplink, so that its proposal travels beside a batch's last copies.
+
+        If it did not wait at all, slow uplinks would make the followers fetch copies that are under way.
+        No receiver's own messages change their order.
+        """
+        items, first_index = self.peer_messages, 0
+        for index, (peer, messages) in enumerate(items):
+            if peer == leader and isinstance(messages[0], BatchMessage):
+                items.insert((first_index + index) // 2, items.pop(index))
+            if peer in (leader, None):
+                first_index = index + 1
 
 
 class Outbox:

@@ -62,10 +62,16 @@ class SimulatedValidator(ValidatorProcess):
                 connection.close()
 
     def send_to_peer(self, peer: int, frame: bytes) -> None:
+        if not self._faults:
+            super().send_to_peer(peer, frame)
+            return
         for passed in self._filter(frame, lambda fault, item: fault.filter_to_peer(peer, item)):
             super().send_to_peer(peer, passed)
 
     def receive_from_peer(self, peer: int, frame: bytes) -> None:
+        if not self._faults:
+            super().receive_from_peer(peer, frame)
+            return
         for passed in self._filter(frame, lambda fault, item: fault.filter_from_peer(peer, item)):
             super().receive_from_peer(peer, passed)
 

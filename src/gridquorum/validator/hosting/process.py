@@ -300,6 +300,7 @@ class ValidatorProcess:
             self._stepper.queue_step()
 
     def _send_messages(self, effects: Effects) -> None:
+        effects.advance_batches(self.node.simplex.leader)
         for peer, messages in effects.peer_messages:
             if peer is None:
                 self._broadcast([encode(message) for message in messages])
