@@ -126,6 +126,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [40,000 sites on 31 validators, with rules version 4](city-run.md)
 - [Executing a block of 40,000 sites](block-execution.md)
 - [The cost of executing a round](exchange-execution.md)
+- [The fixed cost of executing a round](round-execution.md)
 - [Entries as tables](entry-tables.md)
 - [Compiled kernels](kernels.md)
 - [Signatures in eight lanes](simd-signatures.md)

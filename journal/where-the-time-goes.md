@@ -20,6 +20,8 @@ On one machine, 31 validators and 400 sites share 32 cores, so waiting for a cor
 
 Five schedules of each run of 400 sites passed the central check, and one of 4,000. **No schedule of the city was checked**: my sampling wrote none. Its 31 replicas were identical at the four heights that were compared.
 
+The tables count the receipt of most batches under "proposal received and executed", [by a fault of the trace](round-execution.md#wrong-guesses).
+
 ## Time against the limit
 
 The limit of a round counts only what no design that keeps the promises can avoid, along the critical path:

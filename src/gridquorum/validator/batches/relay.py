@@ -254,7 +254,7 @@ class Relay:
         return max(self._first_other_ms + delay_ms, self._last_round_ms + ROW_DELIVERY_SHARE * deferral_ms)
 
     def _may_others_join_bids(self, collection: Collection | None, timer: Timer) -> bool:
-        """A block's first reading would nearly double the execution of an active round."""
+        """A block's first reading would add half to the execution of an active round."""
         is_active = collection is not None and 2 * len(collection.awaited_sites) <= self._limits.site_count
         return not is_active or timer.now_ms >= self._first_other_ms + MAX_DELAY_WITHOUT_BIDS_MS
 
