@@ -26,5 +26,8 @@ def expand_steps(step_bits: StepBits) -> Int64Array:
     return step_w
 
 
+_STEPS_BY_BYTE: Final = expand_steps(np.arange(256, dtype=np.uint8))
+
+
 def decode_steps(data: bytes) -> Int64Array:
-    return expand_steps(np.frombuffer(data, np.uint8).reshape(VECTOR_SHAPE))
+    return _STEPS_BY_BYTE.take(np.frombuffer(data, np.uint8)).reshape(VECTOR_SHAPE)

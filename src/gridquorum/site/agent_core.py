@@ -87,7 +87,7 @@ class AgentCore:
         self._history: SolveHistory | None = None
         # The commitments and the shift of the solve in `_history`.
         self._commitment = StagedCommitment(planner)
-        self._shift_w = np.zeros(VECTOR_SHAPE, np.int64)
+        self._shift_data = encode_power_vector(np.zeros(VECTOR_SHAPE, np.int64))
         # A problem with its terms, while a slow optimizer of the site's own is deciding on its stage.
         self._unstaged: tuple[tuple[int, int, CommitmentStage | None], LocalProblem] | None = None
         self._unsigned_plan: tuple[RequestId, StepInput, LocalPlan] | None = None
@@ -169,11 +169,13 @@ class AgentCore:
             # An earlier run has bid in this solve, and an older state directory has been restored since.
             self._min_round_id = (solve.solve + 1, 0)
             return None
-        self._min_round_id = round_id
-        self._shift_w = decode_power_vector(solve.shift_w)
+        self._min_round_id, self._shift_data = round_id, solve.shift_w
+        has_new_terms = history is None or history.terms_round != request.terms_round
+        if not has_new_terms and self._unsigned_plan and self._unsigned_plan[0] == solve.request_id:
+            return self._unsigned_plan[1:]
         reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
         step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
-        if history is None or history.terms_round != request.terms_round:
+        if history is None or has_new_terms:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
             self.record_site_count(header.outcome.site_count)
@@ -264,7 +266,9 @@ class AgentCore:
             self.planner.record_prices(row.first_interval, power_w, prices)
         # A correction's row contains metered deviations.
         if plan is not None and plan.problem.remainder is None and prices is not None:
-            self.planner.record_own_row(row.first_interval, power_w, prices, self._shift_w)
+            self.planner.record_own_row(
+                row.first_interval, power_w, prices, decode_power_vector(self._shift_data)
+            )
         return True
 
     def _has_current_devices(self, plan: LocalPlan | None) -> bool:
