@@ -86,6 +86,21 @@ async def test_lost_relay_closes_the_standbys_only_if_none_answers():
 
 
 @run_in_loop
+async def test_poll_waits_for_the_answer_to_a_probe():
+    async with connect_site() as district:
+        poller, connections = district.client.create_poller(), district.client.links.connections
+        connection = connections[min(connections)]
+        connection.is_probe_unanswered = lambda: True
+        poll = asyncio.create_task(poller.poll_next_validator())
+        poller.probe_links()
+        await wait_until(lambda: len(district.requests) >= 2)
+        await asyncio.sleep(0.3)
+        assert min(connections) not in dict(district.requests)
+        del connection.is_probe_unanswered
+        assert await poll
+
+
+@run_in_loop
 async def test_silent_validator_gets_one_request_and_is_then_skipped(monkeypatch):
     async with connect_site() as district:
         poller, (first, *others) = district.client.create_poller(), sorted(district.client.links.connections)

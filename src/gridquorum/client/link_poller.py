@@ -14,6 +14,7 @@ from gridquorum.protocol.client_messages import StatusReport, StatusRequest
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError
 
+PROBE_POLL_S: Final = 0.1
 _REQUEST_FRAME: Final = encode(StatusRequest(0, is_brief=True))
 
 
@@ -34,12 +35,15 @@ class LinkPoller:
             return None
         validator = next((item for item in validators if item > self._previous_validator), validators[0])
         self._previous_validator = validator
-        return await self._wait_for_answer([validator], STATUS_TIMEOUT_S)
+        while (connection := self._links.connections.get(validator)) and connection.is_probe_unanswered():
+            await asyncio.sleep(PROBE_POLL_S)
+        return await self._wait_for_answer([validator], STATUS_TIMEOUT_S) if connection else None
 
     def probe_links(self) -> None:
         """Have TCP find each connection that has failed unnoticed."""
-        for validator in self._links.connections:
-            self._request_status(validator)
+        for validator, connection in self._links.connections.items():
+            if not connection.is_probe_unanswered():
+                self._request_status(validator)
 
     def check_links(self) -> None:
         """Close all connections unless one answers. If the own link has failed, that is faster than TCP."""

@@ -14,7 +14,7 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import StreamCompressor
 from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
-from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor, configure_socket
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S, LossMonitor, configure_socket, count_unanswered_probes
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
@@ -119,6 +119,10 @@ class TlsConnection(asyncio.Protocol):
         if not self._transport.is_closing():
             tcp_socket = self._transport.get_extra_info("socket")
             configure_socket(tcp_socket, self._budget.limits.keepalive_s, self.round_trip_s, probe_idle_s)
+
+    def is_probe_unanswered(self) -> bool:
+        transport = self._transport
+        return not transport.is_closing() and count_unanswered_probes(transport.get_extra_info("socket")) > 0
 
     def is_opening(self, max_silence_s: float) -> bool:
         """Whether the handshake advanced within `max_silence_s`, and no frame has followed it yet."""

@@ -69,6 +69,9 @@ class Connection(Protocol):
     def set_probe_idle(self, probe_idle_s: int | None) -> None:
         """Replace that field of the connection's `ConnectionLimits`."""
 
+    def is_probe_unanswered(self) -> bool:
+        """A send would then restart the timeout of a connection that has failed."""
+
     def get_unsent_size(self) -> int: ...
 
     def get_buffered_size(self) -> int:

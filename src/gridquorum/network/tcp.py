@@ -121,6 +121,11 @@ def compute_acknowledgement_timeout_ms(keepalive_s: int, round_trip_s: float = 0
     )
 
 
+def count_unanswered_probes(tcp_socket: socket.socket) -> int:
+    """That is the fourth byte of Linux's `struct tcp_info`."""
+    return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[3] if sys.platform == "linux" else 0
+
+
 def configure_socket(
     tcp_socket: socket.socket, keepalive_s: int, round_trip_s: float, probe_idle_s: int | None = None
 ) -> None:
