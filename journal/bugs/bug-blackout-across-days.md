@@ -17,10 +17,18 @@ A run examines the day and the 7 intervals after it (`metering/window.py`). A me
 The next day bills the difference at the unweighted mean price of the estimated intervals. The first day's rent, losses and balancing were shared by energy that never flowed, and nothing shares them again.
 A single silent meter is not affected, since its check meter shows its energy.
 
-## Options, none built
+## Options
 | Option | Effect |
 | --- | --- |
 | Weight the late energy's price by the estimated energy | Exact for the trades of a site whose rows have one sign. The pools stay wrong. |
 | Give the run each meter's first reading after the window | Exact for a blackout. Interpolation needs a prior until that reading, and the statement and the promise checker must follow. The result must still not depend on the order of arrival. |
 
-Until then, the owners can amend the bills by an [adjustment](../../docs/audit.md#adjustments).
+## Fix
+The run gets each meter's first reading after its window (`limit_pages`). No prior exists up to that reading, so it counts as a sample at the window's end, and only if its advance is below an eighth of the rows since the last sample (`metering/long_gaps.py`).
+At most that eighth is then billed too early. The statement uses the same functions.
+
+**Wrong first version.** Any advance below the rows counted. A single silent meter at half of its rows then had the next morning's energy in its day, where its check meter had given it the right energy before.
+
+**Limits.** A day whose deadline passes during the blackout has no such reading. An outage of all meters alone, while the sites use over an eighth of their rows, is still estimated and corrected at the mean price.
+
+**Tests.** `test_blackout_across_the_end_of_a_day_is_billed_alike_with_and_without_readings`, the test after it, and `test_blackout_beyond_a_days_window_is_recomputed_from_the_next_reading`.

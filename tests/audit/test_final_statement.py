@@ -221,3 +221,23 @@ def test_silent_meter_is_substituted_and_its_late_energy_is_recomputed(silent_co
     assert any(Quality.SUBSTITUTED in item.qualities for item in energies)
     assert any(row["line"] == "correction" for row in statement.rows) == (silent_count == 40)
     check_periods(reader, LATE_SITE, statement, [day.day.intervals.start for day in records.days[1::3]])
+
+
+def test_blackout_beyond_a_days_window_is_recomputed_from_the_next_reading(tmp_path, monkeypatch):
+    shorten_days(monkeypatch, 4)
+    district = ChangingDistrict()
+    district.run_solve()
+    skip_intervals(district, 6)
+    meters, district.meters = district.meters, {}
+    for _ in range(4):
+        skip_intervals(district, 4)
+    for name, (drawn_wh, digest) in meters.items():
+        district.meters[name] = drawn_wh - district.step_by_meter.get(name, DRAWN_WH), digest
+        district.sequence_offsets[name] = -16
+    skip_intervals(district, 14)
+    skip_intervals(district, 1)
+    reader = open_reader(tmp_path / "copy", district.seal_ledger(), LATE_SITE)
+    statement = check_statement(reader, LATE_SITE)
+    records, _ = read_site_statement(reader, LATE_SITE)
+    assert not any(records.days[2].bill.energies[0].metered_wh)
+    assert not any(row["line"] == "correction" for row in statement.rows)

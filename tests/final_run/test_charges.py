@@ -21,7 +21,6 @@ from tests.final_run.districts import (
     settle_district,
     start_ledger,
 )
-from tests.known_bugs import mark_known_bug
 
 
 def settle_blackout(sites, minutes, has_powered_meters, max_depth=1, kinds=(LineKind.DEVIATION_ADDER,)):
@@ -47,7 +46,7 @@ def test_nobody_pays_a_deviation_fee_for_a_blackout_of_the_district(minutes, has
 
 @pytest.mark.parametrize(
     "end_minute",
-    [1530, pytest.param(1620, marks=mark_known_bug("a day's final run ignores readings after its window"))],
+    [1530, 1560, 1620, 2400],
 )
 def test_blackout_across_the_end_of_a_day_is_billed_alike_with_and_without_readings(end_minute):
     powered, unpowered = (
@@ -55,6 +54,19 @@ def test_blackout_across_the_end_of_a_day_is_billed_alike_with_and_without_readi
         for has_powered_meters in (True, False)
     )
     assert unpowered == pytest.approx(powered, rel=0.001)
+
+
+def test_silent_meter_of_a_site_below_its_rows_is_still_substituted_across_the_end_of_a_day():
+    district = District(0, 12, 4, 1, 2, error_fraction=0)
+    district.true_wh[2, :, 72:] //= 2
+    district.update_flows()
+    expected, actual = (
+        settle_district(district, district.sign_all_readings(1, outages))
+        .stack_energies()[2, 0, :HORIZON]
+        .sum()
+        for outages in ([], [(2, range(1081, 1800))])
+    )
+    assert actual == pytest.approx(expected, rel=0.01)
 
 
 @pytest.mark.parametrize("max_depth", [1, 4])

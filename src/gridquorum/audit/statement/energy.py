@@ -12,7 +12,7 @@ from gridquorum.market.metering.anchors import record_adjustments
 from gridquorum.market.metering.billed_meters import list_anchors, load_meters
 from gridquorum.market.metering.installations import Anchors, Installations
 from gridquorum.market.metering.measurement import Measurement, combine_series, measure_installations
-from gridquorum.market.metering.pages import READING_SIZE, add_readings
+from gridquorum.market.metering.pages import READING_SIZE, add_readings, limit_pages
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.window import Window
 from gridquorum.market.settlement.provisional_run import get_window, reset_anchors
@@ -91,6 +91,7 @@ class EnergyMeter:
             for item in self._readings[: self._find_reading(window.start_ms)]
             if earlier_cutoff_height < item.height <= day.day.cutoff_height
         ] + self._select_readings(window, day.day.cutoff_height)
+        readings += self._select_next_readings(window, day.day.cutoff_height)
         installations, anchors = load_meters(bill.meters)
         measured = self._measure(bill.meters, installations, anchors, window, readings)
         series = _combine_installations(measured)
@@ -141,6 +142,7 @@ class EnergyMeter:
         )
         bases_wh = installations.page_bases_wh[indexes]
         pages = add_readings({}, window.first_interval, indexes, rows.reshape(-1, READING_SIZE), bases_wh)
+        pages = limit_pages(pages, window.first_interval + len(window.indexes), np.arange(len(meters)))
         priors_wh, prices = np.zeros((2, len(meters), MARKET_COUNT, len(window.indexes)), np.int64)
         intervals = range(window.first_interval, window.first_interval + len(window.indexes))
         for _, summary, bill in self._records.select_intervals(intervals):
@@ -157,6 +159,12 @@ class EnergyMeter:
         end_ms = window.start_ms + (len(window.indexes) + 1) * INTERVAL_MS
         readings = self._readings[self._find_reading(window.start_ms) : self._find_reading(end_ms)]
         return [item for item in readings if item.height <= last_height]
+
+    def _select_next_readings(self, window: Window, last_height: int) -> list[AcceptedReading]:
+        """Return each key's first reading after those of `_select_readings`."""
+        start = self._find_reading(window.start_ms + (len(window.indexes) + 1) * INTERVAL_MS)
+        readings = reversed(self._readings[start:])
+        return list({item.key: item for item in readings if item.height <= last_height}.values())
 
     def _find_reading(self, time_ms: int) -> int:
         return bisect_left(self._readings, time_ms, key=_get_time_ms)

@@ -12,6 +12,7 @@ from gridquorum.market.metering.interpolation import (
     VALUES_WH,
     interpolate_registers,
 )
+from gridquorum.market.metering.long_gaps import close_long_gaps
 from gridquorum.market.metering.pages import ReadingPages
 from gridquorum.market.metering.samples import ValidSamples, select_samples
 from gridquorum.market.metering.series import ABOVE, BELOW, Series
@@ -51,6 +52,7 @@ def measure_installations(
     `priors_wh` and `prices` are by market and interval, and `limits_wh` is as in MeterNetwork.
     """
     samples = select_samples(pages, installations, anchors, indexes, window)
+    samples = close_long_gaps(samples, pages, installations, indexes, window, priors_wh)
     points = _interpolate_samples(samples, anchors, priors_wh)
     totals_wh = points[..., VALUES_WH] - points[..., VALUES_WH + 1]
     late_wh = (totals_wh[..., 1] - totals_wh[..., 0] - anchors.billed_wh) * anchors.is_estimated

@@ -78,6 +78,25 @@ def load_readings(
     return readings.transpose(1, 0, 2)
 
 
+def limit_pages(pages: ReadingPages, last_interval: int, installations: Int64Array) -> dict[int, ReadingPage]:
+    """Return the pages up to `last_interval`, and one more that stands for all later ones.
+
+    That has the next reading of those `installations` that have none in `last_interval`, without its time.
+    """
+    limited = {interval: page for interval, page in pages.items() if interval <= last_interval}
+    if page := pages.get(last_interval):
+        installations = installations[read_rows(page.first_readings, installations)[:, TIME_MS] == 0]
+    readings = np.zeros((installations.max(initial=-1) + 1, READING_SIZE), np.int64)
+    for interval in sorted(pages.keys() - limited.keys()):
+        if len(installations):
+            readings[installations] = read_rows(pages[interval].first_readings, installations)
+            installations = installations[readings[installations, TIME_MS] == 0]
+    if readings.any():
+        readings[:, TIME_MS] = readings[:, TIME_MS] > 0
+        _store_page(limited, last_interval + 1, pack_table(readings), _EMPTY_TABLE)
+    return limited
+
+
 def _merge_readings(
     pages: dict[int, ReadingPage], interval: int, installations: Int64Array, readings: Int64Array
 ) -> None:

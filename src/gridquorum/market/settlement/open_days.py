@@ -252,7 +252,8 @@ def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
         Window(old.first_open_interval, old.days[0].end_interval - old.first_open_interval),
     )
     end_interval = window.first_interval + len(window.indexes)
-    pages = {interval: page for interval, page in old.pages.items() if interval <= end_interval}
+    has_later_reading = old.reported_until_ms >= (end_interval + 1) * INTERVAL_MS
+    pages = page_rules.limit_pages(old.pages, end_interval, np.flatnonzero(has_later_reading))
     validation = start_validation(_rewind_network(old, network, window), old.installations, window, pages)
     open_pages = {interval: page for interval, page in old.pages.items() if interval >= day.end_interval}
     run = start_run(validation, old.history, day.postings)
