@@ -6,3 +6,11 @@ How far are its re-solves from the targets of 15 s, and 40 s with ten faulty?
 
 One machine cannot answer that. 31 validators need about 4.4 GB each and 440,000 connections, and their CPU time for one full round alone is over a second on 32 cores.
 The smallest cluster is a machine for each validator, with the 8 cores that the target names, and 128 cores for the sites.
+
+## Run 1, at 97699936
+To save cores, the validators had 4 each. That was a wrong guess: six of them fell far behind, and their sites' bids came late.
+- The first start timed out with idle processors. In the second, which took 164 s, the sites that were not ready lacked the same two standbys, which they redialed only after up to 180 s.
+- **The cold solve had not ended after 175 rounds and 266 s**, when I stopped the run. Up to 4,400 bids a round were late, and the imbalance oscillated between 0.1 and 4 MW. From round 89 on, every round was full and took 2 s.
+- Each validator wrote 250 MB every three rounds, and 6 GB in all.
+
+The next run asks whether 8 cores, relay processes and the fix of stalled searches (72c46bcc) end that.
