@@ -72,6 +72,13 @@ def test_window_awaits_the_evenly_spread_bids_of_a_large_district():
         collection.add(create_batch(collection, 0, range(400 * index, 400 * (index + 1))), now_ms)
 
 
+@pytest.mark.parametrize(("site_count", "expected_slack_ms"), [(400, SLACK_MS), (40_000, 500.0)])
+def test_window_of_an_active_round_awaits_a_slower_relay_of_a_large_district(site_count, expected_slack_ms):
+    collection = Collection(OpenRound(1, 1, SITES), 0.0, site_count=site_count)
+    collection.add(create_batch(collection, 0, range(9)), 40.0)
+    assert collection.window_end_ms == 1.75 * 40.0 + expected_slack_ms
+
+
 @pytest.mark.parametrize(
     ("late_sites", "last_bid_ms", "expected"),
     [(range(7, 10), 75.0, {1: True}), (range(7, 10), 65.0, {1: False}), (range(8, 10), 75.0, {})],

@@ -32,6 +32,8 @@ class _Arrival(NamedTuple):
 
 # Covers a relay's batching delay, and scheduling noise in a fast round.
 SLACK_MS: Final = 20.0
+# A block's work grows with the district, and so does the delay with which a slower relay begins a round.
+SLACK_MS_PER_SITE: Final = 0.0125
 _WINDOW_RULES: Final = (_WindowRule(0.5, 1.5, SLACK_MS), _WindowRule(0.85, 0.75, SLACK_MS))
 # Honest relays serve two thirds of the sites.
 _SHORT_WINDOW_RULE: Final = _WindowRule(0.65, 0.5, SLACK_MS / 2)
@@ -55,8 +57,13 @@ _NO_SITES: Final[Set[int]] = frozenset()
 
 class Collection:
     def __init__(
-        self, open_round: market.OpenRound, now_ms: float, previous: "Collection | None" = None
+        self,
+        open_round: market.OpenRound,
+        now_ms: float,
+        previous: "Collection | None" = None,
+        site_count: int = 0,
     ) -> None:
+        """`site_count` is the district's, also if the round asks few of them."""
         self.round_id: RoundId = (open_round.solve, open_round.round)
         # What a bid for this round may name. Any other view is that of an abandoned block.
         self.request_ids: tuple[RequestId, RequestId] = (
@@ -72,6 +79,7 @@ class Collection:
             self._excess_wait = previous._sum_excess_wait()
         self.is_long_solve = open_round.round >= LONG_SOLVE_ROUND
         self._is_short = self.is_long_solve and self._excess_wait > MAX_EXCESS_WAIT
+        self._added_slack_ms = max(SLACK_MS_PER_SITE * site_count - SLACK_MS, 0.0)
         max_window_ms = MAX_WINDOW_MS + MAX_WINDOW_MS_PER_SITE * len(self.awaited_sites)
         self._full_end_ms = self._short_end_ms = now_ms + (max_window_ms if self.missing_sites else SLACK_MS)
         # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
@@ -178,9 +186,9 @@ class Collection:
         if rule is _RELAY_WINDOW_RULE:
             self._relay_end_ms = min(self._relay_end_ms, end_ms)
             return
-        self._short_end_ms = min(self._short_end_ms, end_ms)
+        self._short_end_ms = min(self._short_end_ms, end_ms + self._added_slack_ms / 2)
         if rule is not _SHORT_WINDOW_RULE:
-            self._full_end_ms = min(self._full_end_ms, end_ms)
+            self._full_end_ms = min(self._full_end_ms, end_ms + self._added_slack_ms)
 
     def _add_acknowledgement_wait(self, end_ms: float) -> float:
         return end_ms + (end_ms - self.opened_ms) / 4

@@ -335,7 +335,7 @@ class Dissemination:
         return fill_block(self.pool.batches.values(), self.collection, self._limits)
 
     def _create_collection(self, open_round: market.OpenRound, now_ms: float) -> Collection:
-        collection = Collection(open_round, now_ms, self.collection)
+        collection = Collection(open_round, now_ms, self.collection, self._limits.site_count)
         for pooled in self.pool.batches.values():
             collection.add(pooled, now_ms)
         return collection
