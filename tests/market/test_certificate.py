@@ -203,3 +203,20 @@ def test_every_request_of_a_search_resolves_test_1(warm_level):
     answers = derive_answers(requests.reference_w, requests.reference_w, requests.step_bits, prices)
     regrets = sum_regrets(create_tolerances(prices, answers), answers, width_w.repeat(2, 2))
     assert not regrets.distant_room_w.any()
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(
+    ("remaining_w", "offset_share", "expected"),
+    [(0, 0.2, False), (0, 0.3, True), (-200_000, 0.1, False), (-200_000, 0.3, True), (10_000, 0.6, True)],
+)
+def test_shortage_is_hidden_only_if_the_power_that_closing_has_moved_is_costly(
+    sign, remaining_w, offset_share, expected
+):
+    """Stores can carry other intervals' imbalances into one that had only 20 kW."""
+    prices, ones = np.full(VECTOR_SHAPE, PRICE_SCALE // 10), np.ones((1, *VECTOR_SHAPE), np.int64)
+    tolerances = create_tolerances(prices, derive_answers(ones, ones, ones.astype(np.uint8), prices))
+    costs = (tolerances.scales * offset_share * (20_000 - remaining_w) / CLOSING_COST_UNIT).astype(np.int64)
+    imbalances_w = sign * 20_000 * ones, sign * remaining_w * ones
+    is_hidden = certificate.find_hidden_shortages(tolerances, costs, *imbalances_w, TOLERANCE_W)
+    assert (is_hidden == expected).all()

@@ -21,7 +21,8 @@ magnitudes at a price, and R = max(T, X / 512), the tests are:
 Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summed over the sites:
 
 4. sum(c) <= V / 4096.
-5. Per price with an |r| beyond the balance tolerance, c <= s |r| / 4. Otherwise r has hidden a shortage.
+5. Per price with an |r| beyond the balance tolerance, c <= s max(|r|, |sum(y - x)|) / 4. Otherwise r has
+   hidden a shortage.
 6. The remaining imbalance is worth at most V / 16384, and at most V / 128 at MAX_REMOVAL_PRICE.
 
 A congested feeder has its own prices, and its limit as the target (see `congestion.py`). Rounding is
@@ -249,10 +250,18 @@ def is_closing_cheap(tolerances: Tolerances, costs: Int64Array) -> bool:
 
 
 def find_hidden_shortages(
-    tolerances: Tolerances, costs: Int64Array, imbalance_w: Int64Array, balance_tolerance_w: int
+    tolerances: Tolerances,
+    costs: Int64Array,
+    imbalance_w: Int64Array,
+    remaining_w: Int64Array,
+    balance_tolerance_w: int,
 ) -> Mask:
-    """Return by zone where test 5 fails. `imbalance_w` has each pool's at the end of the search."""
-    costs_per_w = tolerances.congestion.sum_pool(costs) // np.abs(imbalance_w).clip(1)
+    """Return by zone where test 5 fails. Each pool had `imbalance_w` after the search, and has `remaining_w`.
+
+    Stores carry other intervals' imbalances into one, so `costs` can be those of many times `imbalance_w`.
+    """
+    moved_w = np.maximum(np.abs(imbalance_w), np.abs(imbalance_w - remaining_w))
+    costs_per_w = tolerances.congestion.sum_pool(costs) // moved_w.clip(1)
     limits = tolerances.scales // CLOSING_OFFSET_DIVISOR >> _CLOSING_OFFSET_SHIFT + _CLOSING_PRODUCT_SHIFT
     return np.asarray((costs_per_w > limits) & (np.abs(imbalance_w) > balance_tolerance_w))
 

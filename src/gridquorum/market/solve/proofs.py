@@ -15,6 +15,9 @@ from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, 
 from gridquorum.protocol.units import Int64Array
 
 MAX_CLOSING_STEP_COUNT: Final = 24
+# After test 5 has failed at a price, the search may leave this fraction of its imbalance, or the tolerance.
+# A large district's search would take very long to reach the tolerance itself.
+HIDDEN_IMBALANCE_DIVISOR: Final = 4
 
 
 def check_search(search: Search, observation: Observation) -> Search:
@@ -178,7 +181,8 @@ def check_closing(search: Search, proof: Proof, observation: Observation) -> Sea
             is_tested = proof.is_tested[sites] & is_standing
             rows = standing.columns.zones.site_zones.take(sites, 0), answers, is_tested, sites
             costs += certificate.sum_closing_costs(tolerances, *rows, proof.power_w)
-    is_hidden = certificate.find_hidden_shortages(tolerances, costs, proof.imbalance_w, tolerance_w)
+    imbalances_w = proof.imbalance_w, _compute_remaining_imbalances(search, proof, observation)
+    is_hidden = certificate.find_hidden_shortages(tolerances, costs, *imbalances_w, tolerance_w)
     has_failed = (
         not certificate.is_closing_cheap(tolerances, costs)
         or bool((observation.is_exhausted & ~proof.is_exhausted & (observation.free_step_w > 0)).any())
@@ -188,7 +192,8 @@ def check_closing(search: Search, proof: Proof, observation: Observation) -> Sea
     if not (has_failed or is_hidden.any()):
         return search
     limit_w = tolerances.max_imbalance_w if search.max_imbalance_w is None else search.max_imbalance_w
-    limit_w = np.where(is_hidden, np.minimum(limit_w, tolerance_w), limit_w)
+    hidden_limit_w = np.maximum(np.abs(proof.imbalance_w) // HIDDEN_IMBALANCE_DIVISOR, tolerance_w)
+    limit_w = np.where(is_hidden, np.minimum(limit_w, hidden_limit_w), limit_w)
     if has_failed:
         limit_w = np.minimum(limit_w, np.abs(proof.imbalance_w).max() // 2)
     evaluation = replace(search.get_evaluation(), resumed=proof.search)
@@ -199,12 +204,17 @@ def is_closed(search: Search, proof: Proof, observation: Observation) -> bool:
     """Whether the vectors balance within the feeders' limits, and pass test 6."""
     if search.find_excesses().any():
         return False
-    # The limits of an active round's zones are less what the standing sites draw.
-    congestion = replace(proof.tolerances.congestion, zones=search.exchange.zones)
-    imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, observation.target_w)
     return certificate.is_imbalance_negligible(
         proof.tolerances,
-        imbalance_w * ~proof.is_exhausted,
+        _compute_remaining_imbalances(search, proof, observation),
         observation.accepted_imbalance_w,
         search.site_count,
     )
+
+
+def _compute_remaining_imbalances(search: Search, proof: Proof, observation: Observation) -> Int64Array:
+    """Return them by the pools of `proof`."""
+    # The limits of an active round's zones are less what the standing sites draw.
+    congestion = replace(proof.tolerances.congestion, zones=search.exchange.zones)
+    imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, observation.target_w)
+    return imbalance_w * ~proof.is_exhausted
