@@ -157,6 +157,19 @@ async def test_dead_or_stalled_process_is_replaced_and_affects_only_its_shards(n
 
 
 @run_in_loop
+async def test_paused_process_is_replaced_without_traffic_and_an_idle_one_is_not():
+    async with run_server() as server:
+        _, other_handler, _ = await server.connect(CLIENT_KEYS[1])
+        _, handler, accepted = await server.connect(CLIENT_KEYS[0])
+
+        os.kill(server.listener.processes[0].pid, signal.SIGSTOP)
+
+        await wait_until(lambda: handler.closed)
+        await server.connect(CLIENT_KEYS[0])
+        assert server.handler.closed == [accepted] and not other_handler.closed
+
+
+@run_in_loop
 async def test_burst_of_clients_waits_for_a_process_that_is_busy():
     async with run_server() as server:
         await server.connect(CLIENT_KEYS[0])

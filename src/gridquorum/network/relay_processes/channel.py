@@ -67,7 +67,7 @@ class Close(Message):
 
 
 class TrafficReport(Message):
-    """Since the previous one."""
+    """Since the previous one. It is also the process's heartbeat."""
 
     sent_bytes: int
     received_bytes: int

@@ -29,6 +29,8 @@ from gridquorum.network.relay_processes.channel import (
 from gridquorum.protocol.encoding import encode
 
 STALL_CHECK_PERIOD_S: Final = 0.5
+# A process reports its traffic every second. It needs a CPU second to start, perhaps on a busy machine.
+SILENCE_TIMEOUT_S: Final = 10.0
 
 # Returns the limits and the handler for a client, or the cause of its refusal.
 Decide = Callable[[Authenticated], tuple[ConnectionLimits, Handler] | str]
@@ -110,6 +112,7 @@ class RelayProcess:
         self.connections: dict[int, RelayedConnection] = {}
         self._setup, self._decide, self._traffic = setup, decide, traffic
         self._ended = asyncio.Event()
+        self._silence_s = 0.0
         self.channel = Channel(FromRelay, self._handle_message, self._ended.set)
         self._channel_socket, child_channel = socket.socketpair()
         self.client_sink, child_source = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -123,12 +126,14 @@ class RelayProcess:
         self.pid = self._child.pid
 
     async def run(self) -> None:
-        """Return when the process has ended, or has stopped reading what the validator sends."""
+        """Return when the process has ended, is silent, or has stopped reading its channel."""
         await asyncio.get_running_loop().connect_accepted_socket(lambda: self.channel, self._channel_socket)
         try:
             while not (self._ended.is_set() or self._is_stalled()):
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._ended.wait(), STALL_CHECK_PERIOD_S)
+                # Checks are counted, so that a pause of the validator or of the machine is no silence.
+                self._silence_s += STALL_CHECK_PERIOD_S
         finally:
             self.channel.transport.abort()
 
@@ -140,9 +145,11 @@ class RelayProcess:
         return self._child.wait()
 
     def _is_stalled(self) -> bool:
-        return self.channel.transport.get_write_buffer_size() > self._setup.max_buffered_size
+        unsent_size = self.channel.transport.get_write_buffer_size()
+        return self._silence_s > SILENCE_TIMEOUT_S or unsent_size > self._setup.max_buffered_size
 
     def _handle_message(self, message: FromRelay) -> None:
+        self._silence_s = 0.0
         match message:
             case Frame():
                 if connection := self.connections.get(message.connection_id):
