@@ -9,11 +9,14 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.client import ReadError, ReplicaReader, Verifier
+from gridquorum.client.reader import READ_LIMITS, ReadSession
 from gridquorum.client.verifying_reader import REPLICA
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 from gridquorum.config.key_files import read_key_file
+from gridquorum.network import HandshakeError, connect
 from gridquorum.protocol.client_messages import Query
+from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.replica import read_server
@@ -131,13 +134,9 @@ async def run_district(root, monkeypatch, caplog):
             with create_reader(root, "bakery/owner.key", port) as reader:
                 await reader.read_members()
                 assert (await reader.read_own_row(height)).validator == REPLICA
-            with (
-                closing(
-                    ReplicaReader(Verifier(genesis), SigningKey.generate(), ("127.0.0.1", port))
-                ) as reader,
-                pytest.raises(ReadError, match=r"the replica: [^;]* is not a member's"),
-            ):
-                await reader.read_header(1)
+            card = ValidatorCard("replica", *[genesis.auditor_keys[0]] * 3, "127.0.0.1", port)
+            with pytest.raises(HandshakeError, match="is not a member's"):
+                await connect(card, SigningKey.generate(), genesis.fingerprint, READ_LIMITS, ReadSession())
 
         shutil.copytree(root / "validator-0/data", root / "copy", ignore=shutil.ignore_patterns("*.tmp"))
         async with start_replica(root, "copy", SigningKey.generate()) as (ledger, port):

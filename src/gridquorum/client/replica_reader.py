@@ -54,6 +54,7 @@ class ReplicaReader(Reader):
 
     async def _connect_replica(self, session: ReadSession, timeout_s: float) -> None:
         """Its TLS key must be an auditor's, so that no stranger learns what a member reads."""
+        await self._refresh_members()
         causes = []
         for tls_key in self.members.auditor_keys:
             card = ValidatorCard("replica", tls_key, tls_key, tls_key, *self._address)
@@ -66,3 +67,11 @@ class ReplicaReader(Reader):
             else:
                 return
         raise HandshakeError("; ".join(causes) or "the district has no auditor who could run one")
+
+    async def _refresh_members(self) -> None:
+        """A replica may have missed, or may hide, a recovery or the revocation of its own key."""
+        try:
+            if self.members.is_outdated((await self.read_header()).value.outcome.roster):
+                await self.read_members()
+        except ReadError as error:
+            raise ConnectionError(f"no validator has named the latest height ({error})") from error

@@ -13,7 +13,7 @@ from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.rules import describe_rules
-from gridquorum.storage.disk import Disk
+from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.hosting.client_links import count_concurrent_block_reads
@@ -34,8 +34,9 @@ class ReplicaLedger:
     """Its directory has the format of a validator's, and may begin as a copy of one."""
 
     def __init__(self, genesis: Genesis, disk: Disk, directory: Path) -> None:
+        open_store = Store.open if disk.list_files() or disk.list_files(ARCHIVE_DIRECTORY) else Store.create
         load_kernels(directory)
-        self.store = Store.open(disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
+        self.store = open_store(disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
         # A validator that is started on this directory must not take its votes for current.
         self.store.set_voting_floor(None)
         signatures = SignatureCache(genesis.fingerprint, len(genesis.sites), choose_lane_function())
@@ -56,6 +57,7 @@ class ReplicaLedger:
         ):
             while await self._has_new_header.wait():
                 self._has_new_header.clear()
+                self._check_recoveries(verifier)
                 try:
                     await self._copy_blocks(reader)
                 except ReadError as error:
@@ -75,6 +77,13 @@ class ReplicaLedger:
     def _handle_header(self, header: Header) -> None:
         self._final_height = header.context.height
         self._has_new_header.set()
+
+    def _check_recoveries(self, verifier: Verifier) -> None:
+        if self.chain.height and (height := verifier.find_discarding_height(self.chain.tip.header)):
+            raise ServiceError(
+                f"a recovery has discarded this replica's blocks from height {height:,} on; "
+                "start from a copy of a validator's data directory"
+            )
 
     async def _copy_blocks(self, reader: Reader) -> None:
         height = self.chain.height
