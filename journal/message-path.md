@@ -55,9 +55,9 @@ Idle and paired, in ms per round. Each cell is the mean of about 50 rounds.
 - **Encoding a batch once for all peers** would save 3 us a peer. The write takes ten times that.
 - **Ignoring acknowledgements of batches that are already proposed** took one from 142 to 81 us at unequal load, at the leader alone. It was removed again: the gain is within the noise.
 - **Prechecks while a proposal still lacks a batch** changed nothing in the timing model with signature checks (32.4 and 31.6 s for 200 rounds under mixed faults, either way), and were removed.
-- **Three of the simulator's tests pass only by their seed.** Ordering the leader's copy inside the node changed which message drew which latency, and they failed. With 40 other seeds, the old order fails them as often as the new one:
-  `test_faulty_relays_cannot_make_the_leader_send_more_than_they_do[3]` 20 times and 18, `test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum` 8 and 9, and
-  `test_bid_that_passes_by_mac_at_some_validators_splits_nothing[4]` 12 and 12. The second misses its own precondition, and the third probably races its clock jump. The first is untraced.
+- **Three of the simulator's tests pass only by their seed.** Ordering the leader's copy inside the node changed which message drew which latency, and they failed. Without that change, they fail for some of 40 other seeds too:
+  `test_faulty_relays_cannot_make_the_leader_send_more_than_they_do[3]` for 8, `test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum` for 2, and
+  `test_bid_that_passes_by_mac_at_some_validators_splits_nothing[4]` for 1. In the first a block cuts a batch, probably for its signer's quota, while the bound on served copies holds. The second misses its own precondition, and the third probably races its clock jump.
   The order now belongs to the process, like that of a broadcast, so the simulator and its timing model do not have it.
   `test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s` subtracts two single runs, each of which varies by 4 s with the number of leader changes. Both removed changes made the subtracted run faster, and so failed it.
 
