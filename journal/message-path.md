@@ -7,7 +7,7 @@ A validator's event loop was busy for 43 ms of a 69 ms round at 400 sites, and o
 ## Method
 
 *Slowed* runs are real districts of 400 sites and 31 validators on four busy cores, with the protocol's clocks and links slowed 8 or 10 times. They give counts, bytes and shares. Their CPU times vary twofold with the machine's other load, and they hide
-most of the CPU's latency, so their wall times are too low. *Idle* runs used 32 idle cores. *Paired* variants took turns within one run, every one to four rounds, which cancels the host's noise.
+most of the CPU's latency, so their wall times are too low. *Idle* runs used 32 idle cores; those of the last section had no AVX-512 IFMA, and the others probably neither. *Paired* variants took turns within one run, every one to four rounds, which cancels the host's noise.
 
 ## Profile
 
@@ -33,7 +33,7 @@ In a loop, receiving a batch took 145 us on the same machine. The rest is cache 
 | A tree of masks, and signatures without masks | A synthetic bid with its tag: 157 to 140 bytes. A forced round on the WAN: 120 to 114 kB sent. |
 | Prechecks that wait for an eighth of the sites, and shrink towards a round's end | 8.8 to 6.5 jobs a round. It was not timed alone. |
 | Window rules applied once, `cached_property` without a lock, votes dropped behind their certificate, fewer checks after a step | Not timed alone |
-| All of the above | `benchmarks.receive_round`: 4.5 to 3.6 ms. Idle, full rounds: 87 to 79 ms of CPU time, and 106 to 98 ms a round, in one run each. |
+| All of the above | `benchmarks.receive_round`: 4.5 to 3.6 ms, in one run each. Idle, full rounds: 87 to 79 ms of CPU time, and 106 to 98 ms a round, in one run each. |
 | The leader's copy of a batch at half of its turn | Slowed WAN, paired, 20 rounds each: 107.7 to 102.3 ms a round |
 
 The leader was the last receiver of one relay, so it completed a round no sooner than its followers, who then waited a message delay and up to 13 ms of its uplink for the proposal.
@@ -67,3 +67,30 @@ Idle and paired, in ms per round. Each cell is the mean of about 50 rounds.
 - **Sending the requests in the middle of a step.** They already leave before the finalize vote's sync and the commit, and wait for about 0.5 ms of other work.
 - **Short digests in a proposal** would save up to 6 ms on the WAN, most of which a follower now spends executing the predicted block.
 - **Tags of 8 bytes for bids** would save 3 kB, or 1 ms on the WAN.
+
+## What stands in the way
+
+`python -m benchmarks.wan -- python -m benchmarks.resolve --solves 0 --min-rounds 200` ran idle and without `simd`, alternating, with seeds 61 to 63. Every schedule passed the central check.
+The later commit also has faster execution and a few changes of the rules, so the difference is not that of this file's changes alone.
+
+| Commit | Seconds | A validator's CPU time, ms a round | Sent, kB a round |
+| --- | --- | --- | --- |
+| be6d6138 | 35.8, 30.3, 29.6 | 110, 98, 98 | 115, 110, 111 |
+| e39a8234 | 32.7, 28.9, 29.2 | 100, 93, 96 | 109, 104, 105 |
+
+**The target of 24 s is missed.** The floors are from the link's delay and rate, with 64 kB a round.
+
+| Stage, ms | Seed 62 | Slowed, with `simd` | Floor |
+| --- | --- | --- | --- |
+| Requests, local steps and bids | 46 | 35 | 27 |
+| Batches | 42 | 36 | 26 |
+| The remaining signatures, execution and the proposal | 40 | 15 | 10 |
+| Sync and notarize votes | 16 | 15 | 13 |
+| Round | 144 | 101 | 76 |
+
+- **Without `simd`, signatures and execution end 30 ms after the last batch.** The batches arrive within about 25 ms, and libsodium needs longer for their 400 signatures, on the one thread that also receives them. A validator with spare cores could
+  check them on threads, which it does only from 2,000 sites on. With `simd` the target is probably near, but no idle machine with IFMA ran it, and the slowed figure hides the CPU's latency.
+- **Requests are 33 kB of a round**, or 13 ms of the uplink. Each has 1,030 bytes of its own, a Merkle path of 750, and about 600 for the header and the votes. They were not changed.
+- **On one machine, a round is its CPU time.** Without `simd`, a validator's 79 ms and the sites' 13 ms per core made a full round of 98 ms. With it, a slowed round of 35 ms has 8 of execution, 5 of signatures and 5 of system calls and TLS.
+  The other 17 are the interpreter around 210 messages and 18 steps, against a floor of 3, and no function has over 0.5 ms. A batch still takes 120 us in a loop, against a floor of 33.
+  Only fewer messages, or a compiled path from the socket to the pool, would change that.
