@@ -1,13 +1,13 @@
 """Kills a city's validator, and times how soon its successor process serves all of its clients.
 
-    python -m benchmarks.reconnection [--sites 40000] [--relay-processes 3] [--down-seconds 10]
+    python -m benchmarks.reconnection [--sites 40000] [--relay-processes 4] [--down-seconds 10]
 
 The validator is a real process, but a committee of its own with a short ledger. Its clients are the share of
-the sites that a validator of 31 has. They are real links in two processes, and answer as witnesses. A client
+the sites that a validator of 31 has. They are real links in other processes, and answer as witnesses. A client
 counts as served once it has an update.
 """
 
-from gridquorum.config.process_settings import prepare_environment
+from gridquorum.config.process_settings import count_cores, prepare_environment
 
 prepare_environment()
 
@@ -37,10 +37,11 @@ from tests.simulator.cluster import Settings  # noqa: E402
 from tests.simulator.district import create_genesis, get_key  # noqa: E402
 
 VALIDATOR_COUNT, CANDIDATE_COUNT = 31, 11
-CLIENT_PROCESS_COUNT = 2
+# A handshake costs a client twice what it costs the validator. With few cores they set the pace.
+CLIENT_PROCESS_COUNT = max(count_cores() // 2, 1)
 TIMEOUT_S, POLL_S = 400, 0.05
 # Those of the first connection, which is not timed.
-CLIENTS_PER_POLL = 25
+CLIENTS_PER_POLL = max(150 // CLIENT_PROCESS_COUNT, 1)
 
 
 class Subscriber:
@@ -157,7 +158,7 @@ def measure_restarts(options, directory):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=40_000)
-    parser.add_argument("--relay-processes", type=int, default=3)
+    parser.add_argument("--relay-processes", type=int, default=4)
     parser.add_argument("--down-seconds", type=float, default=10)
     parser.add_argument("--restarts", type=int, default=3)
     with tempfile.TemporaryDirectory() as directory:

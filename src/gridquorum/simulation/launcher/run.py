@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import Any, Final
 
 import uvloop
@@ -118,7 +119,7 @@ class _Run:
             self._output.write_genesis(district.genesis)
         else:
             self._output.remove_report()
-        await self._wait_until(self._are_validators_ready, "the validators to connect")
+        await self._wait_for(self._list_unready_processes, "the validators to connect")
         if options.records_history:
             self._history_recorder = HistoryRecorder(options.output_directory, district, fleet, self._history)
         pacer = self._connect_clients(district)
@@ -127,7 +128,9 @@ class _Run:
             await self._prepare_first_solve()
         else:
             # The events that were in force start again next, and a crash would stall the sites' start-up.
-            await self._wait_until(self._are_sites_connected, "the sites to connect")
+            await self._wait_for(
+                partial(self._list_unready_sites, needs_fallbacks=False), "the sites to connect"
+            )
         self._listener.handle_message(
             f"{options.validator_count} validators, and {len(scenario.sites):,} sites in "
             f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
@@ -152,7 +155,10 @@ class _Run:
         return report
 
     async def _prepare_first_solve(self) -> None:
-        await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
+        await self._wait_for(
+            partial(self._list_unready_sites, needs_fallbacks=True),
+            "the sites to connect and to save their fallbacks",
+        )
         # The pacer waits for the feeders' restrictions, so the first solve has them.
         self._meters.advance(self._clock.get_time_ms())
         events, slots = self._scenario.events, self._fleet.validators
@@ -225,28 +231,36 @@ class _Run:
         self._listener.handle_header(header)
         self._changed.set()
 
-    async def _wait_until(self, is_ready: Callable[[], Awaitable[bool]], description: str) -> None:
-        while not await is_ready():
+    async def _wait_for(self, list_missing: Callable[[], Awaitable[list[str]]], description: str) -> None:
+        """`list_missing` describes what is not ready yet."""
+        while missing := await list_missing():
             if self._clock.get_time_ms() >= self._start_up_deadline_ms:
-                raise SimulationError(f"waited {START_UP_TIMEOUT_MS // 1000} s for {description}")
+                timeout_s = START_UP_TIMEOUT_MS // 1000
+                raise SimulationError(f"waited {timeout_s} s for {description}: {'; '.join(missing)}")
             await asyncio.sleep(START_UP_POLL_S)
 
-    async def _are_validators_ready(self) -> bool:
+    async def _list_unready_processes(self) -> list[str]:
         fleet, count = self._fleet, self._options.validator_count
-        statuses = (await fleet.get_node_statuses()).values()
-        ready_count = sum(
-            status.is_serving and status.connected_peer_count == count - 1 for status in statuses
-        )
-        return ready_count == count and len(fleet.site_hosts) == fleet.site_host_count
+        ready = {
+            index
+            for index, status in (await fleet.get_node_statuses()).items()
+            if status.is_serving and status.connected_peer_count == count - 1
+        }
+        unready, host_count = sorted(set(range(count)) - ready), fleet.site_host_count - len(fleet.site_hosts)
+        missing = [f"validators {unready} do not serve, or lack a peer"] if unready else []
+        return missing + [f"{host_count} site hosts have not started"] * bool(host_count)
 
-    async def _are_sites_connected(self) -> bool:
+    async def _list_unready_sites(self, needs_fallbacks: bool) -> list[str]:
         statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
-        return not any(status.unconnected_site_count for status in statuses)
-
-    async def _are_sites_ready(self) -> bool:
-        statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
-        is_busy = any(status.unconnected_site_count or status.pending_count for status in statuses)
-        return not is_busy and self._meters.is_connected and self._observer.links.relay is not None
+        missing = []
+        if site_count := sum(status.unconnected_site_count for status in statuses):
+            validators = sorted(set[int]().union(*(status.unconnected_validators for status in statuses)))
+            missing.append(f"{site_count} sites lack connections, to validators {validators}")
+        if needs_fallbacks and (entry_count := sum(status.pending_count for status in statuses)):
+            missing.append(f"{entry_count} entries have no receipt")
+        if needs_fallbacks and not (self._meters.is_connected and self._observer.links.relay is not None):
+            missing.append("the launcher's meters or its observer have no relay")
+        return missing
 
     async def _create_report(self, halt: HaltReport | None) -> Report:
         fleet, recorder, time_ms = self._fleet, self._recorder, self._clock.get_time_ms()
