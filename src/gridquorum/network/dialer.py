@@ -27,7 +27,7 @@ MAX_BACKOFF_S: Final = 0.8
 EARLY_REDIAL_COUNT: Final = 4
 # An attempt at a closed port costs a validator nothing, but handshakes that begin and fail may mean that it
 # gets more than it can finish. Each consecutive one after the first widens the window by this factor.
-WINDOW_GROWTH: Final = 4
+WINDOW_GROWTH: Final = 2
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
 # Of TLS, the challenge and the verdict. TCP takes one more.

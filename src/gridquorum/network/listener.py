@@ -58,11 +58,14 @@ class Listener:
         # One per key, kept across connections, so that reconnecting gains no tokens.
         self._budgets: dict[PublicKey, ReceiveBudget] = {}
         # By the dialer's address.
-        self.handshakes = WorkQueue(lambda: HANDSHAKE_SHARE, HANDSHAKE_BURST_S, time.thread_time)
+        self.handshakes = WorkQueue(self.get_handshake_share, HANDSHAKE_BURST_S, time.thread_time)
 
     @property
     def port(self) -> int:
         return int(self._server.sockets[0].getsockname()[1])
+
+    def get_handshake_share(self) -> float:
+        return HANDSHAKE_SHARE
 
     async def start(self, host: str, port: int) -> None:
         self._server = await asyncio.get_running_loop().create_server(

@@ -36,6 +36,8 @@ from gridquorum.protocol.encoding import PublicKey, decode
 from gridquorum.protocol.keys import SigningKey
 
 TRAFFIC_REPORT_PERIOD_S: Final = 1.0
+# More than a validator's, since the rest of this process's work is small.
+HANDSHAKE_SHARE: Final = 0.8
 
 
 class _ClientConnection(AcceptedConnection):
@@ -80,6 +82,9 @@ class Relay(Listener):
             self._traffic.sent_bytes = self._traffic.received_bytes = 0
         if not self._end.cancelled():
             self._end.result()
+
+    def get_handshake_share(self) -> float:
+        return HANDSHAKE_SHARE
 
     def admit(self, connection: AcceptedConnection, key: PublicKey) -> None:
         client = cast(_ClientConnection, connection)
