@@ -3,8 +3,8 @@
     python -m benchmarks.reconnection [--sites 40000] [--relay-processes 4] [--down-seconds 10]
 
 The validator is a real process, but a committee of its own with a short ledger. Its clients are the share of
-the sites that a validator of 31 has. They are real links in other processes, and answer as witnesses. A client
-counts as served once it has an update.
+the sites that a validator of 31 has. They are real links in other processes, and answer as witnesses. A
+client counts as served once it has an update.
 """
 
 from gridquorum.config.process_settings import count_cores, prepare_environment
@@ -37,7 +37,7 @@ from tests.simulator.cluster import Settings  # noqa: E402
 from tests.simulator.district import create_genesis, get_key  # noqa: E402
 
 VALIDATOR_COUNT, CANDIDATE_COUNT = 31, 11
-# A handshake costs a client twice what it costs the validator. With few cores they set the pace.
+# With few cores, the clients set the pace.
 CLIENT_PROCESS_COUNT = max(count_cores() // 2, 1)
 TIMEOUT_S, POLL_S = 400, 0.05
 # Those of the first connection, which is not timed.

@@ -123,6 +123,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [400 agents, each in its own process](separate-agents.md)
 - [Scaling](scaling.md)
 - [Runs of 40,000 sites](forty-thousand-sites.md)
+- [Relay processes, and a restarted validator's clients](relay-processes.md)
+- [A replica that does not vote](replicas.md)
 - [40,000 sites on 31 validators, with rules version 4](city-run.md)
 - [Executing a block of 40,000 sites](block-execution.md)
 - [The cost of executing a round](exchange-execution.md)
