@@ -17,5 +17,8 @@ None of these was timed.
 The reader asks the replica only for a given height. Otherwise a replica that lags would end a statement early, and nothing would show that.
 In `tests/replica`, a statement through it has the same rows, and the validators answer no read of a past bill, row or entry.
 
+## A wrong guess
+I thought that verifying each answer was enough. A reader whose first read named a height knew of no recovery, and accepted a discarded block from the replica. It also trusted the auditors of the genesis. f2498c28 fixed both.
+
 ## Not done
-It has run only with three sites. It executes on its event loop, so a read waits for a block. It has no status, metrics or systemd unit, does not fetch damaged blocks again, and has not met an upgrade or a recovery.
+It has run only with three sites. It executes on its event loop, so a read waits for a block. It has no status, metrics or systemd unit, does not fetch damaged blocks again, and has not met an upgrade.
