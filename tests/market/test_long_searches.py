@@ -5,7 +5,7 @@ import pytest
 
 from gridquorum.market.exchange import weights
 from gridquorum.market.solve.search import open_round, reopen_search, save_search
-from gridquorum.market.solve.search_state import Verdict
+from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from tests.market.linear_sites import LinearSites, SearchRun
 from tests.oracle.stressed_districts import StressedDistrict
@@ -56,3 +56,15 @@ def test_damping_begins_again_after_a_bid_is_discarded():
     reopened = reopen_search(run.search, run.search.answers)
     assert not open_round(reopened).exchange.price_deviations.any()
     assert save_search(reopened, 0).step_count == 0
+
+
+@pytest.mark.parametrize(("change_w", "expected_ratio"), [(0, 2), (100_000, 1)])
+def test_closing_shrinks_its_steps_only_while_the_imbalance_moves_no_price_far(change_w, expected_ratio):
+    run = SearchRun(LinearSites(3))
+    while run.search.phase != Phase.CLOSING:
+        run.run_round()
+    run.search = open_round(run.search)
+    run.search.target_w[0, 7] += change_w
+    run.run_round()
+    assert run.search.phase == Phase.CLOSING
+    assert run.search.exchange.step_scale == expected_ratio * run.search.evaluation.step_scale

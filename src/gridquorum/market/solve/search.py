@@ -59,6 +59,10 @@ from gridquorum.protocol.units import Int64Array
 CLOSING_SCALE_SHIFTS: Final = (3, 10)
 # The shift while late sites have over a quarter of a price's steps.
 LATE_CLOSING_SCALE_SHIFT: Final = 2
+# The steps do not shrink while an imbalance of the first multiple of the tolerance already pushes the sites
+# by the second fraction of its price's scale. A harder push would fail test 5 without any shortage.
+HARD_PUSH_TOLERANCE_FACTOR: Final = 2
+HARD_PUSH_DIVISOR: Final = 64
 MAX_STEP_COUNT: Final = 480
 # Damping slows the prices, which have far to move in these first steps, and after a round that is no step.
 UNDAMPED_STEP_COUNT: Final = 16
@@ -290,7 +294,12 @@ def _choose_step_scale(search: Search, round_input: RoundInput, is_step: bool) -
         if (4 * late_step_w > exchange.total_step_w.sum(0)).any():
             first_shift = last_shift = LATE_CLOSING_SCALE_SHIFT
     shift = min(first_shift + search.step_count - proof.step_count, last_shift)
-    return max(exchange.full_step_scale >> shift, MIN_STEP_SCALE)
+    step_scale = max(exchange.full_step_scale >> shift, MIN_STEP_SCALE)
+    if not exchange.is_anchored or (observation := search.get_evaluation().observation) is None:
+        return step_scale
+    is_hard = HARD_PUSH_DIVISOR * np.abs(observation.imbalance_price) > proof.tolerances.scales
+    is_hard &= np.abs(observation.imbalance_w) > HARD_PUSH_TOLERANCE_FACTOR * search.balance_tolerance_w
+    return max(step_scale, exchange.step_scale >> (not is_hard.any()))
 
 
 def _needs_full_round(search: Search, round_input: RoundInput) -> bool:
