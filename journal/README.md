@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The baseline](baseline.md)
 - [Where a re-solve's time goes](where-the-time-goes.md)
 - [Round latency](round-latency.md)
+- [Small gateways: idle traffic, disk writes and memory](small-gateways.md)
 - [The re-solve while validators fail](fault-tail.md)
 - [200 rounds on slow links, with real packets](slow-links.md)
 - [What sets the pace on separate machines](separate-machines.md)
