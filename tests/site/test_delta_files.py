@@ -7,6 +7,7 @@ import pytest
 
 from gridquorum.config.delta_files import PAGE_SIZE, DeltaFileWriter, read_delta_file
 from gridquorum.config.versioned_files import encode_versioned_file
+from gridquorum.protocol.errors import InputError
 
 KIND = "site state"
 
@@ -29,8 +30,11 @@ def read_files(directory):
 
 @pytest.mark.parametrize("changed_count", [10, 1500])
 def test_torn_write_leaves_the_previous_content(tmp_path, changed_count):
-    writer, previous_content, base_count = DeltaFileWriter(path := tmp_path / "state.json", KIND), None, 0
-    for content in list_contents(20, changed_count):
+    writer, base_count = DeltaFileWriter(path := tmp_path / "state.json", KIND), 1
+    contents = list_contents(20, changed_count)
+    # The first write also creates the slots.
+    writer.write_content(previous_content := next(contents))
+    for content in contents:
         before = read_files(tmp_path)
         writer.write_content(content)
         ((written_path, new),) = read_files(tmp_path).items() - before.items()
@@ -49,8 +53,8 @@ def test_small_change_writes_one_page_and_no_change_writes_nothing(tmp_path):
     writer, (first, second) = DeltaFileWriter(tmp_path / "state.json", KIND), list_contents(2, 200)
     for content in (first, second, second):
         writer.write_content(content)
-    (slot_path,) = tmp_path.glob("*.delta.*")
-    assert slot_path.stat().st_size < PAGE_SIZE < len(second) / 5
+    unused_size, size = sorted(path.stat().st_size for path in tmp_path.glob("*.delta.*"))
+    assert unused_size < 32 < size < PAGE_SIZE < len(second) / 5
 
 
 def test_deltas_of_an_earlier_base_with_the_same_content_are_ignored(tmp_path):
@@ -59,6 +63,32 @@ def test_deltas_of_an_earlier_base_with_the_same_content_are_ignored(tmp_path):
         writer.write_content(content)
     DeltaFileWriter(path, KIND).write_content(contents[0])
     assert read_content(path) == contents[0]
+
+
+@pytest.mark.parametrize("write_count", [1, 2, 3])
+@pytest.mark.parametrize("damage", ["remove 0", "remove 1", "truncate both", "overwrite both"])
+def test_damage_that_no_power_loss_explains_is_an_error(tmp_path, damage, write_count):
+    writer = DeltaFileWriter(path := tmp_path / "state.json", KIND)
+    for content in list_contents(write_count, 10):
+        writer.write_content(content)
+    for slot in "01":
+        slot_path = path.with_suffix(f".delta.{slot}")
+        if damage == f"remove {slot}":
+            slot_path.unlink(missing_ok=True)
+        elif damage.endswith("both"):
+            slot_path.write_bytes(b"" if damage == "truncate both" else random.Random(1).randbytes(500))
+    with pytest.raises(InputError, match=r"state\.delta\.[01].*(missing|damaged).*restore a copy"):
+        read_content(path)
+
+
+def test_torn_writes_in_consecutive_runs_are_no_damage(tmp_path):
+    path, contents = tmp_path / "state.json", list(list_contents(3, 10))
+    for write_count in (3, 2, 3):
+        writer = DeltaFileWriter(path, KIND)
+        for content in contents[:write_count]:
+            writer.write_content(content)
+        path.with_suffix(f".delta.{write_count % 2}").write_bytes(b"torn")
+        assert read_content(path) == contents[write_count - 2]
 
 
 def test_file_of_an_earlier_release_has_no_nonce_and_no_slots(tmp_path):

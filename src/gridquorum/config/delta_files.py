@@ -1,8 +1,9 @@
 """A versioned file that changes often, stored so that it wears a flash card little.
 
 The file itself is the *base*. A later content is compressed with the base as its dictionary, and overwrites
-the older of two slots. A slot's checksum covers the base and its nonce, so a reader ignores a torn slot, and
-those of every earlier base. It takes the later valid slot, or else the base.
+the older of two slots. A slot has a checksum, and the digest of its base and that base's nonce. A reader takes
+the later intact slot of the current base, or else the base. Both slots are intact before a base is written,
+so a power loss tears at most one. Any other damage is an error, since the base may be far older.
 """
 
 import secrets
@@ -14,8 +15,9 @@ from typing import Final
 import msgspec
 import zstandard
 
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file, read_slot, replace_file, write_slot
+from gridquorum.config.durable_files import PRIVATE_MODE, encode_slot, read_slot, replace_file, write_slot
 from gridquorum.config.versioned_files import VersionedFile, encode_versioned_file, read_versioned_file
+from gridquorum.protocol.errors import InputError
 
 # A disk writes no less, so a smaller delta would save nothing.
 PAGE_SIZE: Final = 4096
@@ -31,10 +33,7 @@ class _Base:
     def __init__(self, nonce: bytes, content: bytes) -> None:
         self.size = len(content)
         self.dictionary = zstandard.ZstdCompressionDict(content, zstandard.DICT_TYPE_RAWCONTENT)
-        self._digest = sha256(nonce + content).digest()
-
-    def compute_checksum(self, body: bytes) -> bytes:
-        return sha256(self._digest + body).digest()[:_CHECKSUM_SIZE]
+        self.digest = _compute_checksum(nonce + content)
 
 
 class DeltaFileWriter:
@@ -51,6 +50,9 @@ class DeltaFileWriter:
         if content == self._content:
             return
         if self._base is None or self._excess_size > MAX_EXCESS_FACTOR * self._base.size:
+            for slot_path in _list_slot_paths(self._path):
+                if _read_body(slot_path) is None:
+                    replace_file(slot_path, encode_slot(_compute_checksum(b"")), PRIVATE_MODE)
             nonce = secrets.token_bytes(_NONCE_SIZE)
             data = encode_versioned_file(self._kind, msgspec.Raw(content), nonce)
             replace_file(self._path, data, PRIVATE_MODE)
@@ -61,27 +63,41 @@ class DeltaFileWriter:
 
     def _write_delta(self, base: _Base, content: bytes) -> None:
         delta = zstandard.ZstdCompressor(COMPRESSION_LEVEL, base.dictionary).compress(content)
-        body = self._delta_count.to_bytes(_NUMBER_SIZE) + delta
+        body = base.digest + self._delta_count.to_bytes(_NUMBER_SIZE) + delta
         path = _list_slot_paths(self._path)[self._delta_count % 2]
-        if not path.exists():
-            create_file(path, b"", PRIVATE_MODE)
-        write_slot(path, data := base.compute_checksum(body) + body)
+        write_slot(path, data := _compute_checksum(body) + body)
         self._delta_count += 1
         self._excess_size += len(data) // PAGE_SIZE * PAGE_SIZE
 
 
 def read_delta_file(path: Path, kind: str) -> VersionedFile:
     file = read_versioned_file(path, kind)
-    base, bodies = _Base(file.nonce, bytes(file.content)), []
-    for slot_path in _list_slot_paths(path):
-        with suppress(FileNotFoundError):
-            data = read_slot(slot_path)
-            if data[:_CHECKSUM_SIZE] == base.compute_checksum(data[_CHECKSUM_SIZE:]):
-                bodies.append(data[_CHECKSUM_SIZE:])
-    if not bodies:
+    # An earlier release wrote no nonce, and no slots.
+    if not file.nonce:
         return file
-    content = zstandard.ZstdDecompressor(base.dictionary).decompress(max(bodies)[_NUMBER_SIZE:])
+    base, slot_paths = _Base(file.nonce, bytes(file.content)), _list_slot_paths(path)
+    remedy = f"restore a copy of the whole directory, since {path.name} alone is outdated"
+    if missing_paths := [slot_path for slot_path in slot_paths if not slot_path.exists()]:
+        raise InputError(f"{missing_paths[0]}: the file is missing; {remedy}")
+    if not (bodies := [body for body in map(_read_body, slot_paths) if body is not None]):
+        raise InputError(f"{slot_paths[0]} and {slot_paths[1].name} are both damaged; {remedy}")
+    if not (deltas := [body[_CHECKSUM_SIZE:] for body in bodies if body.startswith(base.digest)]):
+        return file
+    content = zstandard.ZstdDecompressor(base.dictionary).decompress(max(deltas)[_NUMBER_SIZE:])
     return file._replace(content=msgspec.Raw(content))
+
+
+def _read_body(slot_path: Path) -> bytes | None:
+    """Return None if the slot is missing or torn."""
+    with suppress(FileNotFoundError):
+        data = read_slot(slot_path)
+        if data[:_CHECKSUM_SIZE] == _compute_checksum(body := data[_CHECKSUM_SIZE:]):
+            return body
+    return None
+
+
+def _compute_checksum(data: bytes) -> bytes:
+    return sha256(data).digest()[:_CHECKSUM_SIZE]
 
 
 def _list_slot_paths(path: Path) -> list[Path]:

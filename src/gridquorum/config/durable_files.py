@@ -24,10 +24,14 @@ def replace_file(path: Path, data: bytes, mode: int) -> None:
     _write_file(path, data, mode, os.replace)
 
 
+def encode_slot(data: bytes) -> bytes:
+    return len(data).to_bytes(_SLOT_LENGTH_SIZE) + data
+
+
 def write_slot(path: Path, data: bytes) -> None:
     """Overwrite an existing file durably, but not atomically. That costs a disk far fewer writes."""
     with open(os.open(path, os.O_WRONLY | os.O_DSYNC), "wb") as file:
-        file.write(len(data).to_bytes(_SLOT_LENGTH_SIZE) + data)
+        file.write(encode_slot(data))
 
 
 def read_slot(path: Path) -> bytes:
