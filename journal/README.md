@@ -144,4 +144,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking provisional and final bills independently](independent-bill-checks.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Running for months](soak.md)
+- [Faults in relay processes, replicas, deltas and idle links](faults-in-new-services.md)
 - [Overlapping the test stages](test-stages.md)

@@ -1,7 +1,7 @@
 """A versioned file that changes often, stored so that it wears a flash card little.
 
 The file itself is the *base*. A later content is compressed with the base as its dictionary, and overwrites
-the older of two slots. A slot has a checksum, and the digest of its base and that base's nonce. A reader takes
+the older of two slots. A slot has a checksum, and a digest of its base and that one's nonce. A reader takes
 the later intact slot of the current base, or else the base. Both slots are intact before a base is written,
 so a power loss tears at most one. Any other damage is an error, since the base may be far older.
 """
