@@ -19,3 +19,5 @@ The next run asks whether 8 cores, relay processes and the fix of stalled search
 These machines lacked AVX-512, so libsodium checked all signatures. The start took 98 s, only one validator lagged, and an active round took 0.35 s. **The cold solve had not ended after 117 rounds**, when I stopped the run.
 - About one relay's share of the bids was late in nearly every round. The collection window follows the time that bids take, but a slower machine falls behind in the block's execution, for which the window had 20 ms at any size. The slack now grows with the district. A site that answers just in time can add that to each round: 0.5 s at 40,000 sites.
 - In one process, the cold solve of `4000:winter:47` takes 62 to 64 rounds without late bids, whether or not all are full. With 5% of them a round late it took 63 in one run, and over 130 if only its first round is full, as at 40,000 sites.
+
+The main cause was a false failure of the certificate's test 5, which 94f7254d fixes. The third run asks whether the city now reaches its re-solves and its faults.
