@@ -7,7 +7,7 @@ import pytest
 
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.storage.archive import get_segment_name
-from gridquorum.storage.frames import list_segments
+from gridquorum.storage.frames import SALT_SIZE, FrameKind, Segment, encode_frame, list_segments, scan_frames
 from gridquorum.storage.store import MAX_PINNED_SEGMENT_COUNT, StorageError
 from tests.storage.builders import (
     assert_complete,
@@ -93,6 +93,14 @@ def test_repeated_crashes(seed):
     store = open_store(disk)
     assert store.height > 10
     assert_complete(store, store.height)
+
+
+@pytest.mark.parametrize("kind", FrameKind)
+def test_write_torn_after_its_salt_revives_no_frame_of_a_recycled_segment(kind):
+    dropped, recycled = Segment(100, b"a" * SALT_SIZE), Segment(900, b"b" * SALT_SIZE)
+    stale_frame = encode_frame(dropped, kind, 200, b"payload")
+    assert len(list(scan_frames(dropped, stale_frame))) == 1
+    assert not list(scan_frames(recycled, recycled.salt + stale_frame[SALT_SIZE:]))
 
 
 def test_unsynced_tail_truncated_at_every_byte():

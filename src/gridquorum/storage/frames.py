@@ -99,6 +99,9 @@ def scan_frames(segment: Segment, data: bytes) -> Iterator[Frame]:
     offset = 0
     while (offset := data.find(segment.salt, offset)) >= 0:
         frame = _parse_frame(memoryview(data)[offset:], segment.start + offset)
+        # The checksum omits the salt, so a write that is torn after it can revive a recycled file's frame.
+        if frame and frame.synced_position < segment.start:
+            frame = None
         offset += frame.location.size if frame else 1
         if frame:
             yield frame
