@@ -39,6 +39,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Fewer rounds under the certificate](fewer-rounds.md)
 - [Active sets](active-sets.md)
 - [An active set for each round](active-set-per-round.md)
+- [The slowest solves](stalled-searches.md)
 - [When a solve closes, publishes or fails](solve-phases.md)
 - [One time budget for a solve](solve-time-budget.md)
 - [An open solve changes its terms](solve-revisions.md)

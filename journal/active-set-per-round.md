@@ -70,7 +70,7 @@ In the one with plant, the price that I traced was capped. In the nested one, si
 
 ## The first roll
 In a run of 400 sites with seed 44, the first roll took 32 rounds, and the next two took 7 and 8. The cold plan has the grid connection at its whole limit for nine hours. In the first roll, its first bid is 830 kW lower there, or 1.5%, as a margin would make it.
-So that roll moves some forty prices, one of them from 0.18 to 0.30. The search is not at fault, and without margins, as in `benchmarks.rounds`, a first roll is no slower than the others. Applying that margin in the cold solve was not tried.
+So that roll moves some forty prices, one of them from 0.18 to 0.30. The search is not at fault, and without margins, as in `benchmarks.rounds`, a first roll is no slower than the others. [The cold solve now has that margin](stalled-searches.md).
 
 ## What remains
 A rigid site's bid shows only that its marginal value is the price that it was asked at. So if any price moves by over 1/64, nearly all sites must answer twice, which is 1.5 s at 4,000 sites in this model.

@@ -8,7 +8,6 @@ from gridquorum.market.solve.search import open_round, reopen_search, save_searc
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from tests.market.linear_sites import LinearSites, SearchRun
-from tests.oracle.stressed_districts import StressedDistrict
 
 
 @pytest.mark.parametrize("seed", [3, 4])
@@ -42,10 +41,17 @@ def test_tiny_steps_grow_again_once_only_rounding_remains(imbalance_w, sign):
     assert (np.sign(new - old) == sign).all()
 
 
-def test_price_that_drifts_with_the_rounding_of_held_rows_lets_the_search_end():
-    district = StressedDistrict(150005, 40)
-    district.driver.fault = "restarting"
-    assert max(district.driver.run_solve(district.change_inputs()).round_count for _ in range(5)) < 200
+@pytest.mark.parametrize(("interval", "expected"), [(7, Verdict.CERTIFIED), (slice(8, None), None)])
+def test_distance_from_the_moving_average_counts_only_where_a_site_moves(interval, expected):
+    """In interval 7 no site can move, so an imbalance of 17 W keeps the price drifting."""
+    sites = LinearSites(3)
+    sites.length_w[:, :, 1, 7] = 0
+    sites.base_w[0, 1, 7] += 17 - sites.base_w[:, 1, 7].sum()
+    run = SearchRun(sites)
+    while run.run_round() is None and run.round < 40:
+        run.search = open_round(run.search)
+        run.search.exchange.price_deviations[0, 1, interval] = PRICE_SCALE // 100
+    assert run.search.verdict == expected
 
 
 def test_damping_begins_again_after_a_bid_is_discarded():
