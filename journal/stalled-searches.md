@@ -29,7 +29,8 @@ These are whole sequences with real agents, before and after the first three row
 | 4000:winter:825 | 84, 60 | 32, 18 | 18.5, 24; 20.0, 21 |
 | 4000:summer:826 | 47, 69 | 116, 33 | 18.0, 21; 22.0, 37 |
 
-So the first roll's mean fell from 45 to 17 rounds, and **the later solves gained nothing that these runs can show**.
+So the first roll's mean fell from 45 to 17 rounds, and **the later solves gained nothing that these runs can show**. With the last row too, the final 37 became 22.
+The manual's warm solves of 200 to 400 sites went from 19.0 to 19.7 rounds, and those of 4,000 from 22.7 to 20.4. Both include the feeders' smaller slack.
 
 ## What failed
 The first figure is the mean of the 400-site set, which was 11.8 for 48 solves, or 13.3 for 34 (*).
@@ -52,7 +53,7 @@ The first figure is the mean of the 400-site set, which was 11.8 for 48 solves, 
 The last row is the only tuning that gained. It was dropped: it gained nothing at 4,000 sites, took 105 rounds with equally flexible sites, made one late correction miss its bound, and changed 14 transcripts.
 
 ## What stands in the way
-A round of 400 sites takes about 57 ms, so 1.0 s allows 17 rounds, and 3.5 s at 4,000 sites about as many. The slowest solves still take 30 to 37. The small districts' 99th percentile is 75 against 60.
+A round of 400 sites takes about 57 ms, so 1.0 s allows 17 rounds, and 3.5 s at 4,000 sites about as many. The slowest rolls and drift solves still take 30 to 46. The small districts' 99th percentile is 72 against 60.
 
 - **A price between two costs.** Stores tie the intervals of a shift together. Their weights must fall by about nine octaves, at one a round, before the common price can cross a range in which nobody responds. It then overshoots, and needs as long to return.
 - **Sites that slide.** Zones and heat stores whose values differ by 1.6% move by a hundredth of their width in a round, even at the maximum weight. Test 1 waits for the last of thousands. That is also most of a large cold solve.
