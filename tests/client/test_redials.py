@@ -64,3 +64,10 @@ async def test_redials_of_a_closed_port_come_soon_and_within_the_rate_of_the_rel
     delays_by_port = await record_delays(site_count, is_port_open=False)
     assert compute_validator_rate(site_count, delays_by_port) < MAX_RELAYED_HANDSHAKES_PER_SECOND
     assert max(map(max, delays_by_port.values())) <= max(1, site_count / 2500)
+
+
+@run_in_loop
+async def test_redials_of_a_closed_port_take_about_a_third_of_a_core_at_most_in_a_small_district():
+    """Its validators have no relay processes."""
+    delays_by_port = await record_delays(400, is_port_open=False)
+    assert compute_validator_rate(400, delays_by_port) * HANDSHAKE_CPU_S < 0.4

@@ -90,7 +90,7 @@ def damage_delta(generator, data):
 @given(st.integers(0, 2**64))
 def test_kernel_agrees_with_the_plain_decoder(seed):
     generator = random.Random(seed)
-    for _ in range(10):
+    for _ in range(20):
         decompressor, history = DeltaDecompressor(), bytearray(PAGE_SIZE)
         for data in (create_delta(generator) for _ in range(3)):
             assert decompressor.decompress(data, SUFFIX) == expand_delta(history, data) + SUFFIX

@@ -60,7 +60,7 @@ def test_real_outage_pays_at_most_its_shortage_at_the_price_cap_for_each_failed_
     """A plant that is switched off has the same entries. The district lacks 700 kW in three intervals."""
     outage = DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=30)
     district = run_district(create_scenario(1500), 4, outage)
-    assert 0 < sum_lines(district, PLANT, LineKind.FAILED_SOLVE) <= 3 * 700 / 4 * PRICE_CAP * 1e6
+    assert 0 < sum_lines(district, PLANT, LineKind.FAILED_SOLVE) <= 3 * 700 / 4 * PRICE_CAP
     assert sum_lines(district, HOSPITAL, LineKind.FAILED_SOLVE) == 0
 
 

@@ -108,4 +108,4 @@ def test_limits_that_bind_on_several_levels_are_kept_at_the_optimal_cost():
 
 def test_slack_of_nested_limits_keeps_the_cost_bound():
     (verdict,) = run_district(5004, 1, 12, is_nested=True)
-    assert "cost of the slack" not in verdict.list_violations()
+    assert verdict.is_certified and verdict.list_violations() == []

@@ -79,7 +79,7 @@ def test_withdrawal_without_time_to_search_is_planned_by_the_next_solve():
     withdraw_after(district, 46_000)
     end = district.outcome.solve_end or district.run_solve(lambda: district.create_bids(excluded=[1]))
     assert (end.solve, end.failure, end.revisions) == (2, None, ())
-    assert district.get_schedule_w()[1].any()
+    assert district.get_schedule_w()[1].any() and district.state.is_solve_requested
     published_ms = district.time_ms
     district.lower_w[1] = district.upper_w[1] = 0
     assert district.run_solve().failure is None

@@ -4,6 +4,7 @@ from itertools import count, islice
 
 import pytest
 
+from gridquorum.market.membership import quotas
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
@@ -58,12 +59,16 @@ def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, m
 
 
 @pytest.mark.parametrize("holder_count", range(1, 5))
-def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(create_cluster, holder_count):
+def test_faulty_relays_cannot_make_the_leader_send_more_than_they_do(
+    create_cluster, monkeypatch, holder_count
+):
+    # A batch that another one overtakes has stale sequence numbers, and is charged to the shared quota.
+    monkeypatch.setattr(quotas, "SHARED_BURST_BYTES", quotas.BURST_BYTES)
     cluster = create_cluster(
         validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
     )
     relays, ledger = cluster.hosts[5:], cluster.ledger
-    # Distinct and within their signer's quota, so that a block keeps each batch whole.
+    # Distinct and within either quota, so that a block keeps each batch whole.
     disputes = (Dispute(1, "\U0001f600" * 990, sequence) for sequence in count())
     entries = (sign_entry(dispute, relays[0].key, cluster.committee.district).data for dispute in disputes)
     batches = [
