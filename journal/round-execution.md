@@ -50,7 +50,7 @@ The peak memory at 40,000 sites fell from 2.4 to 2.1 GB. A job of under 2,000 si
 A block's first reading costs 1.7 ms, over half of an active round, and 56 of 91 warm rounds had one. Relays now keep other entries out of active rounds for up to 500 ms, after which 22 of 95 had one.
 
 I first let them join every eighth round. That also covers forced rounds, but it changes the timing of small districts, and `test_leader_cannot_raise_its_timeout_by_padding_its_blocks` then failed.
-With 16 seeds, that test fails 4 times without any change, 5 times with a period of 4, and 6 times with 8. The honest successor includes the padding that its pool has fetched, and is late on probation. That weakness remains.
+With 16 seeds, that test fails 4 times without any change, 5 times with a period of 4, and 6 times with 8. The honest successor includes the padding that its pool has fetched, and is late on probation. [That bug](bugs/bug-successor-inherits-padding.md) remains.
 
 ## Predictions
 

@@ -1,6 +1,6 @@
 """The search without a ledger, against the exact optimum of sites with piecewise linear costs."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
@@ -10,6 +10,7 @@ from gridquorum.market.solve.active_set import include_all_sites
 from gridquorum.market.solve.search import open_round
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from tests.known_bugs import mark_known_bug
 from tests.market.flat_zones import create_flat_zones
 from tests.market.linear_sites import LinearSites, SearchRun
 from tests.oracle.comparison import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, MIN_REFERENCE_PRICE
@@ -166,8 +167,14 @@ def test_imbalance_that_nobody_can_remove_is_proved_and_located(sign):
     check_certified_plan(run)
 
 
-@pytest.mark.parametrize("shortage_w", [500, 4_000, 15_000, 60_000])
-@pytest.mark.parametrize("site_count", [12, 150])
+@pytest.mark.parametrize(
+    ("site_count", "shortage_w"),
+    [
+        *product([12, 150], [500, 4_000, 15_000, 60_000]),
+        (60, 200),
+        pytest.param(150, 100, marks=mark_known_bug("journal/bugs/bug-tiny-shortage-is-underpriced.md")),
+    ],
+)
 def test_shortage_that_only_a_costly_device_can_remove_is_priced_at_its_cost(site_count, shortage_w):
     sites = LinearSites(3, site_count)
     sites.values[0, 0, 0, 7], sites.length_w[0, 0, 0, 7] = 20, 100_000

@@ -10,8 +10,8 @@ from tests.simulator.cluster import Settings, start_cluster
 def create_cluster():
     with ExitStack() as stack:
 
-        def create(**settings):
-            cluster = stack.enter_context(start_cluster(Settings(**settings), Random(0)))
+        def create(seed=0, **settings):
+            cluster = stack.enter_context(start_cluster(Settings(**settings), Random(seed)))
             cluster.network.connect_all()
             return cluster
 

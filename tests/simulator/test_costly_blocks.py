@@ -1,11 +1,14 @@
 """Entries that are slow to execute must not let faulty leaders or relays set the pace of a solve."""
 
+from functools import partial
+
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.messages import BatchMessage
+from tests.known_bugs import mark_known_bug
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.timing.timed_host import TimedHost
@@ -92,6 +95,13 @@ def test_leader_cannot_raise_its_timeout_by_padding_its_blocks(create_cluster):
     cluster = run_solve(create_cluster, {0: [Padder]})
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {1}
     assert all(host.max_evidence_count < MAX_PADDING_ENTRY_COUNT / 2 for host in cluster.honest_hosts)
+
+
+@mark_known_bug("journal/bugs/bug-successor-inherits-padding.md")
+def test_successor_of_a_padding_leader_keeps_its_term(create_cluster):
+    for seed in (3, 4, 12, 16):
+        cluster = run_solve(partial(create_cluster, seed), {0: [Padder]})
+        assert {host.node.simplex.term for host in cluster.honest_hosts} == {1}
 
 
 def test_block_that_would_stall_the_followers_is_never_executed(create_cluster):
