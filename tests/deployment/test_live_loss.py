@@ -10,7 +10,7 @@ from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, is_listening, wait_until
 from tests.deployment.test_live_health import OffsetService
 from tests.deployment.test_live_membership import PARAMETERS, apply_change, read
-from tests.deployment.test_live_successors import get_health, get_problems, lose_disk
+from tests.deployment.test_live_successors import get_health, get_problems, restart_without_disks
 from tests.deployment.test_meter_service import send_request
 
 
@@ -48,11 +48,7 @@ def test_site_bids_again_after_a_recovery_that_discards_its_rows(tmp_path, is_ag
         if is_agent_restarted:
             grid.stop()
 
-        for validator in validators:
-            validator.kill()
-        for validator in validators:
-            lose_disk(validator)
-            validator.start()
+        restart_without_disks(validators)
         for validator in validators:
             wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
         if not is_agent_restarted:

@@ -97,6 +97,14 @@ def lose_disk(validator):
             path.unlink()
 
 
+def restart_without_disks(validators):
+    for validator in validators:
+        validator.kill()
+    for validator in validators:
+        lose_disk(validator)
+        validator.start()
+
+
 @pytest.mark.district
 def test_any_validator_recovers_from_its_backup_after_replacements(tmp_path):
     # The last founder has the highest index, so no peer dials it.

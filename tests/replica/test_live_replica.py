@@ -19,7 +19,7 @@ from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 from tests.deployment.test_live_health import OffsetService
 from tests.deployment.test_live_membership import PARAMETERS, apply_change, get_fingerprint, read
-from tests.deployment.test_live_successors import get_health, get_problems, lose_disk
+from tests.deployment.test_live_successors import get_health, get_problems, restart_without_disks
 from tests.replica.test_replica import create_reader
 
 
@@ -41,11 +41,7 @@ async def is_read_from_isolated_replica(root, height):
 
 
 def discard_all_blocks(validators):
-    for validator in validators:
-        validator.kill()
-    for validator in validators:
-        lose_disk(validator)
-        validator.start()
+    restart_without_disks(validators)
     for validator in validators:
         wait_until(lambda item=validator: "not accepted" in get_problems(item).get("loss_possible", ""))
         run_command("validator", "recover", validator.config, "--height", 0)
