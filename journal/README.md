@@ -146,4 +146,5 @@ Each file records one design decision: the problem, the options with their numbe
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Running for months](soak.md)
 - [Faults in relay processes, replicas, deltas and idle links](faults-in-new-services.md)
+- [Checking 0.4.0 against its promises](independent-check.md)
 - [Overlapping the test stages](test-stages.md)
