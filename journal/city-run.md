@@ -21,3 +21,39 @@ These machines lacked AVX-512, so libsodium checked all signatures. The start to
 - In one process, the cold solve of `4000:winter:47` takes 62 to 64 rounds without late bids, whether or not all are full. With 5% of them a round late it took 63 in one run, and over 130 if only its first round is full, as at 40,000 sites.
 
 The main cause was a false failure of the certificate's test 5, which 94f7254d fixes. The third run asks whether the city now reaches its re-solves and its faults.
+
+## Run 3, at 94f7254d with the longer window
+`python -m benchmarks.city --seed 47 --timeout-seconds 1100`, with `simd`, 8 cores for each validator, 16 machines of 8 for the sites, and a round trip of 2 ms. It lacks the second fix of closing (a89c827d). One run; **seven of its ten criteria failed.**
+
+| Solves | Rounds | Seconds | Certified | Target, s |
+| --- | --- | --- | --- | --- |
+| The cold one | 139 | 155 | 1 of 1 | |
+| Eight healthy re-solves | 14 to 40 | 12.9 to 32.3, median 24.8 | 5 of 8 | 15 |
+| The roll in which ten validators crash | 16 | 31.9 | 1 of 1 | 40 |
+| Four more that were published while those were away | 15 to 47 | 46.7, 82.7, 51.1 and 48.1 | 0 of 4 | 40 |
+
+- The first roll, the first drift solve and the faulty roll cost at most 0.0052% more than the dual bound. The other schedules were not checked.
+- The 82.7 s are 23 s of rounds, and the launcher's limit of 60 s on waiting for the rows: not all sites had reported theirs. I did not trace whether the sites or the launcher, whose one core was saturated, were late.
+- A load step took a median of 41 s, and once 68 s, to reach a schedule. That breaks the promised 60 s.
+- **The ten validators had not voted again three minutes after their restart**, when the run timed out. Each had a log of 5 to 6 GB. The cause is untraced. Only the other 21 replicas could be compared, and they were identical at 37 heights.
+- After the launcher's timeout the district went on with 21 validators. Of its next four solves, one failed at its deadline of 60 s.
+- A validator peaked at 5.4 GB, and stored 8 GB in 20 minutes. Late bids were rare in active rounds, but not in a sequence of full ones.
+
+The 21 validators that never failed, over all solves:
+
+| Phase, mean ms | Half | 90% | Last | Computing | Sending | Disk | Own threads | No core | Waiting | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Validator: round opened | 11.6 | 76.4 | 298.5 |  |  |  |  |  |  | validator-22 in 21% |
+| Validator: its sites' bids relayed | 72.0 | 189.0 | 486.0 | 48.0 | 1.0 | 1.3 | 5.2 | 1.8 | 5.5 | began late +263.8, computing +74.5; validator-22 in 18% |
+| Validator: all bids received | 484.9 | 520.9 | 689.1 | 170.0 | 7.3 | 0.0 | 51.8 | 3.5 | 158.5 | began late +233.4, own threads +20.6; validator-22 in 20% |
+| Validator: proposal received and executed | 827.8 | 993.0 | 1283.8 | 96.8 | 3.9 | 0.1 | 180.5 | 3.7 | 58.1 | own threads +203.2, began late +164.3; validator-17 in 17% |
+| Validator: vote synced and sent | 845.8 | 1010.1 | 1302.7 | 14.7 | 0.1 | 0.7 | 0.1 | 0.1 | 0.3 | began late +449.6, disk +2.1; validator-17 in 16% |
+| Validator: next round opened | 1099.0 | 1155.9 | 1373.8 | 62.9 | 2.2 | 0.2 | 1.2 | 0.7 | 175.0 | began late +284.8, computing +32.4; validator-22 in 22% |
+
+566 rounds: mean 1086 ms, p50 813, p99 4935. A validator's event loop uses 419 ms of CPU time a round (368 to 485).
+
+## What stands in the way
+- **Rounds.** A warm solve takes about 30 here, against 10 to 15 at 400 sites. The plan must balance within 10 kW at any size, and the imbalance is hundreds of kW for most of a search. At 0.5 s for an active round, 15 s allow about 20.
+- **The first round** is full, and with the opening takes 4 to 7 s. The floor of its CPU time is 0.8 s on one core.
+- **A round's limit is under 0.1 s** ([where-the-time-goes.md](where-the-time-goes.md)), and the mean is 1.09 s. A validator's event loop computes for 0.42 s of that, and waits 0.24 s for its own threads and 0.40 s for others.
+- **A restart** at this size has to be traced first, since the district has no slack for another fault until it ends.
