@@ -35,7 +35,9 @@ Fingerprint = Annotated[
 
 def parse_address(option: str, text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
-    if not (host and port.isdecimal() and 0 < int(port) < 1 << 16):
+    if host.startswith("[") and host.endswith("]"):  # An IPv6 address, as in a URL.
+        host = host[1:-1]
+    if not host or "[" in host or "]" in host or not (port.isdecimal() and 0 < int(port) < 1 << 16):
         raise InputError(f"{option} is {text!r}; expected HOST:PORT")
     return host, int(port)
 
