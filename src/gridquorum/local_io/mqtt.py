@@ -31,6 +31,8 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 
 REPUBLISH_DELAY_S: Final = 3
+# A silent broker is reported within twice this period.
+KEEPALIVE_S: Final = 10
 MAX_UNACKNOWLEDGED_COUNT: Final = 64
 # It applies only to QoS 0, since a broker limits its unacknowledged messages.
 MAX_QUEUED_MESSAGE_COUNT: Final = 4096
@@ -168,10 +170,10 @@ class MqttSession:
                 properties.SessionExpiryInterval = self._is_persistent * _UNLIMITED_SESSION_EXPIRY
                 properties.ReceiveMaximum = MAX_UNACKNOWLEDGED_COUNT
                 client.connect_async(
-                    config.host, port, clean_start=not self._is_persistent, properties=properties
+                    config.host, port, KEEPALIVE_S, clean_start=not self._is_persistent, properties=properties
                 )
             else:
-                client.connect_async(config.host, port)
+                client.connect_async(config.host, port, KEEPALIVE_S)
             client.loop_start()
             self._handle_error(f"the client's network thread failed with {await self._thread_errors.get()!r}")
             await asyncio.sleep(RECONNECT_DELAY_S)
