@@ -105,3 +105,35 @@ def test_gateway_reports_an_expiring_certificate_and_serves_its_renewal(tmp_path
         write_certificate(tmp_path, -1, 90)
         wait_until(lambda: is_served(int(api.url.strip("/").rpartition(":")[2]), paths[0]))
         wait_until(lambda: not api.follower.health.list_problems())
+
+
+@pytest.mark.parametrize("expired_index", [0, 1])
+def test_renewed_chain_with_an_expired_certificate_is_reported(tmp_path, expired_index):
+    (issuer_directory := tmp_path / "issuer").mkdir()
+    certificate = ServerCertificate(*write_certificate(tmp_path, -1, 90))
+    paths = [
+        write_certificate(directory, -90, -1 if index == expired_index else 400)[0]
+        for index, directory in enumerate((tmp_path, issuer_directory))
+    ]
+    paths[0].write_bytes(b"".join(path.read_bytes() for path in paths).replace(b"\n", b"\r\n"))
+    certificate.reload_files()
+    (problem,) = certificate.list_problems()
+    assert "expired at" in problem.cause and "cannot load" not in problem.cause
+
+
+def test_combined_file_is_followed_through_a_replaced_directory_link(tmp_path):
+    """Kubernetes mounts a secret so. The last step is a rollback."""
+    for name, end_day in (("expired", -1), ("renewed", 90)):
+        (directory := tmp_path / name).mkdir()
+        certificate_path, key_path = write_certificate(directory, -90, end_day)
+        key_path.write_bytes(key_path.read_bytes() + certificate_path.read_bytes())
+    (link := tmp_path / "data").symlink_to("expired")
+    certificate = ServerCertificate(link / "key.pem", link / "key.pem")
+    for name in ("renewed", "expired"):
+        context = certificate.get_context()
+        link.unlink()
+        link.symlink_to(name)
+        certificate.reload_files()
+        assert certificate.get_context() is not context
+        expected = [True] * (name == "expired")
+        assert ["expired at" in problem.cause for problem in certificate.list_problems()] == expected

@@ -136,3 +136,32 @@ def test_request_outlasts_solves_that_time_out(site):
         assert district.outcome.solve_end.failure.cause == FailureCause.TIMEOUT
     assert district.run_solve().trigger == Trigger.REQUEST
     assert district.open_solve().trigger == Trigger.ROLL
+
+
+@pytest.mark.parametrize(("attack", "seed"), [("flood", 0), ("silent", 1), ("alternating", 2)])
+def test_honest_requests_are_planned_beside_a_hostile_site(attack, seed):
+    """The honest senders exceed their allowances. An alternating attacker also spends that for returns."""
+    district, generator, attacker = start_district(), np.random.default_rng(seed), 4
+    end_ms, open_ms, end_count = district.time_ms + INTERVAL_MS, 0, 0
+    # By sender: the times of its unplanned requests, and the latest time at which it has frozen its inputs.
+    pending_ms, frozen_ms, waits_ms = {GRID: [], SITE: []}, {}, {GRID: [], SITE: []}
+    while district.time_ms < end_ms:
+        solve = district.outcome.open_solve
+        entries = [sign_request(district, attacker, bool(generator.integers(2)))]
+        for site in pending_ms:
+            if solve and district.get_request(site).terms_round == solve.round:
+                frozen_ms[site] = district.time_ms
+            if generator.random() < 0.02:
+                entries.append(sign_request(district, site))
+                pending_ms[site].append(district.time_ms)
+        is_silent = attack == "silent" or (attack == "alternating" and end_count % 2)
+        entries += district.create_bids([attacker] if is_silent else ()) if solve else []
+        end = district.commit(entries, ROUND_MS if solve else 1000).solve_end
+        open_ms, end_count = open_ms + ROUND_MS * bool(solve), end_count + bool(end)
+        for site, times_ms in pending_ms.items():
+            while end and end.failure is None and times_ms and times_ms[0] < frozen_ms[site]:
+                waits_ms[site].append(district.time_ms - times_ms.pop(0))
+    for site, max_wait_ms in ((GRID, 15_000), (SITE, 60_000)):
+        assert len(waits_ms[site]) > 8
+        assert max(*waits_ms[site], *(end_ms - time_ms for time_ms in pending_ms[site])) <= max_wait_ms
+    assert open_ms <= 0.2 * INTERVAL_MS
