@@ -164,4 +164,4 @@ def test_honest_requests_are_planned_beside_a_hostile_site(attack, seed):
     for site, max_wait_ms in ((GRID, 15_000), (SITE, 60_000)):
         assert len(waits_ms[site]) > 8
         assert max(*waits_ms[site], *(end_ms - time_ms for time_ms in pending_ms[site])) <= max_wait_ms
-    assert open_ms <= 0.2 * INTERVAL_MS
+    assert open_ms <= (0.05 if attack == "flood" else 0.2) * INTERVAL_MS
