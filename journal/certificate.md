@@ -98,5 +98,5 @@ One of 200 fresh districts had a cost 0.6% to 0.8% *below* the optimum, under th
 The optimum balanced exactly at any price, which is another problem. It now leaves the same imbalance where a price is at its maximum. The checks of the prices and of the lost opportunity still show that nobody was cheaper.
 
 ## Open
-- At 60 sites and more, a shortage of 200 W is close to the rounding of the bids, and its price was up to 22% off. A smaller one [keeps an ordinary price](bugs/bug-tiny-shortage-is-underpriced.md).
+- At 60 sites and more, a shortage of 200 W is close to the rounding of the bids, and its price was up to 22% off. A smaller one [can keep an ordinary price](bugs/bug-tiny-shortage-is-underpriced.md).
 - Test 1 bounds a change of the costs, not of the prices. A small price that is the difference of large ones can be further off.

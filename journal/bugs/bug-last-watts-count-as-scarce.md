@@ -12,7 +12,20 @@ One site has a fixed load behind a limit of 1,000 kW, and the tariff is 0.2 per 
 | 999.97 to 1,000 | 97 | 74 | 1,250 |
 
 ## Cause
-Not traced. The probable cause is that the price overshoots the tariff in the first rounds. The room that is left is so small that the [certificate](../certificate.md) takes it for rounding, so nothing lowers the price again.
-[The release of the slack](bug-feeder-slack-sets-price.md) applies only at a scarcity price.
+The price overshoots the tariff in round 2, while the grid connection has yet to supply the load. Every site is then at a bound, and test 3 of the [certificate](../certificate.md) takes the remaining watts for rounding.
+These are traces of the test's load, 20 W below 4,000 kW.
+
+- **Grid connection's limit.** The price reaches 0.309, at which the grid supplies its limit. The surplus of 20 W is within `MIN_PERSISTENT_IMBALANCE_W`, so round 5 certifies 0.297. The next solves start from that price, and keep it.
+- **Feeder's limit.** The load is 180 W above the plan's aim, so the price climbs to 256, and [the slack is released](bug-feeder-slack-sets-price.md) to 25 W. The retry's second round raises the feeder's price from 0.15 to 0.388.
+  The load is still 5 W above the aim, which holds that premium, but never raises it to a scarcity price.
+
+The price reset of `solve/price_reset.py` exists for such an overshoot. It skips congested intervals and, unless nothing is traded, cold solves. A warm solve's price has not moved.
+
+## Options, none built
+| Option | Risk |
+| --- | --- |
+| Test 3 accepts no imbalance where no site moves | A few watts [stall the search](bug-rounding-stalls-search.md). It would also raise the feeder's price to the maximum. |
+| Reset a cold solve's prices too | Its first prices are a guess below the tariff, so the search would overshoot again. |
+| Release all of the slack | The rounding of the rows could pass the limit. It does not help at the grid connection. |
 
 **Test:** `tests/market_scenarios/test_limits.py`, `test_load_within_the_slack_of_a_limit_pays_no_premium`, with 20 W of room below 4,000 kW.

@@ -10,7 +10,7 @@
 
 **Wrong guess.** The active set per round and the on/off stages had been suspected. These districts have neither.
 
-**Fix.** The minimum weight rises again once only rounding remains. The test of slow swings applies where a site moves. A discarded bid restarts the damping.
+**Fix.** The minimum weight rises again once only rounding remains. The test of slow swings applies where a site moves, or [the imbalance exceeds 32 W](bug-tiny-shortage-is-underpriced.md). A discarded bid restarts the damping.
 
 **Result.** 189 and 154 rounds, with no violation. With only the first and third change, one of 144 solves still took 505. About 40 rounds of each are the grace period.
 

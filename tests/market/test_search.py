@@ -167,6 +167,14 @@ def test_imbalance_that_nobody_can_remove_is_proved_and_located(sign):
     check_certified_plan(run)
 
 
+def create_shortage(seed, site_count, shortage_w):
+    """Only a device at 20 per kWh can remove the shortage, which is in interval 7."""
+    sites = LinearSites(seed, site_count)
+    sites.values[0, 0, 0, 7], sites.length_w[0, 0, 0, 7] = 20, 100_000
+    sites.base_w[1, 0, 7] += shortage_w - 100_000 - sites.base_w[:, 0, 7].sum()
+    return sites
+
+
 @pytest.mark.parametrize(
     ("site_count", "shortage_w"),
     [
@@ -176,12 +184,24 @@ def test_imbalance_that_nobody_can_remove_is_proved_and_located(sign):
     ],
 )
 def test_shortage_that_only_a_costly_device_can_remove_is_priced_at_its_cost(site_count, shortage_w):
-    sites = LinearSites(3, site_count)
-    sites.values[0, 0, 0, 7], sites.length_w[0, 0, 0, 7] = 20, 100_000
-    sites.base_w[1, 0, 7] += shortage_w - 100_000 - sites.base_w[:, 0, 7].sum()
-    run = SearchRun(sites)
+    run = SearchRun(create_shortage(3, site_count, shortage_w))
     check_certified_plan(run)
     assert run.search.prices[0, 0, 7] / PRICE_SCALE == pytest.approx(20, rel=MAX_PRICE_ERROR)
+
+
+@pytest.mark.parametrize(
+    ("seed", "site_count", "shortage_w"),
+    [
+        (0, 60, 50),
+        (3, 150, 100),
+        (3, 400, 200),
+        pytest.param(0, 150, 100, marks=mark_known_bug("journal/bugs/bug-tiny-shortage-is-underpriced.md")),
+    ],
+)
+def test_price_that_a_tiny_shortage_still_raises_is_not_certified(seed, site_count, shortage_w):
+    run = SearchRun(create_shortage(seed, site_count, shortage_w))
+    is_certified, price = run.run_to_verdict() == Verdict.CERTIFIED, run.search.prices[0, 0, 7] / PRICE_SCALE
+    assert not is_certified or price == pytest.approx(20, rel=MAX_PRICE_ERROR)
 
 
 @pytest.mark.parametrize(

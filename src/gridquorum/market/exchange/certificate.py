@@ -16,7 +16,7 @@ magnitudes at a price, and R = max(T, X / 512), the tests are:
    of a few watts could fail this test with a false marginal value.
 3. Per price, in each of the last two rounds, |r| <= R. Neither r nor its change moves the price by more than
    s / 256 in a round. In a long search, the price is within s / 128 of its moving average. Where no site
-   moves, r = 0 replaces those limits on the price.
+   moves, r = 0 replaces the limits per round, and |r| <= MIN_PERSISTENT_IMBALANCE_W the moving average's.
 
 Closing then removes r at those prices, which costs c = (p - m_y) (y - x), summed over the sites:
 

@@ -9,7 +9,7 @@ from gridquorum.market.core.arrays import Mask, clip_values
 from gridquorum.market.exchange import certificate
 from gridquorum.market.exchange.certificate import Regrets, SiteRegrets, Tolerances
 from gridquorum.market.exchange.update import Exchange, Observation, average_costs, sum_responses
-from gridquorum.market.exchange.weights import compute_steps
+from gridquorum.market.exchange.weights import MIN_PERSISTENT_IMBALANCE_W, compute_steps
 from gridquorum.market.solve.price_reset import find_unsupported_prices
 from gridquorum.market.solve.search_state import LONG_STEP_COUNT, Phase, Proof, RoundInput, Search
 from gridquorum.protocol.units import Int64Array
@@ -85,8 +85,9 @@ def _is_nearly_balanced(
     exchange, imbalance_w = search.exchange, observation.accepted_imbalance_w
     moving_step_w = exchange.zones.sum_steps(exchange.step_bits * ~exchange.weights.is_rigid, is_tested)
     is_moving = observation.congestion.sum_pool(moving_step_w) > 0
-    # Where no site moves, an imbalance of a few W passes test 3, but keeps the price drifting.
-    if not certificate.are_prices_steady(tolerances, exchange.price_deviations * is_moving):
+    # Where no site moves, an imbalance of a few W keeps the price drifting. A larger one can be a shortage.
+    must_be_steady = is_moving | (np.abs(imbalance_w) > MIN_PERSISTENT_IMBALANCE_W)
+    if not certificate.are_prices_steady(tolerances, exchange.price_deviations * must_be_steady):
         return False
     step_w = observation.free_step_w + observation.congestion.sum_pool(exchange.standing_step_w)
     imbalances_w = imbalance_w, exchange.accepted_imbalance_w
