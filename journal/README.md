@@ -117,6 +117,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [The baseline](baseline.md)
 - [Where a re-solve's time goes](where-the-time-goes.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Round latency](round-latency.md)
 - [Small gateways: idle traffic, disk writes and memory](small-gateways.md)
 - [The re-solve while validators fail](fault-tail.md)

@@ -49,7 +49,7 @@ The other four changes were not measured alone.
 | Median | 1.38, 0.96, 0.89 | 0.86, 0.69, 0.56 |
 | Slowest | 30.2 (the host withheld the CPUs), 2.35, 2.76 | 1.75, 1.60, 1.18 |
 
-[Performance](../docs/performance.md#with-faulty-validators) has the other cells. Two checked runs at 5128adf, on a machine so overloaded that a healthy cold solve took 6 s instead of 2, had no wrong schedule in 26.
+[The earlier figures](earlier-figures.md#with-faulty-validators) have the other cells. Two checked runs at 5128adf, on a machine so overloaded that a healthy cold solve took 6 s instead of 2, had no wrong schedule in 26.
 Their slowest re-solves had 25 and 26 rounds, and took 8.0 s under `mix` and 6.9 s paused. At about 0.12 s a round, such a solve misses the target on an idle machine too.
 
 With separate agents, a 20 ms round trip and 2% loss, ten paused validators made 200 forced rounds **time out** after 204 rounds in 60 s. Healthy they took 39 to 40 s. A bare quorum waits for the slowest of 20 links in

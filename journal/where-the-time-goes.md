@@ -193,9 +193,38 @@ The runs on one machine were repeated at f593a3af, on another such machine, with
 
 112 rounds: mean 193 ms, p50 149, p99 747. A validator's event loop uses 122 ms of CPU time a round (119 to 125).
 
-## What stands in the way
-- **The rounds of the slowest solve**: 31 and 49, which at today's round alone exceed the targets of 1.0 and 3.5 s.
-- **The 24 ms of CPU time between the last bid and the executed proposal** at 400 sites, and 76 ms at 4,000, although most rounds now ask few sites. The validators then wait another 8 to 17 ms for the proposal.
-- **A round's fixed costs.** A validator's loop is still busy for 43 of 69 ms. Frames, updates and votes were not changed.
+## Against earlier versions
 
-The separate machines and the city were not run again.
+`python -m benchmarks.resolve --solves 8 --seed SEED` ran 400 sites and 31 validators on an idle 32-core machine, alternating between two commits. Each pair of commits had its own machine. **Neither machine had AVX-512 IFMA, so no run used `simd`.**
+Every run exited 0, and every schedule passed the central check. Each cell has seeds 7311, 7312 and 7313, which nothing was tuned to. CPU time is that of the whole command, with its start and its check.
+
+| | 0.3.0 (67cba790) | 0.4.0 (d00406c7) | First working version (b44c3ce) | 0.4.0 (d843dda7) |
+| --- | --- | --- | --- | --- |
+| Median re-solve, s | 0.66, 0.81, 0.44 | 0.41, 0.71, 0.59 | 2.29, 2.40, 1.86 | 0.42, 0.75, 0.42 |
+| Slowest re-solve, s | 2.16, 2.91, 1.68 | 0.94, 1.49, 1.34 | 3.23, 3.38, 3.20 | 0.96, 1.55, 0.94 |
+| Cold solve, s | 5.40, 8.59, 4.84 | 2.98, 4.48, 4.44 | 8.46, 8.50, 8.36 | 3.11, 4.24, 3.95 |
+| Rounds, median | 8, 15, 8 | 7, 10, 9 | 13, 14, 11 | 6, 12, 7 |
+| Rounds, most | 24, 43, 23 | 14, 23, 20 | 17, 20, 19 | 15, 27, 14 |
+| Median round, ms | 73, 68, 64 | 62, 62, 67 | 180, 168, 169 | 63, 63, 63 |
+| CPU time, s | 749, 871, 626 | 656, 800, 739 | 1,102, 1,129, 1,021 | 687, 805, 678 |
+| 200 forced rounds, s | 21.6, 21.2, 21.9 | 20.6, 20.4, 20.4 | | |
+| Their CPU time, s | 741, 730, 752 | 746, 734, 746 | | |
+
+- **Against 0.3.0**, the slowest re-solve is 1.3 to 2.3 times as fast, mostly by fewer rounds, and the forced rounds take 4 to 7% less time. The median and the CPU time show no gain: both are worse with seed 7313, and their medians lie within 0.3.0's range.
+- **Against the first working version**, the median is 3.2 to 5.5 times as fast, the slowest 2.2 to 3.4 times and the cold solve 2.0 to 2.7 times, with about a third less CPU time.
+- **Runs of one seed vary.** The two columns of 0.4.0 differ by about 40% with seed 7313, in which they took different rounds.
+- **4,000 sites show no gain.** One run at d00406c7 without `simd` took 4.1 s in the median and 13.5 s at most. Release 0.3.0 did not run beside it, but its recorded 1.9 and 7.7 s, with another seed, are shorter.
+- **With ten validators paused**, one re-solve took 5.7 s, against at most 1.25 s in [an earlier release](earlier-figures.md#with-faulty-validators). It was not traced.
+
+An earlier comparison, with `simd` and seed 44, preceded the work on rounds, execution and messages. In three runs each, 0.3.0 had medians of 0.28 to 0.90 s and slowest re-solves of 1.9 to 3.0 s, against 0.49 to 0.54 s and 2.1 to 2.3 s.
+
+## What stands in the way
+
+- **A round's fixed costs.** A round of 400 sites takes 62 to 67 ms without `simd`, against a limit of 13 with it. The median of 6 to 12 rounds would need 30 to 60 ms for the target of 0.35 s. On one machine a round is its CPU time, and half of that with `simd` is
+  [the interpreter around 210 messages](message-path.md#what-stands-in-the-way), in which no function has over 0.5 ms. Only fewer messages, or a compiled path from the socket to the pool, would change that.
+- **Signatures, without `simd`.** A full round takes 102 ms, against the 80 that 200 rounds in 16 s allow. On slow links, signatures and execution end 30 ms after the last batch, since one thread receives and checks.
+- **The rounds of the slowest solve**: 14 to 27 at 400 sites, where 1.0 s allows 16. At 4,000 sites they were 58, of about 230 ms each, where 3.5 s allows 15.
+- **Execution is not the obstacle at 400 sites.** It is [3 to 4 ms of a round](round-execution.md#what-stands-in-the-way). This file used to name "24 ms of CPU time between the last bid and the executed proposal", and 76 ms at 4,000 sites. **That was a tracing error**: the mark
+  "all bids received" fired for the previous round, so those times include the receipt of the batches. The same holds for that row of every table above, and for what was concluded from it. The corrected trace has not run with 31 validators.
+
+[city-run.md](city-run.md) has the later runs of 40,000 sites.
