@@ -35,7 +35,7 @@ The main cause was a false failure of the certificate's test 5, which 94f7254d f
 - The first roll, the first drift solve and the faulty roll cost at most 0.0052% more than the dual bound. The other schedules were not checked.
 - The 82.7 s are 23 s of rounds, and the launcher's limit of 60 s on waiting for the rows: not all sites had reported theirs. I did not trace whether the sites or the launcher, whose one core was saturated, were late.
 - A load step took a median of 41 s, and once 68 s, to reach a schedule. That breaks the promised 60 s.
-- **The ten validators had not voted again three minutes after their restart**, when the run timed out. Each had a log of 5 to 6 GB. The cause is untraced. Only the other 21 replicas could be compared, and they were identical at 37 heights.
+- **The ten validators had not voted again three minutes after their restart**, when the run timed out. Their logs had 5 to 6 GB against the others' 8, and solves followed each other without a pause. The cause is untraced. Only the other 21 replicas could be compared, and they were identical at 37 heights.
 - After the launcher's timeout the district went on with 21 validators. Of its next four solves, one failed at its deadline of 60 s.
 - A validator peaked at 5.4 GB, and stored 8 GB in 20 minutes. Late bids were rare in active rounds, but not in a sequence of full ones.
 

@@ -99,3 +99,7 @@ Neither needed a change to finish, only a smaller district.
 
 **Both exited 1**, each by the one bold value, and no limit was changed. The slow restart was probably the load. The charge is probably an error of sampling: it runs from about 65% by day to under 10% at night,
 a week has about 16 sampled solves, and the two weeks look alike at most times of day. A median of so few jumps between those levels. Comparing equal times of day would test the trend; that is not done.
+
+## The repeat on 32 cores
+At 93f95768, with little other load, all seven campaigns passed: 31 validators with ten Byzantine ones and 40 sites, on/off plant, a final run, lying sites with lost disks and floods, lossy links, live services and the hub.
+That includes `recovery`, which had failed on two busy cores.

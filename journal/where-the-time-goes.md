@@ -213,8 +213,21 @@ Every run exited 0, and every schedule passed the central check. Each cell has s
 - **Against 0.3.0**, the slowest re-solve is 1.3 to 2.3 times as fast, mostly by fewer rounds, and the forced rounds take 4 to 7% less time. The median and the CPU time show no gain: both are worse with seed 7313, and their medians lie within 0.3.0's range.
 - **Against the first working version**, the median is 3.2 to 5.5 times as fast, the slowest 2.2 to 3.4 times and the cold solve 2.0 to 2.7 times, with about a third less CPU time.
 - **Runs of one seed vary.** The two columns of 0.4.0 differ by about 40% with seed 7313, in which they took different rounds.
-- **4,000 sites show no gain.** One run at d00406c7 without `simd` took 4.1 s in the median and 13.5 s at most. Release 0.3.0 did not run beside it, but its recorded 1.9 and 7.7 s, with another seed, are shorter.
+- **4,000 sites show no gain without `simd`.** One run at d00406c7 without `simd` took 4.1 s in the median and 13.5 s at most. Release 0.3.0 did not run beside it, but its recorded 1.9 and 7.7 s, with another seed, are shorter.
 - **With ten validators paused**, one re-solve took 5.7 s, against at most 1.25 s in [an earlier release](earlier-figures.md#with-faulty-validators). It was not traced.
+
+The final code ran with `simd` on a third idle machine, alternating with 0.3.0. Every schedule passed the check. The runs of 4,000 sites used `--solves 5 --steps-per-interval 2 --seed 7321`, and **are one pair only**.
+
+| | 0.3.0, 400 sites | 0.4.0 | 0.3.0, 4,000 sites | 0.4.0 |
+| --- | --- | --- | --- | --- |
+| Median re-solve, s | 0.65, 0.51, 0.63 | 0.32, 0.45, 0.35 | 6.58 | 1.90 |
+| Slowest re-solve, s | 1.79, 2.17, 1.46 | 0.88, 0.84, 0.69 | 9.35 | 2.76 |
+| Cold solve, s | 4.25, 5.48, 5.27 | 2.20, 2.98, 2.56 | 15.5, in 46 rounds | 16.1, in 104 |
+| Rounds, most | 25, 36, 22 | 16, 20, 15 | 37 | 24 |
+| Median round, ms | 68, 60, 59 | 43, 44, 46 | 222 | 129 |
+| 200 forced rounds, s | | 13.4, 12.7, 11.7 | | |
+
+With `simd` the slowest re-solve of 400 sites is thus 2.0 to 2.6 times as fast as in 0.3.0, and the median 1.1 to 2.0 times. At 4,000 sites 0.3.0 was far slower with this seed than its recorded figure, so the comparison across seeds above proves no regression. The cold solve's rounds have doubled there.
 
 An earlier comparison, with `simd` and seed 44, preceded the work on rounds, execution and messages. In three runs each, 0.3.0 had medians of 0.28 to 0.90 s and slowest re-solves of 1.9 to 3.0 s, against 0.49 to 0.54 s and 2.1 to 2.3 s.
 
