@@ -18,7 +18,7 @@ from pathlib import Path
 from gridquorum.protocol.rules import RELEASE_BY_RULES_VERSION, RULES_VERSION
 
 ROOT = Path(__file__).parents[2]
-COMMIT_BY_RELEASE = {"0.1.0": "8a07f2c", "0.2.0": "d90ddc8", "0.3.0": "67cba790"}
+COMMIT_BY_RELEASE = {"0.1.0": "8a07f2c", "0.2.0": "d90ddc8", "0.3.0": "67cba790", "0.4.0": "67c76524"}
 PREVIOUS_RELEASE = RELEASE_BY_RULES_VERSION[RULES_VERSION - 1]
 # Any other release upgrades through the ones after it.
 DIRECTLY_UPGRADABLE_RELEASES = ("0.1.0", PREVIOUS_RELEASE)

@@ -2,11 +2,11 @@
 
 from typing import Final
 
-RULES_VERSION: Final = 4
+RULES_VERSION: Final = 5
 # Release 0.1.0 had no approvals of upgrades. A quorum of validators that runs a later release ends its rules.
 FIRST_RULES_VERSION: Final = 1
 
-RELEASE_BY_RULES_VERSION: Final = {1: "0.1.0", 2: "0.2.0", 3: "0.3.0", 4: "0.4.0"}
+RELEASE_BY_RULES_VERSION: Final = {1: "0.1.0", 2: "0.2.0", 3: "0.3.0", 4: "0.4.0", 5: "0.5.0"}
 
 
 def describe_rules(rules_version: int) -> str:

@@ -9,7 +9,7 @@ from typing import Any, Final
 
 from msgspec import structs
 
-from gridquorum.market.migration import layout_1, layout_2, layout_3, step_1, step_2, step_3
+from gridquorum.market.migration import layout_1, layout_2, layout_3, layout_4, step_1, step_2, step_3, step_4
 from gridquorum.market.migration.copying import Layout, decode_layout
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.encoding import Digest
@@ -19,11 +19,13 @@ LAYOUT_BY_RULES_VERSION: Final[dict[int, type[Layout]]] = {
     1: layout_1.State,
     2: layout_2.State,
     3: layout_3.State,
+    4: layout_4.State,
 }
 _STEP_BY_LAYOUT: Final[dict[type[Layout], Callable[[Genesis, Any], Layout | State]]] = {
     layout_1.State: step_1.migrate_state,
     layout_2.State: step_2.migrate_state,
     layout_3.State: step_3.migrate_state,
+    layout_4.State: step_4.migrate_state,
 }
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from enum import IntEnum
-from functools import cache
+from functools import cache, partial
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, get_args, get_origin, get_type_hints
 
@@ -66,7 +66,7 @@ def copy_fields(old: Layout, new_type: Any, *names: str) -> Fields:
 
 @cache
 def _create_field_converters(
-    old_type: Any, new_type: Any, overridden: frozenset[str]
+    old_type: Any, new_type: Any, overridden: frozenset[str], enclosing_types: tuple[Any, ...] = ()
 ) -> dict[str, _Converter]:
     old_hints, converters = get_type_hints(old_type), {}
     for name, hint in get_type_hints(new_type).items():
@@ -76,16 +76,18 @@ def _create_field_converters(
         if name not in old_hints:
             raise LayoutMismatchError(f"{path} is new, and needs an override in the last migration step")
         try:
-            converters[name] = _create_converter(old_hints[name], hint)
+            converters[name] = _create_converter(old_hints[name], hint, (*enclosing_types, old_type))
         except LayoutMismatchError as error:
             raise LayoutMismatchError(f"{path}: {error}") from None
     return converters
 
 
-def _create_converter(old_type: Any, new_type: Any) -> _Converter:
+def _create_converter(old_type: Any, new_type: Any, enclosing_types: tuple[Any, ...] = ()) -> _Converter:
+    """`enclosing_types` ends the check of a record that contains itself."""
+    create_nested = partial(_create_converter, enclosing_types=enclosing_types)
     origin, old_arguments, new_arguments = get_origin(new_type), get_args(old_type), get_args(new_type)
     if origin is Annotated:
-        return _create_converter(old_type, new_arguments[0])
+        return create_nested(old_type, new_arguments[0])
     if old_type is msgspec.Raw and new_type is not msgspec.Raw:
         return lambda value: decode(bytes(value), new_type)
     if old_type == new_type or origin is get_origin(old_type) is np.ndarray:
@@ -95,22 +97,23 @@ def _create_converter(old_type: Any, new_type: Any) -> _Converter:
             return lambda value: None
         if new_arguments[1:] == (NoneType,):
             is_optional = old_arguments[1:] == (NoneType,)
-            convert = _create_converter(old_arguments[0] if is_optional else old_type, new_arguments[0])
+            convert = create_nested(old_arguments[0] if is_optional else old_type, new_arguments[0])
             return lambda value: None if value is None else convert(value)
     elif origin is get_origin(old_type) is dict:
-        convert_key, convert = map(_create_converter, old_arguments, new_arguments)
+        convert_key, convert = map(create_nested, old_arguments, new_arguments)
         return lambda value: {convert_key(key): convert(item) for key, item in value.items()}
     elif origin is get_origin(old_type) is tuple and old_arguments[1:] == new_arguments[1:] == (...,):
-        convert = _create_converter(old_arguments[0], new_arguments[0])
+        convert = create_nested(old_arguments[0], new_arguments[0])
         return lambda value: tuple(map(convert, value))
     elif origin is get_origin(old_type) is tuple and len(old_arguments) == len(new_arguments):
-        converters = list(map(_create_converter, old_arguments, new_arguments))
+        converters = list(map(create_nested, old_arguments, new_arguments))
         return lambda value: tuple(convert(item) for convert, item in zip(converters, value, strict=True))
     elif isinstance(old_type, type) and isinstance(new_type, type):
         if old_type is int and issubclass(new_type, IntEnum):
             return new_type
         if issubclass(old_type, Layout) and issubclass(new_type, msgspec.Struct | tuple):
-            _create_field_converters(old_type, new_type, frozenset())
+            if old_type not in enclosing_types:
+                _create_field_converters(old_type, new_type, frozenset(), enclosing_types)
             return lambda value: copy_record(value, new_type)
     raise LayoutMismatchError(
         f"{old_type} has become {new_type}, and needs an override in the last migration step"

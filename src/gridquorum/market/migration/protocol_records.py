@@ -1,4 +1,4 @@
-"""The protocol's records that layouts 1 to 3 embed, as release 0.3.0 defined them. They never change.
+"""The protocol's records that layouts 1 to 4 embed, as release 0.3.0 defined them. They never change.
 
 Earlier releases wrote them without some of the fields that have defaults. An enum is its number.
 """

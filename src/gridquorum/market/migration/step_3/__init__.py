@@ -1,22 +1,25 @@
-"""Turns layout 3 into today's state. Whoever changes a record of the state extends its part's module."""
+"""Turns layout 3 into layout 4, as release 0.4.0 did. It never changes.
 
-from gridquorum.market.membership.roster import Roster
-from gridquorum.market.migration import layout_3
+It discards what rules 4 derive anew (withdrawals' baselines, incomplete intervals, deferred gap checks and
+waiting peaks), and the subtotals of rent, silent premiums and rulings that the remaining accounts include.
+"""
+
+from gridquorum.market.migration import layout_3, layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_3 import balancing, credit, membership, metering, settlement, solve
-from gridquorum.market.state import State
 from gridquorum.protocol.changes import AppliedChange
-from gridquorum.protocol.encoding import decode
+from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
 
 
-def migrate_state(genesis: Genesis, old: layout_3.State) -> State:
-    roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
-    money = settlement.migrate_settlement(roster.topology, old)
+def migrate_state(genesis: Genesis, old: layout_3.State) -> layout_4.State:
+    members = Members(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
+    money = settlement.migrate_settlement(members, old)
     return copy_record(
         old,
-        State,
-        roster=roster,
+        layout_4.State,
+        encoded_changes=encode(members.changes),
         membership=membership.migrate_membership(old),
         metering=metering.migrate_metering(old),
         reconciliation=money.days.history.meters.monitors,

@@ -1,10 +1,8 @@
 """The drift, and each limit's usual error and allowance for corrections."""
 
-from gridquorum.market.balancing.balancing import Balancing
-from gridquorum.market.balancing.corrected_rows import CorrectedRows
-from gridquorum.market.balancing.drift import Drift
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_fields, copy_record
+from gridquorum.market.migration.layout_4 import Balancing, CorrectedRows, Drift
 
 
 def migrate_balancing(old: layout_3.State) -> Balancing:

@@ -2,14 +2,14 @@
 
 from msgspec.structs import replace
 
-from gridquorum.market.credit.cases import Cases, Resolution, list_flags
-from gridquorum.market.credit.credit import CreditState
-from gridquorum.market.credit.ranges import Credit, Redispatch
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
-from gridquorum.market.reconciliation.findings import RULE_DISTRICT_GAP, RULE_FALSE_METER, RULE_FEEDER_GAP
-from gridquorum.protocol.cases import Ruling, Verdict
-from gridquorum.protocol.outcome import Flag
+from gridquorum.market.migration.layout_3 import Cases, Resolution
+from gridquorum.market.migration.layout_4 import Credit, CreditState, Redispatch
+from gridquorum.market.migration.protocol_records import Flag, Ruling
+from gridquorum.protocol.cases import Verdict
+
+RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER = "feeder_gap", "district_gap", "false_meter"
 
 
 def migrate_credit(old: layout_3.State) -> CreditState:
@@ -35,8 +35,8 @@ def _migrate_cases(accounts: layout_3.Accounts) -> Cases:
 
     A balance with a new gap case is left to that case's ruling, since its gap may have another cause.
     """
-    cases = copy_record(accounts.cases, Cases)
-    flags = (*list_flags(cases), *(item.flag for item in cases.resolutions))
+    cases = accounts.cases
+    flags = (*(case.flag for case in cases.open_cases.values()), *(item.flag for item in cases.resolutions))
     feeders = {
         flag.feeder for flag in flags if flag.rule in (RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER)
     }

@@ -12,16 +12,19 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.metering.installations import NEVER_MS
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.tables_3 import EstimateColumns as Estimate
 from gridquorum.market.migration.tables_3 import MeterColumns as Meter
 from gridquorum.market.migration.tables_3 import SpanColumns as Span
+from gridquorum.protocol.encoding import MAX_COUNTER
 from gridquorum.protocol.genesis import UNUSABLE_KEY
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.registers import MAX_RESOLUTION_WH, NARROW_REGISTER_MODULUS, REGISTER_COUNT
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
+# The values of rules 4.
+NEVER_MS: Final = MAX_COUNTER
+DEFAULT_SAMPLE_AGE_MS: Final = 1_000
 # The values of rules 3.
 _ASSUMED_RESOLUTION_WH: Final = 1_000
 _MAX_RESOLUTION_FACTOR: Final = 1_000

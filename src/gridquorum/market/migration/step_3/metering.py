@@ -1,49 +1,48 @@
 """The meters' chains, bases and unsettled spans. `tables_3.py` has the columns of the old tables."""
 
 import numpy as np
+from msgspec.structs import replace
 
-from gridquorum.market.metering import meter_table as new
-from gridquorum.market.metering.meter_table import Meter, create_rows, locate_history
-from gridquorum.market.metering.metering import Metering
-from gridquorum.market.metering.retired_meters import RetiredMeter
-from gridquorum.market.metering.rollbacks import record_rise
-from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT, Usage
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_fields, copy_record
-from gridquorum.market.migration.step_3.installations import infer_resolutions_wh
+from gridquorum.market.migration.layout_4 import Metering, Usage
+from gridquorum.market.migration.step_3.installations import DEFAULT_SAMPLE_AGE_MS, infer_resolutions_wh
 from gridquorum.market.migration.tables_3 import MeterColumns as Old
 from gridquorum.market.migration.tables_3 import SpanColumns as Span
-from gridquorum.protocol.genesis import MeterCard
+from gridquorum.market.migration.tables_4 import MeterColumns as New
+from gridquorum.market.migration.tables_4 import SpanColumns as NewSpan
 from gridquorum.protocol.registers import MAX_GLITCH_MS, REGISTER_COUNT
 from gridquorum.protocol.units import Int64Array
 
+_NO_POWER_BOUNDS = (1, 0, 1, 0)
+_RISE_SLOT_COUNT, _RISE_PERIOD_MS = 4, MAX_GLITCH_MS // 3
 # The old and the new first column of each group that keeps its meaning, and its size.
 _KEPT_COLUMNS = (
-    (Old.RATINGS_W, new.RATINGS_W, 2),
-    (Old.IS_SERVICED, new.IS_SERVICED, 1),
-    (Old.IS_SUSPENDED, new.IS_SUSPENDED, 3),
-    (Old.BASE, new.BASE, Old.SAMPLE_SIZE),
-    (Old.BASE, new.LATEST, Old.SAMPLE_SIZE),
-    (Old.RUN_START, new.RUN_START, Old.SAMPLE_SIZE),
-    (Old.RUN_START + Old.TIME_MS, new.RUN_MIN_TIME_MS, 1),
-    (Old.LINKS, new.LINKS, Old.LINKS_END - Old.LINKS),
-    (Old.LAST_SPAN, new.LAST_SPAN, SPAN_COLUMN_COUNT),
-    (Old.SKIPPED_NUMBERS, new.SKIPPED_NUMBERS, 1),
-    (Old.REBASE_MS, new.REBASE_MS, 1),
-    (Old.METERING_START_MS, new.METERING_START_MS, Old.COLUMN_COUNT - Old.METERING_START_MS),
+    (Old.RATINGS_W, New.RATINGS_W, 2),
+    (Old.IS_SERVICED, New.IS_SERVICED, 1),
+    (Old.IS_SUSPENDED, New.IS_SUSPENDED, 3),
+    (Old.BASE, New.BASE, Old.SAMPLE_SIZE),
+    (Old.BASE, New.LATEST, Old.SAMPLE_SIZE),
+    (Old.RUN_START, New.RUN_START, Old.SAMPLE_SIZE),
+    (Old.RUN_START + Old.TIME_MS, New.RUN_MIN_TIME_MS, 1),
+    (Old.LINKS, New.LINKS, Old.LINKS_END - Old.LINKS),
+    (Old.LAST_SPAN, New.LAST_SPAN, NewSpan.COLUMN_COUNT),
+    (Old.SKIPPED_NUMBERS, New.SKIPPED_NUMBERS, 1),
+    (Old.REBASE_MS, New.REBASE_MS, 1),
+    (Old.METERING_START_MS, New.METERING_START_MS, Old.COLUMN_COUNT - Old.METERING_START_MS),
 )
 
 
 def migrate_metering(old: layout_3.State) -> Metering:
     metering = old.accounts.metering
-    batches = tuple(spans[:, :SPAN_COLUMN_COUNT].copy() for spans in metering.usage.span_batches)
+    batches = tuple(spans[:, : NewSpan.COLUMN_COUNT].copy() for spans in metering.usage.span_batches)
     return copy_record(
         metering,
         Metering,
         table=_migrate_table(metering.table),
         usage=Usage(batches, metering.usage.silent_counts),
         retired_meters={
-            key: copy_record(item, RetiredMeter, table=_migrate_table(item.table))
+            key: replace(item, table=_migrate_table(item.table))
             for key, item in metering.retired_meters.items()
         },
         **copy_fields(old.accounts, Metering, "services"),
@@ -52,11 +51,14 @@ def migrate_metering(old: layout_3.State) -> Metering:
 
 def _migrate_table(old: Int64Array) -> Int64Array:
     """No card of layout 3 states its registers' facts, so each gets the inferred resolutions."""
-    table = create_rows((Meter(MeterCard("", bytes(32), (0, 0))),)).repeat(len(old), 0)
+    table = np.zeros((len(old), New.COLUMN_COUNT), np.int64)
+    table[:, New.MAX_AGES_MS : New.IS_SERVICED] = DEFAULT_SAMPLE_AGE_MS
+    table[:, New.OPENING + New.TIME_MS] = New.NO_SAMPLE_MS
+    table[:, New.POWER_BOUNDS_W : New.SKIPPED_NUMBERS] = _NO_POWER_BOUNDS
     for old_column, column, count in _KEPT_COLUMNS:
         table[:, column : column + count] = old[:, old_column : old_column + count]
     for old_row, row in zip(old, table, strict=True):
-        row[new.CARD_RESOLUTIONS_WH : new.MAX_AGES_MS] = infer_resolutions_wh(old_row)
+        row[New.CARD_RESOLUTIONS_WH : New.MAX_AGES_MS] = infer_resolutions_wh(old_row)
         if old_row[Old.BASE + Old.TIME_MS] != Old.NO_SAMPLE_MS:
             _migrate_histories(old_row, row)
     return table
@@ -67,22 +69,30 @@ def _migrate_histories(old: Int64Array, row: Int64Array) -> None:
     base, span = old[Old.BASE :], old[Old.LAST_SPAN :]
     spikes_wh, times_ms = old[Old.SPIKES_WH : Old.GLITCH_REGISTER].reshape(2, REGISTER_COUNT, -1)
     for register in range(REGISTER_COUNT):
-        history, column = row[locate_history(register) :], Old.REGISTERS_WH + register
-        history[new.LOAD_WH] = max(span[Span.STEPS_WH][register], 0)
-        history[new.LENGTH_MS] = span[Span.END_MS] - span[Span.START_MS]
-        history[new.RISES_WH : new.HISTORY_SIZE] = np.append(spikes_wh[register], times_ms[register])
-        record_rise(history, old[Old.RISES_WH + register], base[Old.TIME_MS])
+        history, column = row[New.HISTORIES + register * New.HISTORY_SIZE :], Old.REGISTERS_WH + register
+        history[New.LOAD_WH] = max(span[Span.STEPS_WH][register], 0)
+        history[New.LENGTH_MS] = span[Span.END_MS] - span[Span.START_MS]
+        history[New.RISES_WH : New.HISTORY_SIZE] = np.append(spikes_wh[register], times_ms[register])
+        _record_rise(history, old[Old.RISES_WH + register], base[Old.TIME_MS])
         if not (base[column] or base[Old.REGISTERS_WH + (register ^ 1)]):
-            history[new.UNSET_UNTIL_MS] = base[Old.TIME_MS] + MAX_GLITCH_MS
+            history[New.UNSET_UNTIL_MS] = base[Old.TIME_MS] + MAX_GLITCH_MS
     register, fall_wh = old[Old.GLITCH_REGISTER], old[Old.GLITCH_FALL_WH]
-    row[new.IS_REFUSED] = old[Old.LAST_REFUSED + Old.TIME_MS] != Old.NO_SAMPLE_MS
-    if row[new.IS_REFUSED] and fall_wh > 0:
-        row[new.LATEST : new.LATEST + Old.SAMPLE_SIZE] = old[Old.LAST_REFUSED : Old.LINKS]
+    row[New.IS_REFUSED] = old[Old.LAST_REFUSED + Old.TIME_MS] != Old.NO_SAMPLE_MS
+    if row[New.IS_REFUSED] and fall_wh > 0:
+        row[New.LATEST : New.LATEST + Old.SAMPLE_SIZE] = old[Old.LAST_REFUSED : Old.LINKS]
         origin_wh = base[Old.REGISTERS_WH + register]
         origin = base[Old.TIME_MS], base[Old.HEIGHT], origin_wh, origin_wh - fall_wh
         falls = fall_wh, old[Old.GLITCH_DEFICIT_WH], old[Old.GLITCH_FALL_COUNT]
-        row[locate_history(register) :][new.JUMP_MS : new.UNCOUNTED_WH] = (
+        row[New.HISTORIES + register * New.HISTORY_SIZE :][New.JUMP_MS : New.UNCOUNTED_WH] = (
             old[Old.GLITCH_START_MS],
             *origin,
             *falls,
         )
+
+
+def _record_rise(history: Int64Array, rise_wh: int, time_ms: int) -> None:
+    slot = time_ms // _RISE_PERIOD_MS % _RISE_SLOT_COUNT
+    rise = [New.RISES_WH + slot, New.RISE_TIMES_MS + slot]
+    old_rise_wh, old_time_ms = history[rise]
+    if old_time_ms // _RISE_PERIOD_MS != time_ms // _RISE_PERIOD_MS or rise_wh >= old_rise_wh:
+        history[rise] = max(rise_wh, 0), time_ms

@@ -2,28 +2,31 @@
 
 from msgspec.structs import replace
 
-from gridquorum.market.credit.ranges import SUPPLY
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.layout_3 import Exposure, Period
+from gridquorum.market.migration.layout_4 import (
+    Calls,
+    Clearing,
+    Penalties,
+    Position,
+    Rent,
+    RentTrade,
+    Settlement,
+    Tariff,
+)
 from gridquorum.market.migration.step_3.open_days import migrate_open_days
 from gridquorum.market.migration.step_3.utility_accounts import migrate_grid_terms
-from gridquorum.market.settlement.calls import Calls
-from gridquorum.market.settlement.clearing import Clearing, create_clearing
-from gridquorum.market.settlement.final_bills_log import FinalBillsLog
-from gridquorum.market.settlement.penalties import Penalties
-from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import Rent, RentTrade
-from gridquorum.market.settlement.settlement import Settlement
-from gridquorum.market.settlement.utility_invoices import UtilityInvoices
-from gridquorum.market.topology.topology import Topology
-from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.members import Members
+
+_SUPPLY = 0
 
 
-def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
+def migrate_settlement(members: Members, old: layout_3.State) -> Settlement:
     accounts = old.accounts
     interval, zeros = accounts.unsettled_interval, 0 * accounts.clearing.deposits_micros
-    days = migrate_open_days(topology, accounts)
-    days = replace(days, history=replace(days.history, max_supply_w=accounts.credit.envelope_w[..., SUPPLY]))
+    days = migrate_open_days(members, accounts)
+    days = replace(days, history=replace(days.history, max_supply_w=accounts.credit.envelope_w[..., _SUPPLY]))
     clearing = copy_record(
         accounts.clearing,
         Clearing,
@@ -31,7 +34,7 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         resettlements_micros=zeros,
         blocked_micros=accounts.funds.held_micros,
         inherited_gaps_micros=accounts.funds.inherited_gaps_micros,
-        provisional_days=create_clearing(zeros, interval).provisional_days,
+        provisional_days=(Period(interval, zeros, zeros, Exposure(zeros, {})),),
         default_fund_micros=accounts.funds.default_fund_micros,
     )
     return copy_record(
@@ -44,8 +47,6 @@ def migrate_settlement(topology: Topology, old: layout_3.State) -> Settlement:
         },
         days=days,
         penalties=copy_record(accounts.penalties, Penalties, surcharges_micros={}, denied_trades={}),
-        invoices=UtilityInvoices(),
-        final_bills=FinalBillsLog(),
         clearing=clearing,
         peaks=days.history.utility.peaks,
         deadline_ms=accounts.settlement_deadline_ms,

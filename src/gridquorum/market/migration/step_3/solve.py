@@ -1,13 +1,8 @@
 """The schedule in force, and what the next solve starts from. No solve is open at an upgrade."""
 
-from gridquorum.market.core.schedule import Correction, Plan, Schedule
-from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.migration import layout_3
 from gridquorum.market.migration.copying import Fields, copy_record
-from gridquorum.market.solve.deferred_requests import DeferredRequests
-from gridquorum.market.solve.repeats import Repeat
-from gridquorum.market.solve.round_views import RoundViews
-from gridquorum.protocol.outcome import ScheduleReference
+from gridquorum.market.migration.layout_4 import Correction, Plan, Schedule, ScheduleReference
 
 
 def _migrate_schedule(old: layout_3.Schedule) -> Schedule:
@@ -19,12 +14,4 @@ def _migrate_schedule(old: layout_3.Schedule) -> Schedule:
 
 
 def migrate_state_fields(old: layout_3.State) -> Fields:
-    return {
-        "schedule": old.schedule and _migrate_schedule(old.schedule),
-        "repeat": copy_record(old.repeat, Repeat),
-        "missing_sites": {},
-        "warm_start": old.warm_start and copy_record(old.warm_start, WarmStart),
-        "deferred_requests": DeferredRequests(),
-        "round_views": RoundViews(),
-        "is_outage_reported": False,
-    }
+    return {"schedule": old.schedule and _migrate_schedule(old.schedule)}

@@ -1,0 +1,9 @@
+"""The schedule in force, and what the next solve starts from. No solve is open at an upgrade."""
+
+from gridquorum.market.core.schedule import Schedule
+from gridquorum.market.migration import layout_4
+from gridquorum.market.migration.copying import Fields, copy_record
+
+
+def migrate_state_fields(old: layout_4.State) -> Fields:
+    return {"schedule": old.schedule and copy_record(old.schedule, Schedule)}
