@@ -12,6 +12,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Validators that are down, and one lateness budget](down-validators.md)
 - [Slow validators, and lost packets](slow-validators.md)
 - [Timeouts that follow the round trip](round-trip-timeouts.md)
+- [Blocks of any execution time](slow-blocks.md)
 - [Relay failover](relay-failover.md)
 - [An outage's backlog](outage-backlog.md)
 - [Clocks](clocks.md)

@@ -137,6 +137,7 @@ class Cluster:
         if host.node.chain.height:
             self.ledger.check_header(host.node.chain.tip.header, host.name)
         host.memory.check_step()
+        self.votes.record_step(host)
 
 
 @contextmanager

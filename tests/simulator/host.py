@@ -5,6 +5,7 @@ from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
+from gridquorum.validator.effects import JobKind
 from gridquorum.validator.messages import Greeting, PeerMessage
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
@@ -98,6 +99,9 @@ class Host:
                 self.send_to_client(session, message)
             # Sending may have crashed the host.
             for job in effects.jobs if self.node else ():
+                if job.kind == JobKind.EXECUTION:
+                    _parent, context, _batches = job.run.args
+                    self.cluster.votes.record_complete_block(self, context)
                 if delay_ms := self.cluster.settings.worker_delay_ms:
                     delay_ms *= self.cluster.random.expovariate(1)
                     self._scheduler.call_later(delay_ms, self.finish_job, self.node, job)

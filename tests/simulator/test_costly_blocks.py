@@ -8,7 +8,6 @@ from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.messages import BatchMessage
-from tests.known_bugs import mark_known_bug
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.timing.timed_host import TimedHost
@@ -97,7 +96,6 @@ def test_leader_cannot_raise_its_timeout_by_padding_its_blocks(create_cluster):
     assert all(host.max_evidence_count < MAX_PADDING_ENTRY_COUNT / 2 for host in cluster.honest_hosts)
 
 
-@mark_known_bug("journal/bugs/bug-successor-inherits-padding.md")
 def test_successor_of_a_padding_leader_keeps_its_term(create_cluster):
     for seed in (3, 4, 12, 16):
         cluster = run_solve(partial(create_cluster, seed), {0: [Padder]})

@@ -10,6 +10,9 @@ stall that solve. Its first round ends that, since faulty validators can second 
 
 Stalls of this process or its disk count as work, and the estimates outlast them. So no wait exceeds
 `wait_limit_ms`, counted from the end of the latest stall.
+
+A proposal's execution has no limit, and validators differ in speed. So whatever the estimates, a validator
+that has executed one waits for the slower ones in proportion to its own time; see `record_execution`.
 """
 
 from math import inf
@@ -45,9 +48,11 @@ _ROUND_WORK_DECAY: Final = 0.9
 _MAX_WORK_GROWTH: Final = 4
 _MAX_WORK_STEP_MS: Final = 500.0
 _MAX_PENDING_WORK_MS: Final = 5000.0
-# The most that such a sample postpones a complaint. A block that a pause has made stale gets no vote.
+# The most that such a sample postpones a complaint.
 _MAX_DEADLINE_EXTENSION_MS: Final = 7000.0
 _WORK_FACTOR: Final = 1.5
+# How long the other validators get after the own execution, in multiples of its duration and of the scale.
+EXECUTION_WAIT_FACTOR: Final = 2
 
 
 class Pacemaker:
@@ -62,6 +67,11 @@ class Pacemaker:
         self._max_faulty = max_faulty
         # The recent maximum, and that of rounds alone, which is kept from one solve to the next.
         self._work_ms = self._round_work_ms = self._pending_work_ms = 0.0
+        # The duration of the pending proposal's execution, without and with the wait after it, and its end.
+        self._execution_ms = self.execution_timeout_ms = 0.0
+        self._execution_deadline_ms = -inf
+        # The longest among the last finalized block and the later proposals.
+        self._peak_execution_ms = 0.0
         self._scale = 1
         # The leaders that have timed out since the timeouts last changed or proved long enough.
         self._failed_leaders: set[int] = set()
@@ -112,9 +122,8 @@ class Pacemaker:
     def get_deadline_ms(self) -> float:
         """When the leader has failed, unless a block is finalized first."""
         remaining_ms = self.budget_ms - self.lateness_ms
-        return (
-            -inf if remaining_ms < 0 else min(self._get_expected_ms() + remaining_ms, self._get_wait_end_ms())
-        )
+        deadline_ms = max(self._get_expected_ms() + remaining_ms, self._execution_deadline_ms)
+        return -inf if remaining_ms < 0 else min(deadline_ms, self._get_wait_end_ms())
 
     def has_timed_out(self, now_ms: float) -> bool:
         """Whether the pending or the last block has exhausted the budget, or exceeded `wait_limit_ms`."""
@@ -145,6 +154,18 @@ class Pacemaker:
         max_growth_ms = _MAX_DEADLINE_EXTENSION_MS / (allowance_count * self._scale * _WORK_FACTOR)
         self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS, self._work_ms + max_growth_ms)
 
+    def record_execution(self, end_ms: float, work_ms: float) -> None:
+        """This validator has executed a proposal of this term in `work_ms`.
+
+        A pause of this process looks the same, but does not recur with the next proposal. So the wait
+        exceeds `max_wait_ms` only as far as an earlier execution confirms it.
+        """
+        factor = EXECUTION_WAIT_FACTOR * self._scale
+        wait_ms = min(factor * work_ms, max(factor * self._peak_execution_ms, self.max_wait_ms))
+        self._execution_ms, self.execution_timeout_ms = work_ms, work_ms + wait_ms
+        self._execution_deadline_ms = end_ms + wait_ms
+        self._peak_execution_ms = max(self._peak_execution_ms, work_ms)
+
     def record_block(
         self, now_ms: float, work_ms: float, closes_round: bool, min_charge_ms: float = -inf
     ) -> None:
@@ -152,7 +173,7 @@ class Pacemaker:
 
         `min_charge_ms` is the block's lateness by the caller's own, stricter measure.
         """
-        self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS)
+        self._pending_work_ms = min(work_ms, max(_MAX_PENDING_WORK_MS, self._execution_ms))
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
         excess_ms = now_ms - self._get_expected_ms()
         self._has_timed_out = excess_ms > 0 and self.lateness_ms + excess_ms >= self.budget_ms
@@ -166,7 +187,8 @@ class Pacemaker:
         )
         self.lateness_ms = min(max(self.lateness_ms + charge_ms, 0.0), _MAX_LATENESS_SHARE * budget_ms)
         self._record_work(work_ms, closes_round)
-        self._due_ms = None
+        self._peak_execution_ms = self._execution_ms
+        self._clear_pending_block()
         # A solve's block is due after a varying part of its delays, so only the whole time is a measure.
         duration_ms = max(delay_ms, now_ms - self._last_block_ms)
         self._was_last_block_slow = duration_ms > _SLOW_BLOCK_WAIT_SHARE * self.max_wait_ms
@@ -198,7 +220,7 @@ class Pacemaker:
             self._failed_leaders.add(leader)
             self._punctual_block_count = 0
         self._has_timed_out = False
-        self._due_ms = None
+        self._clear_pending_block()
         self.lateness_ms = 0.0
         self._is_on_probation = True
         self.promptness.end_term()
@@ -206,6 +228,10 @@ class Pacemaker:
         if len(self._failed_leaders) > self._max_faulty:
             self._failed_leaders.clear()
             self._scale = min(self._scale * 2, MAX_SCALE)
+
+    def _clear_pending_block(self) -> None:
+        self._due_ms, self._execution_deadline_ms = None, -inf
+        self._execution_ms = self.execution_timeout_ms = 0.0
 
     def _compute_allowance_ms(self, min_work_ms: float) -> float:
         work_ms = max(self._work_ms, self._pending_work_ms, min_work_ms)
@@ -223,7 +249,9 @@ class Pacemaker:
         return inf if self._due_ms is None else self._due_ms + factor * self.allowance_ms
 
     def _get_wait_end_ms(self) -> float:
-        return inf if self._due_ms is None else max(self._due_ms, self.resumed_ms) + self.wait_limit_ms
+        if self._due_ms is None:
+            return inf
+        return max(max(self._due_ms, self.resumed_ms) + self.wait_limit_ms, self._execution_deadline_ms)
 
     def _record_work(self, work_ms: float, closes_round: bool) -> None:
         work_ms = min(work_ms, _MAX_WORK_GROWTH * max(self._work_ms, self._round_work_ms) + _MAX_WORK_STEP_MS)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Batch, Context
@@ -13,6 +14,13 @@ from gridquorum.validator.limits import Limits
 from gridquorum.validator.stages import Stage, StageTimes, Work
 
 Callback = Callable[[ExecutedBlock], None]
+
+
+class ExecutionTiming(NamedTuple):
+    start_ms: float = 0.0
+    end_ms: float = 0.0
+    # The part of the duration that counts as necessary; see Limits.get_usual_share.
+    work_ms: float = 0.0
 
 
 class Executor:
@@ -28,6 +36,8 @@ class Executor:
         outbox: Outbox,
     ) -> None:
         self.is_busy = False
+        # Of the latest job that has finished.
+        self.timing = ExecutionTiming()
         self._chain = chain
         self._store = store
         self._limits = limits
@@ -39,6 +49,11 @@ class Executor:
     def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> None:
         """Execute a predicted child of the tip. It joins the chain's tree only if it is proposed."""
         self._start_job(self._chain.tip, context, batches, self._keep_prediction)
+
+    def get_prediction_duration_ms(self, context: Context) -> float:
+        """Return how long a predicted block with this `context` took to execute, or 0 without one."""
+        is_predicted = self._predicted is not None and self._predicted.context == context
+        return self.timing.end_ms - self.timing.start_ms if is_predicted else 0.0
 
     def execute_proposal(
         self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...], callback: Callback
@@ -58,7 +73,8 @@ class Executor:
 
         def finish_job(executed: ExecutedBlock) -> None:
             self.is_busy = False
-            share = self._limits.get_usual_share(batches)
+            share, end_ms = self._limits.get_usual_share(batches), self._clock.get_monotonic_ms()
+            self.timing = ExecutionTiming(start_ms, end_ms, share * (end_ms - start_ms))
             self._stage_times.record_work(Work.EXECUTION, start_ms, share)
             callback(executed)
 

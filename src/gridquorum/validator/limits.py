@@ -107,7 +107,7 @@ class Limits:
         self.max_pool_batches_per_relay = min(
             MAX_BATCHES_PER_RELAY, (MAX_BLOCK_BATCH_COUNT - 2 * validator_count) // max_faulty
         )
-        # A vote follows the block's execution, which can check a signature of every site.
+        # A proposal can wait unread while a signature of every site is checked.
         self.max_block_age_ms = MAX_CLOCK_SKEW_MS + site_count // _EXECUTED_SITES_PER_MS
         self.max_wait_ms = _MAX_WAIT_FACTOR * self.max_block_age_ms
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)

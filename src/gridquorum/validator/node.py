@@ -440,6 +440,7 @@ class Node:
         """Return whether a proposal's result has become available without a job."""
         if (collection := self.dissemination.collection) and not collection.missing_sites:
             self.stage_times.mark(Stage.COLLECTION)
+        self.voter.check_proposal_age(timer)
         if self.executor.is_busy:
             return False
         if self.voter.execute_next(timer):

@@ -34,6 +34,18 @@ class VoteChecker:
         self._forgotten_terms_by_key = {}
         # By signature, the header and the block's violation at the time at which a vote was cast.
         self._casts = {}
+        # By host and context, the least age at which the host has held that block with all of its batches.
+        self._block_ages_ms = {}
+
+    def record_complete_block(self, host, context):
+        age_ms = host.node.clock.get_time_ms() - context.time_ms
+        self._block_ages_ms[host, context] = min(age_ms, self._block_ages_ms.get((host, context), age_ms))
+
+    def record_step(self, host):
+        node = host.node
+        proposal = node.voter.get_proposal(node.simplex.view)
+        if proposal and all(digest in node.dissemination.pool.batches for digest in proposal.batch_digests):
+            self.record_complete_block(host, proposal.context)
 
     def watch_store(self, host, store):
         """The block may be finalized, and the clock may move, while a vote is being synced."""
@@ -175,7 +187,8 @@ class VoteChecker:
         # A ledger that is ahead must still be extended.
         if lead_ms > 0 and parent is not None and context.time_ms == parent.context.time_ms + 1:
             return None
-        if abs(lead_ms) > MAX_CLOCK_SKEW_MS:
+        self.record_complete_block(host, context)
+        if max(lead_ms, self._block_ages_ms[host, context]) > MAX_CLOCK_SKEW_MS:
             return "for a block time far from its clock"
         # The node's clock is under test too. Only f + 1 physical clocks that were ahead may have moved it.
         # That includes replaced validators, since the ledger can stay ahead after their handovers.

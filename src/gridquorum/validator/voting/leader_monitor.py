@@ -149,6 +149,8 @@ class LeaderMonitor:
         pacemaker.resumed_ms = peers.resumed_ms
         if timer.now_ms - peers.resumed_ms >= pacemaker.wait_limit_ms:
             silence_ms = min(silence_ms, pacemaker.wait_limit_ms)
+        # A validator without workers is silent while it executes the proposal.
+        silence_ms = max(silence_ms, pacemaker.execution_timeout_ms)
         peers.update_down_indexes(silence_ms, timer.now_ms)
         pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(peers.down_indexes)
         if leader := peers.by_index.get(self._simplex.leader):

@@ -75,7 +75,10 @@ class Speculator:
         if collection is None or collection.missing_sites or self._prediction or latest is None:
             return
         parent, view = tip.context, self._simplex.view
-        is_time_plausible = parent.time_ms < latest.next_time_ms <= time_ms + MAX_CLOCK_SKEW_MS
+        # After a slow block the announced time has passed, and the leader chooses another.
+        is_time_plausible = (
+            parent.time_ms < latest.next_time_ms and abs(latest.next_time_ms - time_ms) <= MAX_CLOCK_SKEW_MS
+        )
         if latest.context != parent or view != parent.view + 1 or not is_time_plausible:
             return
         context = Context(

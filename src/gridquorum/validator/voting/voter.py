@@ -1,7 +1,12 @@
-"""When a follower votes for a proposal. proposals.py says which blocks a leader may propose."""
+"""When a follower votes for a proposal. proposals.py says which blocks a leader may propose.
+
+A proposal ages until this validator is in its view, and holds its batches and its parent's certificate. The
+leader can delay each of those, but nothing after them, so no execution time makes a block unvotable.
+"""
 
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from typing import Final
 
 from gridquorum import market
@@ -35,9 +40,8 @@ class _Candidate:
     source: int
     batches: list[PooledBatch] | None = None
     executed: ExecutedBlock | None = None
-
-    def set_executed(self, executed: ExecutedBlock) -> None:
-        self.executed = executed
+    # Whether it was complete within the permitted age.
+    is_timely: bool = False
 
 
 class Voter:
@@ -126,6 +130,21 @@ class Voter:
         elif candidates[context.view].proposal != proposal:
             self._reject(context.view)
 
+    def check_proposal_age(self, timer: Timer) -> None:
+        """Call before `execute_next`, and also while the executor is busy."""
+        candidate = self._candidates[self._simplex.leader].get(self._simplex.view)
+        if candidate is None or candidate.is_timely:
+            return
+        context, pool = candidate.proposal.context, self._dissemination.pool.batches
+        # Without workers, the proposal has waited unread during the execution of its prediction.
+        time_ms = timer.time_ms - self._executor.get_prediction_duration_ms(context)
+        candidate.is_timely = (
+            time_ms <= context.time_ms + self._limits.max_block_age_ms
+            and self._has_time_come(candidate.proposal, timer)
+            and self._simplex.can_extend(BlockId(context.parent_view, context.parent_digest))
+            and (bool(candidate.batches) or all(key in pool for key in candidate.proposal.batch_digests))
+        )
+
     def execute_next(self, timer: Timer) -> bool:
         """Start executing one proposal, and return whether there was one. A past view's saves a fetch."""
         candidates = self._candidates[self._simplex.leader]
@@ -149,9 +168,9 @@ class Voter:
         parent, batches = BlockId(context.parent_view, context.parent_digest), candidate.batches or []
         voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest))
         if (
-            simplex.can_extend(parent)
+            candidate.is_timely
+            and simplex.can_extend(parent)
             and self._has_time_come(candidate.proposal, timer)
-            and timer.time_ms <= context.time_ms + self._limits.max_block_age_ms
             and self._dissemination.is_vouched_for(batches, context.view, voters)
             and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
             and self._chain.resolve(digest)
@@ -165,6 +184,7 @@ class Voter:
         candidate = self._candidates[simplex.leader].get(simplex.view)
         return (
             candidate is not None
+            and not candidate.is_timely
             and simplex.can_vote(VoteKind.NOTARIZE)
             and timer.has_passed(candidate.arrival_ms + STALE_COMPLAINT_DELAY_MS)
             and timer.has_time_passed(candidate.proposal.context.time_ms + self._limits.max_block_age_ms + 1)
@@ -195,8 +215,14 @@ class Voter:
             self._reject(proposal.context.view)
             return False
         batches = tuple(pooled.batch for pooled in candidate.batches)
-        self._executor.execute_proposal(parent, proposal.context, batches, candidate.set_executed)
+        callback = partial(self._record_execution, candidate)
+        self._executor.execute_proposal(parent, proposal.context, batches, callback)
         return True
+
+    def _record_execution(self, candidate: _Candidate, executed: ExecutedBlock) -> None:
+        candidate.executed, timing = executed, self._executor.timing
+        if executed.context.view == self._simplex.view:
+            self._pacemaker.record_execution(timing.end_ms, timing.work_ms)
 
     def _find_parent(self, proposal: BlockProposal) -> ExecutedBlock | None:
         context = proposal.context
