@@ -58,6 +58,19 @@ def test_only_bids_well_within_the_window_count_as_omitted(last_bid_ms, expected
     assert not collection.find_omitted_relays(collection.find_missing([create_batch(collection, 2, SITES)]))
 
 
+@pytest.mark.parametrize("site_count", [400, 2000, 40_000])
+@pytest.mark.parametrize("majority_ms", [0.0, 10.0, 40.0])
+def test_bid_that_misses_the_leaders_short_window_is_not_omitted(site_count, majority_ms):
+    leader, follower = (
+        Collection(OpenRound(1, LONG_SOLVE_ROUND, SITES), 0.0, site_count=site_count) for _ in range(2)
+    )
+    leader._is_short = True
+    for collection in (leader, follower):
+        collection.add(create_batch(collection, 0, range(7)), majority_ms)
+    follower.add(create_batch(follower, 1, range(7, 10)), leader.window_end_ms + 0.1)
+    assert not follower.find_omitted_relays({7, 8, 9})
+
+
 def test_batch_with_a_time_before_the_opening_leaves_the_slack():
     collection = Collection(OpenRound(1, 1, SITES), 100.0)
     collection.add(create_batch(collection, 0, range(7)), 80.0)

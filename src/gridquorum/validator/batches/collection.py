@@ -173,8 +173,12 @@ class Collection:
         }
 
     def find_omitted_relays(self, missing_sites: Set[int]) -> set[int]:
-        """Return the relays that delivered a timely bid of one of the sites that a block lacks."""
-        deadline_ms = self.opened_ms + TIMELY_WINDOW_SHARE * (self.window_end_ms - self.opened_ms)
+        """Return the relays that delivered a timely bid of one of the sites that a block lacks.
+
+        In a long solve the leader's window may be the short one, although this one is full.
+        """
+        end_ms = self._short_end_ms if self.is_long_solve else self._full_end_ms
+        deadline_ms = self.opened_ms + TIMELY_WINDOW_SHARE * (end_ms - self.opened_ms)
         return {
             relay
             for arrival_ms, relay, sites in self._arrivals
