@@ -1,12 +1,14 @@
 """A listener with two real relay processes."""
 
 import asyncio
+import errno
 import os
 import signal
 import subprocess
 import sys
 from contextlib import asynccontextmanager
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -154,6 +156,39 @@ async def test_dead_or_stalled_process_is_replaced_and_affects_only_its_shards(n
             connection.send(b"frame")
         await wait_until(lambda: len(server.handler.frames) == 2)
         redialer.close()
+
+
+@run_in_loop
+async def test_process_that_cannot_be_replaced_is_retried_and_affects_only_its_shards(monkeypatch):
+    errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+    async with run_server() as server:
+        other_dialed, _, _ = await server.connect(CLIENT_KEYS[1])
+        with monkeypatch.context() as patch:
+            patch.setattr(subprocess, "Popen", popen := Mock(side_effect=OSError(errno.ENOMEM, "no memory")))
+            os.kill(server.listener.processes[0].pid, signal.SIGKILL)
+            await wait_until(lambda: popen.call_count >= 2 or errors)
+        assert not errors and list(server.listener.start_errors) == [0]
+        other_dialed.send(b"other")
+        await wait_until(lambda: server.handler.frames == [b"other"])
+        await server.connect(CLIENT_KEYS[0])
+        assert not server.listener.start_errors
+
+
+@run_in_loop
+async def test_backlog_closes_only_the_connections_that_would_add_to_it():
+    async with run_server() as server:
+        (_, handler, idle), (_, _, flooded) = [await server.connect(CLIENT_KEYS[0]) for _ in range(2)]
+        process = server.listener.processes[0]
+        os.kill(process.pid, signal.SIGSTOP)
+        for _ in range(100):
+            flooded.send(bytes(MAX_BUFFERED_SIZE // 4))
+        assert process.channel.transport.get_write_buffer_size() < 2 * MAX_BUFFERED_SIZE
+        assert not process._is_stalled()
+        os.kill(process.pid, signal.SIGCONT)
+        await wait_until(lambda: server.handler.closed == [flooded] and not process.is_backlogged)
+        idle.send(b"update")
+        await wait_until(lambda: handler.frames == [b"update"])
 
 
 @run_in_loop

@@ -33,6 +33,8 @@ class RelayingListener(Listener):
         self._setup, self._traffic = setup, traffic
         # By index, those that run.
         self.processes: dict[int, RelayProcess] = {}
+        # By index, why the latest start has failed. The clients of its shards use other validators meanwhile.
+        self.start_errors: dict[int, OSError] = {}
         # By index of the process. They count as unauthenticated, and time out, until it has taken them.
         self._waiting: list[dict[AcceptedConnection, bytes]] = [{} for _ in range(process_count)]
         self._tasks: list[asyncio.Task[None]] = []
@@ -48,7 +50,7 @@ class RelayingListener(Listener):
         for task in self._tasks:
             task.cancel()
         for index in list(self.processes):
-            self._end_process(index)
+            self._end_process(index).block_until_exit()
 
     def create_connection(self) -> AcceptedConnection:
         return _RoutedConnection(self)
@@ -92,19 +94,24 @@ class RelayingListener(Listener):
         loop = asyncio.get_running_loop()
         while True:
             next_start_s = loop.time() + MIN_LIFETIME_S
-            self.processes[index] = RelayProcess(self._setup, self._decide, self._traffic)
-            self._pass_clients(index)
-            await self.processes[index].run()
-            _logger.warning(
-                "replacing relay process %d; its exit status is %d", index, self._end_process(index)
-            )
+            try:
+                self.processes[index] = RelayProcess(self._setup, self._decide, self._traffic)
+            except OSError as error:
+                self.start_errors[index] = error
+            else:
+                self.start_errors.pop(index, None)
+                self._pass_clients(index)
+                await self.processes[index].run()
+                status = await self._end_process(index).wait_for_exit()
+                _logger.warning("replacing relay process %d; its exit status is %d", index, status)
             await asyncio.sleep(next_start_s - loop.time())
 
-    def _end_process(self, index: int) -> int:
+    def _end_process(self, index: int) -> RelayProcess:
         process = self.processes.pop(index)
         asyncio.get_running_loop().remove_writer(process.client_sink)
         process.client_sink.close()
-        return process.kill()
+        process.kill()
+        return process
 
     def _decide(self, client: Authenticated) -> tuple[ConnectionLimits, Handler] | str:
         if (grant := self._authorize(client.key)) is None:

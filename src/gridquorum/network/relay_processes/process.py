@@ -6,7 +6,7 @@ import subprocess
 import sys
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Final, cast
 
 from gridquorum.network.compression import StreamCompressor
@@ -31,6 +31,9 @@ from gridquorum.protocol.encoding import encode
 STALL_CHECK_PERIOD_S: Final = 0.5
 # A process reports its traffic every second. It needs a CPU second to start, perhaps on a busy machine.
 SILENCE_TIMEOUT_S: Final = 10.0
+# While its channel's backlog exceeds the limit, so that each frame for it closes a connection.
+BACKLOG_SILENCE_TIMEOUT_S: Final = 2.0
+EXIT_POLL_PERIOD_S: Final = 0.01
 
 # Returns the limits and the handler for a client, or the cause of its refusal.
 Decide = Callable[[Authenticated], tuple[ConnectionLimits, Handler] | str]
@@ -80,6 +83,8 @@ class RelayedConnection:
 
     def send(self, frame: bytes, compressor: StreamCompressor | None = None, prefix_size: int = 0) -> None:
         """The relay process has a compressor of its own."""
+        if self._process.is_backlogged:
+            self.close()
         if not self._is_closed:
             self.traffic.sent_frame_bytes += len(frame)
             self._process.channel.send(Frame(self._id, frame, prefix_size if compressor else 0), len(frame))
@@ -114,19 +119,28 @@ class RelayProcess:
         self._ended = asyncio.Event()
         self._silence_s = 0.0
         self.channel = Channel(FromRelay, self._handle_message, self._ended.set)
-        self._channel_socket, child_channel = socket.socketpair()
-        self.client_sink, child_source = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with child_channel, child_source:
+        with ExitStack() as own_sockets, ExitStack() as child_sockets:
+            self._channel_socket, child_channel = socket.socketpair()
+            own_sockets.enter_context(self._channel_socket)
+            child_sockets.enter_context(child_channel)
+            self.client_sink, child_source = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            own_sockets.enter_context(self.client_sink)
+            child_sockets.enter_context(child_source)
             descriptors = [child_channel.fileno(), child_source.fileno()]
             # A new interpreter, since a fork would have the signing key in its memory.
             command = [sys.executable, "-P", "-m", __package__, *map(str, descriptors)]
             self.client_sink.send(encode(setup))
             self._child = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
+            own_sockets.pop_all()
         self.client_sink.setblocking(False)
         self.pid = self._child.pid
 
+    @property
+    def is_backlogged(self) -> bool:
+        return self.channel.transport.get_write_buffer_size() > self._setup.max_buffered_size
+
     async def run(self) -> None:
-        """Return when the process has ended, is silent, or has stopped reading its channel."""
+        """Return when the process has ended, or is silent."""
         await asyncio.get_running_loop().connect_accepted_socket(lambda: self.channel, self._channel_socket)
         try:
             while not (self._ended.is_set() or self._is_stalled()):
@@ -137,16 +151,22 @@ class RelayProcess:
         finally:
             self.channel.transport.abort()
 
-    def kill(self) -> int:
-        """Return the process's exit status."""
+    def kill(self) -> None:
         self._child.kill()
         for connection in list(self.connections.values()):
             connection.close()
-        return self._child.wait()
+
+    async def wait_for_exit(self) -> int:
+        """Return the exit status. A large process takes long to exit, and a thread may fail to start."""
+        while (status := self._child.poll()) is None:
+            await asyncio.sleep(EXIT_POLL_PERIOD_S)
+        return status
+
+    def block_until_exit(self) -> None:
+        self._child.wait()
 
     def _is_stalled(self) -> bool:
-        unsent_size = self.channel.transport.get_write_buffer_size()
-        return self._silence_s > SILENCE_TIMEOUT_S or unsent_size > self._setup.max_buffered_size
+        return self._silence_s > (BACKLOG_SILENCE_TIMEOUT_S if self.is_backlogged else SILENCE_TIMEOUT_S)
 
     def _handle_message(self, message: FromRelay) -> None:
         self._silence_s = 0.0
