@@ -27,3 +27,8 @@ A padded block counts only with its usual share, as before, so padding does not 
 
 ## Wrong guess
 With both rules, slow rounds still took two executions each. Followers predicted the next block with the time that the leader had announced before the slow one, which the leader had long given up. They now skip a prediction whose time is over 2 s old.
+
+## Limits
+- Without workers an execution blocks the event loop, so systemd's watchdog ends a validator whose block takes over 60 s.
+- A leader without workers answers no request for a batch while it executes, and a follower that waits for one times out after 4.8 s at most. A faulty relay that withheld batches and complained about every leader cost four terms in the simulator, but did not halt it.
+- The wait grows to 32 times the own execution. A validator that is slower than that, relative to `f + 1` others, counts as faulty.

@@ -5,9 +5,10 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.effects import JobKind
-from gridquorum.validator.messages import BlockProposal
+from gridquorum.validator.messages import Acknowledgement, BlockProposal, Status
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_recovery, wait_until
 from tests.simulator.host import Host
@@ -56,6 +57,25 @@ class Backdater(Adversary, SlowHost):
             return [message]
         time_ms = self.node.chain.tip.context.time_ms + 1
         return [replace(message, context=replace(message.context, time_ms=time_ms))]
+
+
+class Obstructor(Adversary):
+    """Complains about every leader, votes for no block, and withholds a batch from each validator."""
+
+    action_interval_ms = 1000.0
+
+    def rewrite_message(self, peer, message):
+        if isinstance(message, Status):
+            return [replace(message, complaint_term=self.node.simplex.term)]
+        is_for_block = isinstance(message, Vote) and message.statement.kind != VoteKind.NULLIFY
+        return [] if is_for_block or isinstance(message, BlockProposal) else [message]
+
+    def act(self):
+        for victim in self.peers:
+            message = self.create_batch()
+            for peer in set(self.peers) - {victim}:
+                self.inject_message(peer, message)
+                self.inject_message(peer, Acknowledgement((message.batch.digest,)))
 
 
 def slow_down(cluster, execution_ms, block_count, max_factor=1.0):
@@ -110,6 +130,13 @@ def test_slow_blocks_pass_on_unequal_machines(create_cluster, host_class, execut
         drop_messages(cluster, is_dropped)
     cluster.start_next_interval()
     wait_for_height(cluster, height, 15 * execution_ms + 10_000)
+
+
+def test_slow_blocks_pass_beside_a_validator_that_withholds_batches_and_complains(create_cluster):
+    cluster = start_idle_cluster(create_cluster, host_class=SlowHost, adversaries={3: [Obstructor]})
+    height = slow_down(cluster, 8000, block_count=2)
+    cluster.start_next_interval()
+    wait_for_height(cluster, height, 10 * 8000)
 
 
 @pytest.mark.parametrize("execution_ms", EXECUTION_TIMES_MS)
