@@ -8,6 +8,7 @@ import logging
 import socket
 import ssl
 import tempfile
+import zlib
 from pathlib import Path
 
 import aiohttp
@@ -115,6 +116,36 @@ async def test_invalid_gzip_and_huge_names_get_a_short_refusal(caplog):
             assert response.status == 400
             assert len(await response.read()) < 200
     assert [record for record in caplog.records if record.levelno > logging.INFO] == []
+
+
+@pytest.mark.parametrize("token", ["secret", "wrong"])
+@run_in_loop
+async def test_body_is_inflated_only_with_the_token_and_up_to_the_limit(monkeypatch, token):
+    sizes, create_decompressor = [], zlib.decompressobj
+
+    def record_sizes(*arguments, **options):
+        decompressor = create_decompressor(*arguments, **options)
+
+        def decompress(*arguments):
+            sizes.append(len(data := decompressor.decompress(*arguments)))
+            return data
+
+        return type(
+            "Recorder",
+            (),
+            {
+                "decompress": staticmethod(decompress),
+                "__getattr__": lambda _, name: getattr(decompressor, name),
+            },
+        )()
+
+    monkeypatch.setattr(zlib, "decompressobj", record_sizes)
+    bomb = gzip.compress(bytes(8 * MAX_INPUT_BYTES))
+    head = f"POST /in HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\nContent-Encoding: gzip\r\n"
+    async with start_server() as (port, _):
+        request = f"{head}Connection: close\r\nContent-Length: {len(bomb)}\r\n\r\n".encode() + bomb
+        answer = await (await send_bytes(port, request))
+    assert (answer[9:12], sum(sizes)) == ((b"413", MAX_INPUT_BYTES + 1) if token == "secret" else (b"401", 0))
 
 
 @run_in_loop

@@ -14,7 +14,7 @@ from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.config import HttpConfig, ListenerConfig
 from gridquorum.local_io.messages import InputHandler
 from gridquorum.local_io.tasks import report_error
-from gridquorum.network.http_server import create_json_response, has_bearer_token, listen_http
+from gridquorum.network.http_server import create_json_response, has_bearer_token, listen_http, read_body
 from gridquorum.protocol.errors import InputError
 
 TOKEN_FILE_NAME: Final = "http.token"
@@ -42,7 +42,7 @@ def create_local_application(
             message = "the body is a form; send the file itself, as with `curl --data-binary @FILE`"
             return create_json_response({"error": message}, 400)
         try:
-            data = await request.read()
+            data = await read_body(request)
         except web.HTTPRequestEntityTooLarge:
             return create_json_response({"error": f"the input exceeds {max_input_bytes >> 20} MiB"}, 413)
         try:

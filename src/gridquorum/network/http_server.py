@@ -6,6 +6,7 @@ import hmac
 import logging
 import socket
 import ssl
+import zlib
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager
 from functools import partial
@@ -23,6 +24,7 @@ SHUTDOWN_TIMEOUT_S: Final = 1.0
 # A browser behind a proxy sends about 25, of at most 8 KB each.
 MAX_HEADER_COUNT: Final = 48
 BACKLOG_COUNT: Final = 1024
+_GZIP_OR_ZLIB_BITS: Final = 32 + zlib.MAX_WBITS
 _ABSENT_ADDRESS_ERRORS: Final = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 _CLIENT_ERRORS: Final = (HttpProcessingError, web.RequestPayloadError, ConnectionError)
 
@@ -42,6 +44,19 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
     headers = {"WWW-Authenticate": "Bearer"} if status == 401 else None
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json", headers=headers)
+
+
+async def read_body(request: web.Request) -> bytes:
+    """Raises HTTPRequestEntityTooLarge if it exceeds the application's limit, as sent or once inflated."""
+    data, max_size = await request.read(), request.client_max_size
+    if request.headers.get("Content-Encoding", "identity").lower() == "identity":
+        return data
+    decompressor = zlib.decompressobj(_GZIP_OR_ZLIB_BITS)
+    if len(data := decompressor.decompress(data, max_size + 1)) > max_size:
+        raise web.HTTPRequestEntityTooLarge(max_size, len(data))
+    if not decompressor.eof or decompressor.unused_data:
+        raise web.RequestPayloadError
+    return data
 
 
 def _create_listeners(host: str, port: int) -> Iterator[socket.socket]:
@@ -91,9 +106,9 @@ async def listen_with_credentials(
             connections.record_token(request.protocol)
         try:
             response = await handler(request)
-        except web.RequestPayloadError:
+        except (web.RequestPayloadError, zlib.error):
             problem = "the body is incomplete, or is not in the format that `Content-Encoding` names"
-            response = create_json_response({"error": problem}, 400)
+            response = create_json_response({"error": f"{problem}, which may be gzip or deflate"}, 400)
             response.force_close()
         if not has_token:
             response.force_close()
@@ -106,6 +121,8 @@ async def listen_with_credentials(
         logger=_logger,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
         max_headers=MAX_HEADER_COUNT,
+        # It would also inflate the body of a refused request, without a limit.
+        auto_decompress=False,
     )
     await runner.setup()
     async with AsyncExitStack() as stack:
