@@ -37,6 +37,7 @@ class ProblemCode(StrEnum):
     # Of one site.
     SITE_LIMIT_MISSED = "site_limit_missed"
     LOCAL_METER_UNVERIFIED = "local_meter_unverified"
+    DISK_STALLED = "disk_stalled"
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
     SITE_HELD = "site_held"
@@ -143,6 +144,10 @@ _DESCRIPTIONS: Final = {
     ProblemCode.LOCAL_METER_UNVERIFIED: (
         "the local meter's energy registers have not verified the sign of its power, so no limit is kept",
         "check with `gridquorum site probe site.toml` that `drawn_wh` rises while the site draws energy",
+    ),
+    ProblemCode.DISK_STALLED: (
+        "a write to the state directory has not ended, so the devices follow the last saved set-points",
+        "repair or replace the disk, and restart the agent",
     ),
     ProblemCode.CHARGER_UNREACHABLE: (
         "a charger is not connected",

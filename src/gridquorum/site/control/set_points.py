@@ -68,6 +68,37 @@ def list_set_points(
     return SetPoints(planner.specification.id, devices, schedule, present_kw=present_kw)
 
 
+def drop_expired_set_points(
+    set_points: SetPoints, planner: SitePlanner, names: list[str], time_ms: int
+) -> SetPoints:
+    """Return `set_points` as of `time_ms`. `names` are those of the planner's devices."""
+    now, interval = format_time(time_ms), planner.present_interval
+    devices, present_kw, chargers = (
+        dict(set_points.devices),
+        dict(set_points.present_kw),
+        dict(set_points.chargers),
+    )
+    for name, items in set_points.devices.items():
+        if not items or items[0].expires > now:
+            continue
+        devices[name] = [item for item in items if item.expires > now]
+        del present_kw[name]
+        if name in chargers:
+            chargers[name] = {}
+        if devices[name] and name in names:
+            timeline = planner.timelines[names.index(name)]
+            present_kw[name] = compute_present_kw(
+                planner.specification,
+                timeline.model.device,
+                planner.forecast,
+                interval,
+                devices[name][0],
+                not timeline.is_out_of_service(interval),
+            )
+    schedule = [item for item in set_points.schedule if item.expires > now]
+    return SetPoints(set_points.site, devices, schedule, chargers, present_kw)
+
+
 def describe_shedding(site_record: SiteRecord, planner: SitePlanner, interval: int) -> list[str]:
     intervals = range(interval, max(planner.end_interval, interval + 1))
     warnings = []

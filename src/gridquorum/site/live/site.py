@@ -34,6 +34,7 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints, Trips
 from gridquorum.site.control.records import SiteRecord, TimedControls, read_site_record
+from gridquorum.site.control.set_points import drop_expired_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import describe_quoted_number
@@ -55,6 +56,9 @@ from gridquorum.site.specification import Vehicle
 TICK_S: Final = 0.5
 # A site that has only missed a solve asks for another, which takes no longer than this.
 MAX_HELD_MS: Final = 60_000
+# While a write takes longer than the first, the saved set-points advance without it. The second is a problem.
+SLOW_WRITE_S: Final = 0.5
+MAX_WRITE_S: Final = 10.0
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -249,6 +253,8 @@ class LiveSite:
             if self._optimizer_process is not None:
                 self._optimizer_process.check_running()
             time_ms = self._advance_time()
+            if self._saver.write_duration_s > SLOW_WRITE_S:
+                self._publish_set_points(self.saved_set_points)
             self._update_predictions(time_ms, self._loads.measure_powers(time_ms // INTERVAL_MS - 1))
             problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:
@@ -311,6 +317,8 @@ class LiveSite:
                 effect = "the site neither bids nor has set-points"
             cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
             problems.append(Problem(ProblemCode.NO_FORECAST, cause + describe_quoted_number(names)))
+        if self._saver.write_duration_s > MAX_WRITE_S:
+            problems.append(Problem.from_code(ProblemCode.DISK_STALLED))
         if self._record.exit_interval is not None:
             problems.append(Problem.from_code(ProblemCode.SITE_LEFT))
         elif (
@@ -445,6 +453,9 @@ class LiveSite:
         return self._controller.update_record() if self._controller else self._record, set_points
 
     def _publish_set_points(self, set_points: SetPoints) -> None:
+        if (controller := self._controller) is not None:
+            names, time_ms = list(controller.record.devices), self._clock.get_time_ms()
+            set_points = drop_expired_set_points(set_points, controller.planner, names, time_ms)
         self.saved_set_points = set_points
         self._notify_listeners()
 

@@ -28,6 +28,13 @@ class StateSaver:
         self._latest_save: asyncio.Task[None] | None = None
         # Whether `_latest_save` has yet to capture the state.
         self._is_save_due = False
+        # The loop's time at which the write in progress has begun.
+        self._write_start_s: float | None = None
+
+    @property
+    def write_duration_s(self) -> float:
+        """Of the write in progress; 0 without one."""
+        return 0.0 if self._write_start_s is None else asyncio.get_running_loop().time() - self._write_start_s
 
     def request_save(self) -> None:
         if not self._is_save_due:
@@ -69,5 +76,7 @@ class StateSaver:
             await previous_save
         self._is_save_due = False
         record, set_points = self._capture_state()
+        self._write_start_s = asyncio.get_running_loop().time()
         await self._disk.run_operation(self._writer.prepare_write(record))
+        self._write_start_s = None
         self._on_saved(set_points)
