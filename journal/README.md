@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Units have a quantity, and a forecast is a set of columns](units-and-partial-forecasts.md)
 - [Reading meters without a user's code](equipment.md)
 - [Controlling equipment, and keeping a limit without the ledger](equipment-control.md)
+- [The limiter follows the meter](limiter-feedback.md)
 - [The fleet device and the OCPP server](fleet.md)
 
 ## Operation

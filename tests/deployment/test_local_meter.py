@@ -29,7 +29,7 @@ POLL_PERIOD_S = 10
 def list_limiter_inputs(root, monkeypatch):
     """Return a function that starts an agent, and returns the `metered_kw` of each step of its limiter."""
     inputs_kw = []
-    monkeypatch.setattr(SiteLimiter, "run_step", lambda *arguments: inputs_kw.append(arguments[4]))
+    monkeypatch.setattr(SiteLimiter, "run_step", lambda *arguments: inputs_kw.append(arguments[4]) or 0.0)
 
     def list_limiter_inputs(config, polls, handle_step=lambda loop: None):
         def run_polls(site):
@@ -82,6 +82,13 @@ def test_register_change_across_a_reversal_of_the_power_does_not_decide_the_sign
     polls = list(create_polls([360, 360, -36, -36], power_sign))
     polls[1]["power_w"] = -36_000 * power_sign
     assert list_limiter_inputs(FULL_MAP, polls) == [-36, -36]
+
+
+def test_register_that_counts_downwards_does_not_reverse_the_sign(list_limiter_inputs):
+    polls = [
+        poll | {"supplied_wh": 10**9 - poll["supplied_wh"]} for poll in create_polls([36] * 3 + [-360] * 20)
+    ]
+    assert list_limiter_inputs(FULL_MAP, polls) == [36] * 2 + [-360] * 20
 
 
 @pytest.mark.parametrize(

@@ -179,6 +179,18 @@ def test_deviation_that_a_correction_has_allowed_for_is_not_compensated_again():
 
 
 @pytest.mark.parametrize("extra_kw", [120, -120])
+def test_deviation_that_a_correction_has_allowed_for_is_not_replaced_when_it_ends(extra_kw):
+    loop = Loop(LOAD, BATTERY)
+    loop.extra_kw = extra_kw
+    loop.run_steps(is_failing=False)
+    commitments = loop.controller.record.commitments
+    commitments[-1] = msgspec.structs.replace(commitments[-1], height=START + 1, rest_power_w=(300_000, 0))
+    for loop.extra_kw in (extra_kw, extra_kw / 2, 0):
+        loop.run_steps(2)
+        assert loop.list_adjusted_names() == []
+
+
+@pytest.mark.parametrize("extra_kw", [120, -120])
 @pytest.mark.parametrize("restart_step", range(4))
 def test_restart_at_any_step_keeps_the_deviation_that_a_correction_has_allowed_for(extra_kw, restart_step):
     loop = Loop(LOAD, BATTERY)
@@ -192,6 +204,6 @@ def test_restart_at_any_step_keeps_the_deviation_that_a_correction_has_allowed_f
             loop.limiter = SiteLimiter(loop.controller, None)
         # The live loop asks this before the meter's first value.
         loop.limiter.is_active(is_failing)
-        loop.extra_kw = extra_kw + step_kw
+        loop.extra_kw = extra_kw + (step_kw if extra_kw > 0 else -step_kw)
         loop.run_steps(is_failing=is_failing)
         assert loop.metered_kw == pytest.approx(300 + extra_kw, abs=0.1)

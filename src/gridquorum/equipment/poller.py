@@ -38,6 +38,10 @@ class Poller:
             for name, driver in self._drivers.items():
                 tasks.create_task(self._poll_device(name, driver))
 
+    def get_written_w(self, name: str) -> float | None:
+        """Return the set-point that the device has, unless a poll has failed since its write."""
+        return self._writes[name][0] if name in self._writes else None
+
     def list_problems(self) -> list[Problem]:
         return merge_problems(problem for _, problem in sorted(self.problems.items()))
 

@@ -6,6 +6,7 @@ the devices in a fixed order. No step starts or stops an on/off unit, or raises 
 
 from collections.abc import Iterator, Mapping, Sequence
 from enum import IntEnum
+from math import inf
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -29,6 +30,8 @@ from gridquorum.site.forecast import Forecast
 ADJUSTMENT_LIFETIME_MS: Final = 300_000
 # Of the connection's width. A smaller change of all set-points together is not made.
 DEADBAND_FRACTION: Final = 0.005
+# A meter that is beyond the range for this long is a problem, whatever the devices are expected to do.
+MAX_EXCESS_MS: Final = 60_000
 RESOLUTION_KW: Final = 0.001
 # A zone pauses only this far inside its comfort band, so that it does not switch at every step.
 ZONE_HYSTERESIS_K: Final = 0.5
@@ -73,21 +76,27 @@ class Flexibility(NamedTuple):
     highest_kw: float
     # Whether a higher set-point would have no effect, since it is a limit that the device does not reach.
     is_unconstrained: bool = False
-    # What its measured power has yet to move towards its set-point.
-    pending_kw: float = 0.0
+    # What it has not delivered of its set-point. No step asks it for more in that direction.
+    shortfall_kw: float = 0.0
 
 
 def compute_draws(
-    devices: Sequence[Flexibility], metered_kw: float, range_kw: tuple[float, float]
+    devices: Sequence[Flexibility], metered_kw: float, range_kw: tuple[float, float], max_step_kw: float
 ) -> tuple[dict[str, float], float]:
     """Return the draw of each device that must leave its plan, and the site's expected draw."""
-    (lower_kw, upper_kw), devices = range_kw, sorted(devices, key=lambda item: item.rank)
+    lower_kw, upper_kw = (
+        min(range_kw[0], metered_kw + max_step_kw),
+        max(range_kw[1], metered_kw - max_step_kw),
+    )
+    devices = sorted(devices, key=lambda item: item.rank)
     draws_kw = {item.name: _clip(item.present_kw, item.lowest_kw, item.highest_kw) for item in devices}
-    site_kw = metered_kw + sum(draws_kw[item.name] - item.present_kw + item.pending_kw for item in devices)
+    site_kw = metered_kw + sum(draws_kw[item.name] - item.present_kw for item in devices)
     moved_names = set()
     for item in reversed(devices):
         undo_kw = item.planned_kw - draws_kw[item.name]
         change_kw = _clip(undo_kw, min(lower_kw - site_kw, 0), max(upper_kw - site_kw, 0))
+        if change_kw * item.shortfall_kw > 0:
+            change_kw = 0.0
         if not item.is_unconstrained:
             draws_kw[item.name] += change_kw
             site_kw += change_kw
@@ -100,7 +109,8 @@ def compute_draws(
         old_kw = draws_kw[item.name]
         new_kw = _clip(old_kw + error_kw, item.lowest_kw, item.highest_kw)
         is_raised = item.sign * (new_kw - old_kw) > 0
-        if abs(new_kw - old_kw) > RESOLUTION_KW and not (is_raised and item.is_unconstrained):
+        is_useless = (is_raised and item.is_unconstrained) or (new_kw - old_kw) * item.shortfall_kw > 0
+        if abs(new_kw - old_kw) > RESOLUTION_KW and not is_useless:
             draws_kw[item.name], site_kw = new_kw, site_kw + new_kw - old_kw
             moved_names.add(item.name)
     return {name: draw_kw for name, draw_kw in draws_kw.items() if name in moved_names}, site_kw
@@ -114,8 +124,23 @@ class SiteLimiter:
         self._controller, self._fallback_kw = controller, fallback_kw
         # The meter less the set-points, at the latest step.
         self._deviation_kw: float | None = None
-        # Whether the latest step has left the site above its range, or exporting beyond it.
+        # Whether the site is above its range or exports beyond it, and the steps cannot or do not end that.
         self.is_exhausted = False
+        self._excess_since_ms: int | None = None
+
+    @property
+    def deadband_kw(self) -> float:
+        limits = self._controller.planner.specification.electricity
+        return DEADBAND_FRACTION * (limits.max_draw_kw + limits.max_supply_kw)
+
+    def list_electrical_devices(self) -> dict[str, spec.Device]:
+        """Return by name those whose set-points move the site's electricity."""
+        planner = self._controller.planner
+        return {
+            name: timeline.model.device
+            for name, timeline in zip(self._controller.record.devices, planner.timelines, strict=True)
+            if _get_sign(timeline.model, planner.forecast, planner.present_interval)
+        }
 
     def run_step(
         self,
@@ -124,17 +149,24 @@ class SiteLimiter:
         set_points: SetPoints,
         metered_kw: float,
         powers_kw: Mapping[str, float | None],
-    ) -> None:
-        """`powers_kw` has the measured powers, and None for each device that ignores its set-points."""
-        controller, limits = self._controller, self._controller.planner.specification.electricity
+        shortfalls_kw: Mapping[str, float] = {},
+        max_step_kw: float = inf,
+    ) -> float:
+        """Return the change of the site's draw that this step should cause.
+
+        `powers_kw` has the measured powers, and None for each device that ignores its set-points.
+        `shortfalls_kw` has the set-point less the power of each device that has not reached it.
+        """
+        controller, deadband_kw = self._controller, self.deadband_kw
         self._track_deviation(metered_kw - self._sum_set_points_kw(set_points))
         if (range_kw := self._find_range_kw(is_ledger_failing)) is None:
             self.release_devices(time_ms)
-            return
-        devices = list(self._list_flexibilities(time_ms, set_points, powers_kw))
-        draws_kw, site_kw = compute_draws(devices, metered_kw, range_kw)
-        deadband_kw = DEADBAND_FRACTION * (limits.max_draw_kw + limits.max_supply_kw)
-        self.is_exhausted = abs(site_kw - _clip(site_kw, min(range_kw[0], 0), range_kw[1])) > deadband_kw
+            return 0.0
+        devices = list(self._list_flexibilities(time_ms, set_points, powers_kw, shortfalls_kw))
+        draws_kw, site_kw = compute_draws(devices, metered_kw, range_kw, max_step_kw)
+        self._track_excess(
+            time_ms, range_kw, metered_kw, compute_draws(devices, metered_kw, range_kw, inf)[1]
+        )
         changes_kw = [
             draws_kw.get(item.name, item.present_kw if item.is_unconstrained else item.planned_kw)
             - item.present_kw
@@ -151,15 +183,27 @@ class SiteLimiter:
                 adjustment = self._create_adjustment(item, draws_kw[item.name], time_ms)
                 if is_material or current is None or _needs_renewal(current, adjustment):
                     controller.set_adjustment(item.name, adjustment, time_ms)
+        return (site_kw - metered_kw) * is_material
 
     def release_devices(self, time_ms: int) -> None:
-        self.is_exhausted = False
+        self.is_exhausted, self._excess_since_ms = False, None
         for name in self._controller.record.devices:
             if self._controller.get_adjustment(name, time_ms) is not None:
                 self._controller.set_adjustment(name, None, time_ms)
 
     def is_active(self, is_ledger_failing: bool) -> bool:
         return self._find_range_kw(is_ledger_failing) is not None
+
+    def _track_excess(
+        self, time_ms: int, range_kw: tuple[float, float], metered_kw: float, reachable_kw: float
+    ) -> None:
+        lowest_kw, highest_kw = min(range_kw[0], 0) - self.deadband_kw, range_kw[1] + self.deadband_kw
+        if lowest_kw <= metered_kw <= highest_kw:
+            self._excess_since_ms = None
+        elif self._excess_since_ms is None or time_ms < self._excess_since_ms:
+            self._excess_since_ms = time_ms
+        is_lasting = self._excess_since_ms is not None and time_ms - self._excess_since_ms >= MAX_EXCESS_MS
+        self.is_exhausted = is_lasting or not lowest_kw <= reachable_kw <= highest_kw
 
     def _track_deviation(self, deviation_kw: float) -> None:
         """A new correction has allowed for the deviation before it, or for the first one after a restart."""
@@ -187,10 +231,11 @@ class SiteLimiter:
         if commitment is None:
             return self._fallback_kw
         row_kw = float(commitment.compute_power_w(interval)[ELECTRICITY, 0]) / 1000
-        if commitment.rest_power_w is not None and commitment.binding_interval == interval:
-            # That power is of the set-points alone, and the correction has allowed for the deviation.
-            row_kw += self._controller.record.corrected_deviation[1]
-        return row_kw, row_kw
+        if commitment.rest_power_w is None or commitment.binding_interval != interval:
+            return row_kw, row_kw
+        # That power is of the set-points alone. The correction has allowed for the deviation, which may end.
+        deviation_kw = self._controller.record.corrected_deviation[1]
+        return row_kw + min(deviation_kw, 0), row_kw + max(deviation_kw, 0)
 
     def _sum_set_points_kw(self, set_points: SetPoints) -> float:
         planner = self._controller.planner
@@ -201,7 +246,11 @@ class SiteLimiter:
         )
 
     def _list_flexibilities(
-        self, time_ms: int, set_points: SetPoints, powers_kw: Mapping[str, float | None]
+        self,
+        time_ms: int,
+        set_points: SetPoints,
+        powers_kw: Mapping[str, float | None],
+        shortfalls_kw: Mapping[str, float],
     ) -> Iterator[Flexibility]:
         controller, interval = self._controller, self._controller.interval
         site, forecast = controller.planner.specification, controller.planner.forecast
@@ -219,13 +268,13 @@ class SiteLimiter:
                 site, timeline.model, forecast, interval, state, planned_kw, source is Source.SITE_LIMIT
             )
             present_kw, power_kw = compute_net_kw(items[0].controls_kw.values()), powers_kw.get(name)
-            is_unconstrained, pending_kw = False, 0.0 if power_kw is None else present_kw - power_kw
+            is_unconstrained = False
             if isinstance(device, UPPER_LIMIT_TYPES):
                 limit_kw = set_points.present_kw[name]
                 is_unconstrained = source is not Source.SITE_LIMIT
                 if power_kw is not None:
                     is_unconstrained |= power_kw < (1 - 4 * DEADBAND_FRACTION) * limit_kw
-                    present_kw, pending_kw = min(power_kw, limit_kw), min(limit_kw - power_kw, 0.0)
+                    present_kw = min(power_kw, limit_kw)
             if source is not Source.SITE_LIMIT:
                 bounds_kw = min(bounds_kw[0], present_kw), max(bounds_kw[1], present_kw)
             lowest_kw, highest_kw = sorted(sign * item for item in bounds_kw)
@@ -238,7 +287,7 @@ class SiteLimiter:
                 lowest_kw,
                 highest_kw,
                 is_unconstrained,
-                sign * pending_kw,
+                sign * shortfalls_kw.get(name, 0.0),
             )
 
     def _create_adjustment(self, item: Flexibility, draw_kw: float, time_ms: int) -> TimedControls:

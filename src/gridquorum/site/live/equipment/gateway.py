@@ -12,12 +12,14 @@ from gridquorum.equipment.poller import Poller, merge_problems
 from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON
 from gridquorum.site import specification as spec
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
-from gridquorum.site.control.present_power import compute_net_kw, get_rating_kw
+from gridquorum.site.control.present_power import get_rating_kw
 from gridquorum.site.live.equipment import device_health, drivers
 from gridquorum.site.live.equipment.device_health import DeviceHealth
+from gridquorum.site.live.equipment.device_response import DevicePoll
 from gridquorum.site.live.equipment.limit_loop import LimitLoop
 from gridquorum.site.live.site import LiveSite
 
@@ -38,6 +40,7 @@ class _PolledDevice:
     time: datetime.datetime | None = None
     values: dict[str, float | None] = field(default_factory=dict)
     power_kw: float | None = None
+    poll: DevicePoll | None = None
     # The number of the report period in which its state was last accepted.
     reported_period: int | None = None
     # By key of a measurement, why its latest value was not used.
@@ -77,7 +80,7 @@ class EquipmentGateway:
         for name, record in controller.record.devices.items():
             if record.is_outage_detected and name not in controlled_names:
                 controller.set_detected_outage(name, False, self._clock.get_time_ms())
-        powers_kw: dict[str, float | None] = {}
+        polls: dict[str, DevicePoll | None] = {}
         for table, item in self._devices.items():
             if item.name not in controller.record.devices:
                 continue
@@ -88,11 +91,11 @@ class EquipmentGateway:
             if item.is_controlled and (
                 has_failed or item.health.has_lasting_fault(self._clock.get_monotonic_ms())
             ):
-                powers_kw[item.name] = None
-            elif item.power_kw is not None and not has_failed:
-                powers_kw[item.name] = item.power_kw
+                polls[item.name] = None
+            elif item.poll is not None and not has_failed:
+                polls[item.name] = item.poll
         if self._limit_loop is not None:
-            self._limit_loop.run_step(controller, powers_kw)
+            self._limit_loop.run_step(controller, polls)
 
     def list_problems(self) -> list[Problem]:
         problems = dict(sorted(self._poller.problems.items()))
@@ -129,6 +132,16 @@ class EquipmentGateway:
                 power_w = 0.0
             power_kw = None if power_w is None else power_w / 1000
             item.power_kw = power_kw if self._report_value(item, "power_kw", power_kw) else None
+        # Any other gateway has had the set-point at once.
+        set_point_w = (
+            self._poller.get_written_w(table) if item.is_controlled else self._get_set_point_w(table)
+        )
+        item.poll = DevicePoll(
+            self._clock.get_monotonic_ms(),
+            1000 * self._drivers[table].period_s,
+            None if set_point_w is None else set_point_w / 1000,
+            item.power_kw,
+        )
 
     def _get_set_point_w(self, table: str) -> float | None:
         """A device that the agent has taken out of service is left to its own control."""
@@ -203,8 +216,11 @@ class EquipmentGateway:
 
     def _is_dark(self, item: _PolledDevice) -> bool:
         """At night, many solar inverters do not answer, or report no power."""
-        if not isinstance(item.device, spec.Pv):
+        if not isinstance(item.device, spec.Pv) or (controller := self._site.get_controller()) is None:
             return False
-        items = self._site.saved_set_points.devices.get(item.name)
-        planned_kw = compute_net_kw(items[0].controls_kw.values()) if items else 0.0
-        return bool(items) and planned_kw <= device_health.TOLERANCE_PER_RATING * item.device.peak_kw
+        if item.name not in controller.record.devices:
+            return False
+        profile = controller.planner.forecast.get_series(item.device.profile, controller.interval, HORIZON)
+        # A profile in kW has no peak but its own.
+        peak = max(1.0, float(profile.max())) if item.device.peak_kw <= 1 else 1.0
+        return float(profile[0]) <= device_health.TOLERANCE_PER_RATING * peak
