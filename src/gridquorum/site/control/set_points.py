@@ -73,6 +73,8 @@ def drop_expired_set_points(
 ) -> SetPoints:
     """Return `set_points` as of `time_ms`. `names` are those of the planner's devices."""
     now, interval = format_time(time_ms), planner.present_interval
+    if all(items[0].expires > now for items in set_points.devices.values() if items):
+        return set_points
     devices, present_kw, chargers = (
         dict(set_points.devices),
         dict(set_points.present_kw),
