@@ -38,6 +38,7 @@ from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, get_max_price, rotate_profile
 from gridquorum.site.problem import W_PER_KW, Remainder
+from gridquorum.site.solver.program import SolverError
 from gridquorum.site.staged_commitment import StagedCommitment
 from gridquorum.site.tariff import create_tariff, has_changed_controls, has_own_devices, select_own_controls
 
@@ -151,7 +152,17 @@ class AgentCore:
         return self.sign_bid(solve, plan.power_w)
 
     def plan_answer(self, header: Header, request: Request) -> tuple[StepInput, LocalPlan] | None:
-        """Run the local step, which `answer_request` then reuses. Signs nothing."""
+        """Run the local step, which `answer_request` then reuses. Signs nothing.
+
+        All sites get similar requests, so one that cannot be planned costs only its round, and not the agent.
+        """
+        try:
+            return self._plan_answer(header, request)
+        except SolverError as error:
+            _logger.warning("site %d: the request cannot be planned: %s", self.site, error)
+            return None
+
+    def _plan_answer(self, header: Header, request: Request) -> tuple[StepInput, LocalPlan] | None:
         solve, schedule = header.outcome.open_solve, header.outcome.schedule
         if solve is None or self.planner.has_left:
             return None
@@ -163,6 +174,9 @@ class AgentCore:
         has_row = schedule is not None and schedule.height > self._join_height
         is_row_adopted = self._schedule_solve == (schedule.solve if schedule and has_row else -1)
         if not is_row_adopted or solve.first_interval < self.controller.interval:
+            return None
+        if request.correction and request.correction.start_ms // INTERVAL_MS != solve.first_interval:
+            _logger.warning("site %d: correction %d starts outside its interval", self.site, solve.solve)
             return None
         history = self._history if self._history and self._history.solve == solve.solve else None
         if request.last_heard_round and (history is None or request.last_heard_round < history.first_round):

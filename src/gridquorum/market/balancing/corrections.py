@@ -247,7 +247,8 @@ def plan_correction(
 
     finite_w = limits_w * (limits_w < UNLIMITED_W)
     scheduled_w, sums_w = (split_directions(sum_by_limit(topology, item)) for item in (row_w, expected_w))
-    start_ms = time_ms + LEAD_MS
+    # A revision can come later than any opening. It then counts as a slow correction from the latest start.
+    start_ms = min(time_ms + LEAD_MS, (interval + 1) * INTERVAL_MS - MIN_REMAINING_MS)
     guard_ms = min((interval + 1) * INTERVAL_MS - start_ms, FULL_GUARD_MS)
     excess_w = projection.flows_w + finite_w // GUARD_DIVISOR * guard_ms // FULL_GUARD_MS - scheduled_w
     excess_w += projection.guards_w * guard_ms // FULL_GUARD_MS

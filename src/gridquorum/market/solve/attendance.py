@@ -74,7 +74,9 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
     )
     # The plan would be due before the sites have reconnected.
     lacks_grace = block.time_ms + CONNECTING_GRACE_FACTOR * parameters.grace_ms > budget.due_ms
-    if block.time_ms > budget.deadline_ms or (follows_halt and lacks_grace):
+    # A correction's deadline can be the first instant of the next interval.
+    is_expired = block.time_ms > budget.deadline_ms - (solve.correction is not None)
+    if is_expired or (follows_halt and lacks_grace):
         return solve.fail(FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT)
     # A returning site asks for another solve, but not for a correction. A first solve's are still connecting.
     is_abandoned = UNHEARD_TIMEOUT_DIVISOR * (block.time_ms - term_start_ms) > parameters.solve_timeout_ms

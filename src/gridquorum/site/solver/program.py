@@ -27,6 +27,10 @@ Values = float | FloatArray
 """One value per interval, or the same value for all."""
 
 
+class SolverError(ArithmeticError):
+    """No method has solved a program."""
+
+
 class Term(NamedTuple):
     """`coefficient * variable[t - lag]`. A term with `lag` = 1 is absent from the first interval."""
 

@@ -9,7 +9,7 @@ from scipy.optimize import linprog
 from scipy.sparse import csc_array, eye_array, hstack
 
 from gridquorum.protocol.units import HORIZON, FloatArray
-from gridquorum.site.solver.program import BoundRelaxation, Program, Values
+from gridquorum.site.solver.program import BoundRelaxation, Program, SolverError, Values
 
 MIN_REPORTED_CHANGE = 1e-3  # 1 W
 # Ten times the dual tolerance of HiGHS.
@@ -68,7 +68,7 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
         method="highs-ds",
     )
     if not result.success:
-        raise ArithmeticError(f"the relaxation of an infeasible program failed: {result.message}")
+        raise SolverError(f"the relaxation of an infeasible program failed: {result.message}")
     values: FloatArray = np.clip(result.x[:variable_count], program.lower, program.upper)
     changes = result.x[variable_count:].reshape(-1, HORIZON).clip(0)
     for item, change in zip(program.bound_relaxations, changes, strict=False):

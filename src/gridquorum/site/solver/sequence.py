@@ -23,7 +23,7 @@ from gridquorum.site.solver.interior_point import (
     estimate_active_set,
     start_interior_point,
 )
-from gridquorum.site.solver.program import Program
+from gridquorum.site.solver.program import Program, SolverError
 
 MAX_ESTIMATE_COUNT = 10
 # Of the active-set method. Beyond these, a new estimate is usually faster.
@@ -103,7 +103,7 @@ class SequenceSolver:
             ):
                 return optimum
         if not np.isfinite(values).all():
-            raise ArithmeticError("PIQP returned values that are not finite")
+            raise SolverError("PIQP returned values that are not finite")
         self.is_checked, self.has_failed = False, not is_feasible(program, values)
         return Iterate(values, multipliers, np.zeros_like(values))
 
