@@ -32,7 +32,7 @@ def test_revision_starts_within_the_corrected_interval(rest_ms):
     def choose_delayed_time_ms(run_end_ms):
         """The first round closes `rest_ms` before the end, and revises the correction."""
         solve = district.state.solve
-        if solve is None or solve.correction is None:
+        if solve is None or solve.correction is None or district.time_ms >= end_ms:
             return choose_time_ms(run_end_ms)
         start_times_ms.append(solve.correction.start_ms)
         if solve.round > 1:

@@ -118,8 +118,9 @@ def test_silent_grid_connection_beside_a_shiftable_load_fails_no_roll(at_minute,
     assert list_final_failures(district) == list_failures_beside_shiftable_load(at_minute) == []
 
 
-@mark_known_bug("a grid connection without an offer is held")
-@pytest.mark.parametrize("at_minute", [16, 76])
+@pytest.mark.parametrize(
+    "at_minute", [16, pytest.param(76, marks=mark_known_bug("a grid connection without an offer is held"))]
+)
 @pytest.mark.usefixtures("disable_grid_offer")
 def test_silent_grid_connection_without_an_offer_fails_no_roll(at_minute):
     assert list_failures_beside_shiftable_load(at_minute) == []

@@ -5,10 +5,11 @@ import pytest
 
 from gridquorum import market
 from gridquorum.protocol.encoding import decode_vector64, encode_vector32
+from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Reason, Revision, Trigger
-from gridquorum.protocol.payloads import Fallback, SolveRequest
+from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
 from gridquorum.protocol.units import HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
-from tests.market.district import FIRST_INTERVAL, ROUND_MS, District
+from tests.market.district import FIRST_INTERVAL, LIMIT_W, ROUND_MS, District
 from tests.market.test_credit import create_radial_district, sign_with_notices
 
 
@@ -222,12 +223,23 @@ def test_shortage_within_the_tolerance_is_published_at_the_maximum_price():
 
 
 def test_imbalance_in_a_market_that_no_answering_site_trades_in_is_infeasible():
+    """Site 0 can supply all that site 1 has bought, until its bounds fall."""
+    district = District()
+    district.lower_w[:, HEAT] = district.upper_w[:, HEAT] = np.array([-1, 1, 0, 0, 0, 0])[:, None] * 50_000
+    district.run_solve()
+    bounds = Bounds(LIMIT_W, LIMIT_W), Bounds(0, 0)
+    district.commit([district.sign(BoundsChange(0, 1, bounds), 0)])
+    failure = district.run_solve(lambda: [district.create_bid(5)]).failure
+    assert (failure.cause, failure.market, failure.imbalance_w) == (FailureCause.INFEASIBLE, HEAT, 50_000)
+
+
+def test_fallback_in_a_market_that_no_answering_site_trades_in_is_cut():
     district = District()
     district.commit(
         [district.sign(Fallback(0, 1, FIRST_INTERVAL, encode_vector32(np.full(VECTOR_SHAPE, 50_000))), 0)]
     )
-    failure = district.run_solve(lambda: [district.create_bid(5)]).failure
-    assert (failure.cause, failure.market, failure.imbalance_w) == (FailureCause.INFEASIBLE, HEAT, 50_000)
+    assert district.run_solve(lambda: [district.create_bid(5)]).failure is None
+    assert district.get_schedule_w()[0].tolist() == [[50_000] * HORIZON, [0] * HORIZON]
 
 
 def test_infeasible_solve_names_the_shortfall_and_keeps_the_schedule():

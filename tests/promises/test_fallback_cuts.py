@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from tests.market.test_untraded_rows import FAULTS, create_held_scenario
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.recorded_district import RecordedDistrict
 from tests.scenario import builders
@@ -37,6 +38,13 @@ def test_needed_cuts_pass(district):
     assert district.state.schedule.plan.is_cut.sum() == 3
     assert district.judge_schedules().violations == {}
     assert district.judge_accounts().violations == {}
+
+
+def test_cut_that_the_heat_balance_needs_passes():
+    district = RecordedDistrict(create_held_scenario("surplus", "heat", [FAULTS["silent"]], (300, 200)))
+    district.run_until(47)
+    assert district.state.schedule.plan.is_cut.sum() == 3
+    assert district.judge_schedules().violations == district.judge_accounts().violations == {}
 
 
 def test_cut_that_no_limit_needs(district, monkeypatch):

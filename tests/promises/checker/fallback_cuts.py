@@ -1,4 +1,4 @@
-"""A silent site's fallback is cut only in untraded intervals, and only if it would overload a limit."""
+"""A held site's fallback is cut only in untraded intervals, and only if a limit or the balance needs that."""
 
 import numpy as np
 
@@ -12,7 +12,7 @@ def compute_fallback_cuts_w(district, signed, solve, rows, previous_rows):
     cuts_w, is_needed = np.zeros_like(power_w), np.zeros(power_w.shape[:2], bool)
     is_member = np.array([not site.is_grid_connection for site in district.sites])
     for row in rows:
-        if not (row.round or solve.is_correction) and is_member[row.site] and row.is_cut.any():
+        if not (row.round or solve.is_correction) and row.is_cut.any():
             previous_row = previous_rows[row.site] if previous_rows else None
             cuts_w[row.site] = _measure_cut_w(signed, solve, row, previous_row)
     if not cuts_w.any():
@@ -24,7 +24,19 @@ def compute_fallback_cuts_w(district, signed, solve, rows, previous_rows):
         # A store can move the overload to any other interval of the cut.
         is_overloaded = ((cut_w > 0) & (flow_w > max_draw_w)) | ((cut_w < 0) & (-flow_w > max_supply_w))
         is_needed[is_behind, market] |= is_overloaded.any()
+    is_needed |= _find_unbalanced_markets(signed, solve, rows, cuts_w)
     return cuts_w * is_needed[..., None]
+
+
+def _find_unbalanced_markets(signed, solve, rows, cuts_w):
+    """Return the markets without a grid that responds, in which no bids have left room for the uncut rows."""
+    room_w, signs = np.zeros(cuts_w.shape[1:]), np.sign(cuts_w.sum(0))
+    for row in rows:
+        if row.round:
+            room_w += ((row.power_w - np.array(signed.list_bids_w(row.site, solve))) * signs).max(0)
+        if signed.find_tariff_limits_w(row.site, solve) is not None and not cuts_w[row.site, 0].any():
+            room_w[0] = np.inf
+    return (room_w < np.abs(cuts_w.sum(0))).any(1)
 
 
 def _measure_cut_w(signed, solve, row, previous_row):

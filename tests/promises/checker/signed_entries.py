@@ -66,6 +66,10 @@ class SignedEntries:
         is_valid = entry and self._district.is_entry_signed_by(entry, self._district.sites[site].key)
         return wire.decode_vector(bid[4]) if is_valid and not any((bid := decode(entry[96:]))[7:8]) else None
 
+    def list_bids_w(self, site, solve):
+        entries = (entry for key, entry in self._bids.items() if key[:2] == (site, solve.number))
+        return [wire.decode_vector(decode(entry[96:])[4]) for entry in entries]
+
     def get_bounds_w(self, site, height):
         change = self._find_declaration(wire.BOUNDS_TAG, site, height)
         bounds = np.array(change[3] if change else self._district.sites[site].bounds)

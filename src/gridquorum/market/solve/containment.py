@@ -27,6 +27,12 @@ TARGETED_CONTAINMENT_COUNT: Final = 2
 RISE_DIVISOR: Final = 16
 
 
+def create_containment(bids: BidTable) -> Containment:
+    """Return one that refuses nothing."""
+    no_ranges, no_cells = np.zeros_like(bids.bounds_w, np.bool_), np.zeros_like(bids.held_w, np.bool_)
+    return Containment(no_ranges, no_ranges, no_ranges, no_ranges, [], 0, no_cells)
+
+
 def plan_containment(
     solve: Solve, is_suspended: Mask, is_unannounced: Mask, tolerance_w: int
 ) -> Containment | None:
@@ -38,9 +44,7 @@ def plan_containment(
     another interval, so its first cut applies only to the failing ones.
     """
     bids, excess_w = solve.bids, find_failing_excesses(solve, tolerance_w)
-    no_ranges = np.zeros_like(bids.bounds_w, np.bool_)
-    no_cells = np.zeros_like(bids.held_w, np.bool_)
-    last = solve.task.containment or Containment(no_ranges, no_ranges, no_ranges, no_ranges, [], 0, no_cells)
+    last = solve.task.containment or create_containment(bids)
     if last.count >= MAX_CONTAINMENT_COUNT or not exceeds_shift(solve, excess_w, tolerance_w):
         return None
     power_w, signs = bids.answers.power_w, solve.exchange.zones.spread_signs(np.sign(excess_w))
@@ -59,7 +63,7 @@ def plan_containment(
         (is_suspended | is_unannounced | bids.find_contradictions()) & is_added.any((1, 2))
     ).tolist()
     # Once the imbalance has reversed, an earlier retry's limits keep standby plant from ending it.
-    is_failing = np.broadcast_to(measure_range(signs) > 0, no_ranges.shape)
+    is_failing = np.broadcast_to(measure_range(signs) > 0, bids.bounds_w.shape)
     is_narrowed = last.is_narrowed & (is_failing | ~is_failing[..., ::-1]) | last.had_excess
     if not (has_added.any() or held_sites or (last.is_narrowed & ~is_narrowed).any()):
         has_excess = find_excesses(bids.limits.metered_w, signs)

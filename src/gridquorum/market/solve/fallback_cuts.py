@@ -1,10 +1,10 @@
-"""A silent site's fallback is no trade yet, so it gives way before it fails every roll at a limit.
+"""A held site's fallback is no trade yet, so it gives way before a roll fails or a signed bid is refused.
 
-The site does not learn of the cut. But without a new schedule it would follow its fallback too, and no other
+That holds in both markets, and whether the site is silent, has stopped answering or is excluded.
+The site may not learn of the cut. But without a new schedule it would follow its fallback too, and no other
 site would relieve the limit. Its first bid replaces the cut row.
 """
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -12,42 +12,50 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.solve.attendance import find_held_sites
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.protocol.outcome import Revision
-from gridquorum.protocol.units import HEAT, HORIZON, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
 
+# For each attempt.
 MAX_FALLBACK_CUT_COUNT: Final = 3
 # A cut exceeds the overload by this fraction. With no room to spare, the price would stay at its maximum.
 RESERVE_DIVISOR: Final = 8
 
 
-def plan_fallback_cuts(solve: Solve, grid_sites: Sequence[int], covered_count: int) -> Task | None:
-    """Return a task that cuts the fallbacks which overload a feeder or the grid connection.
+def plan_fallback_cuts(solve: Solve, covered_count: int) -> Task | None:
+    """Return a task that cuts the fallbacks which overload a feeder, or which no site can balance.
 
     An overload within the balance tolerance counts too, since it would be published at the maximum price.
     The last schedule covers the solve's first `covered_count` intervals.
     """
     task, bids, zones = solve.task, solve.bids, solve.exchange.zones
-    if task.revisions.count(Revision.FALLBACKS) >= MAX_FALLBACK_CUT_COUNT or not bids.is_silent.any():
+    is_eligible = np.repeat(find_held_sites(solve)[:, None], MARKET_COUNT, 1)
+    is_eligible[solve.is_at_offer, ELECTRICITY] = False
+    max_count = MAX_FALLBACK_CUT_COUNT * (1 + (task.containment.count if task.containment else 0))
+    if task.revisions.count(Revision.FALLBACKS) >= max_count or not is_eligible.any():
         return None
     excess_w = find_failing_excesses(solve, 0)
     # A store also spreads an overload into the feeder's slack, where it fails nothing but sets the price.
     excess_w[1:] = zones.find_own_excesses(zones.sum_rows(bids.answers.power_w))[1:]
-    excess_w *= 2 * solve.exchange.requests.zone_prices * np.sign(excess_w) > solve.exchange.max_price
+    is_stuck = 2 * solve.exchange.requests.zone_prices * np.sign(excess_w) > solve.exchange.max_price
+    if (failing_signs := solve.search.failing_signs) is not None:
+        # Where every site is held, no answer raises the price.
+        is_stuck |= failing_signs * excess_w > 0
+    excess_w *= is_stuck
     # The shift gives way first.
     excess_w[0] = (excess_w[0] + task.shift_w).clip(excess_w[0].clip(max=0), excess_w[0].clip(0))
-    # An imbalance beside a held grid connection, or in heat, is no overload.
-    excess_w[0] *= bool(((bids.accepted_rounds > 0) | solve.is_at_offer)[list(grid_sites)].any())
-    excess_w[0, HEAT] = 0
-    is_eligible = bids.is_silent
-    is_eligible[list(grid_sites)] = False
     cuts_w, is_cut = dict(task.fallback_cuts_w), False
     for zone in np.flatnonzero(excess_w.any((1, 2))).tolist():
-        is_covered = zones.find_sites(zone) & is_eligible[:, None]
+        is_covered = zones.find_sites(zone) & is_eligible
         sites = np.flatnonzero(is_covered.any(1))
         fallbacks_w = bids.held_w[sites] * is_covered[sites, :, None] * (np.arange(HORIZON) >= covered_count)
-        for site, cut_w in zip(sites.tolist(), _share_excess(excess_w[zone], fallbacks_w), strict=True):
+        # The revision replaces a stale bid by the held vector, which may add more than that bid has.
+        signs, change_w = np.sign(excess_w[zone]), bids.held_w[sites] - bids.answers.power_w[sites]
+        added_w = ((change_w * is_covered[sites, :, None]).sum(0) * signs).clip(0)
+        shares_w = _share_excess(excess_w[zone] + added_w * signs, fallbacks_w)
+        for site, cut_w in zip(sites.tolist(), shares_w, strict=True):
             if cut_w.any():
                 cuts_w[site], is_cut = cuts_w.get(site, 0) + cut_w, True
     return replace(task, fallback_cuts_w=cuts_w) if is_cut else None

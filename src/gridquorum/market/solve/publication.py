@@ -32,7 +32,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
     (plan, warm_start), max_imbalance_w = result, solve.max_imbalance_w
     plan = cap_prices(state.roster.topology, state.settlement, replace(plan, deniers=list_deniers(solve)))
     if state.schedule is not None:
-        plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.is_silent)
+        plan = _keep_held_cuts(state.schedule.plan, plan, solve.bids.answered_rounds == 0)
     if plan.correction is not None and (position := state.settlement.positions.get(plan.first_interval)):
         plan = keep_cuts(plan, position.cut_sites)
     if plan.amended_interval is not None and state.schedule:
@@ -93,13 +93,13 @@ def _record_extensions(state: State, solve: Solve) -> State:
     return replace(state, range_extensions_w=extensions_w)
 
 
-def _keep_held_cuts(old: Plan, new: Plan, is_silent: Mask) -> Plan:
-    """A silent site keeps its row of `old`, and so that row's marks."""
+def _keep_held_cuts(old: Plan, new: Plan, is_held: Mask) -> Plan:
+    """A site without a bid keeps its row of `old`, and so that row's marks."""
     if old.is_cut is None:
         return new
     columns = np.arange(HORIZON) + new.first_interval - old.first_interval
     is_kept = (old.power_w[..., columns % HORIZON] == new.power_w) & (columns // HORIZON == 0)
-    is_cut = old.is_cut[..., columns % HORIZON] & is_kept & is_silent[:, None, None]
+    is_cut = old.is_cut[..., columns % HORIZON] & is_kept & is_held[:, None, None]
     if new.is_cut is not None:
         is_cut |= new.is_cut
     return replace(new, is_cut=np.ascontiguousarray(is_cut) if is_cut.any() else None)

@@ -1,7 +1,7 @@
 """What the market itself imposes must neither stop a plan nor set a price, so a solve gives it up.
 
-When a search reaches a result, the first row of RELEASES that applies changes the solve's task. No row takes
-back what another has given up, and each has a limit, so the releases end. A release revises the open solve
+When a search reaches a result, the first row of RELEASES that applies changes the solve's task. No release
+takes back what another has given up, and each has a limit, so they end. A release revises the open solve
 (see `revisions.py`). Containment narrows what sites may bid instead, and is a retry under a new number.
 """
 
@@ -19,7 +19,11 @@ from gridquorum.market.exchange.infeasibility import find_proven_scarcity
 from gridquorum.market.settlement.prices import compute_highest_usual_prices
 from gridquorum.market.solve.attendance import find_held_sites
 from gridquorum.market.solve.commitment import plan_repair
-from gridquorum.market.solve.containment import find_unannounced_departures, plan_containment
+from gridquorum.market.solve.containment import (
+    create_containment,
+    find_unannounced_departures,
+    plan_containment,
+)
 from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
@@ -99,7 +103,13 @@ def _contain_contradictions(state: State, solve: Solve) -> Task | None:
     """A site that contradicts itself would use up the time for the releases."""
     task = _contain_excesses(state, solve)
     held_sites = task.containment.held_sites if task and task.containment else []
-    return task if solve.bids.find_contradictions()[held_sites].any() else None
+    if not solve.bids.find_contradictions()[held_sites].any():
+        return None
+    if task and task.containment and _cut_fallbacks(state, solve):
+        # The other sites' excesses may fit once the fallbacks are cut.
+        last = solve.task.containment or create_containment(solve.bids)
+        return replace(task, containment=replace(last, held_sites=held_sites, count=last.count + 1))
+    return task
 
 
 def _contain_excesses(state: State, solve: Solve) -> Task | None:
@@ -110,7 +120,8 @@ def _contain_excesses(state: State, solve: Solve) -> Task | None:
     )
     is_suspended = find_suspended_sites(state.credit.ranges, solve.time_ms // INTERVAL_MS)
     containment = plan_containment(solve, is_suspended, is_unannounced, tolerance_w)
-    return None if containment is None else replace(solve.task, containment=containment)
+    # The refused bids may have been the only reason for the cuts.
+    return None if containment is None else replace(solve.task, containment=containment, fallback_cuts_w={})
 
 
 def _extend_ranges(state: State, solve: Solve) -> Task | None:
@@ -175,8 +186,7 @@ def _relax_ramps(state: State, solve: Solve) -> Task | None:
 
 
 def _cut_fallbacks(state: State, solve: Solve) -> Task | None:
-    covered_count = _count_covered_intervals(state, solve.task)
-    return plan_fallback_cuts(solve, state.roster.topology.grid_sites, covered_count)
+    return plan_fallback_cuts(solve, _count_covered_intervals(state, solve.task))
 
 
 def _drop_harmful_shifts(state: State, solve: Solve) -> Task | None:
@@ -230,8 +240,8 @@ RELEASES: Final = (
     Release(Revision.SHIFT, Result.OPEN, _drop_scarce_shifts),
     Release(Revision.MARGINS, Result.BALANCED | Result.INFEASIBLE, _cut_margins),
     Release(Revision.RAMPS, Result.INFEASIBLE, _relax_ramps),
-    Release(None, Result.INFEASIBLE, _contain_excesses),
     Release(Revision.FALLBACKS, Result.BALANCED | Result.INFEASIBLE, _cut_fallbacks),
+    Release(None, Result.INFEASIBLE, _contain_excesses),
     Release(Revision.SHIFT, Result.INFEASIBLE, _drop_market_shift),
     Release(Revision.SHIFT, Result.BALANCED | Result.INFEASIBLE, restore_shifts, is_for_corrections=True),
     Release(

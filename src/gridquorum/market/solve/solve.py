@@ -92,7 +92,7 @@ class Task(Struct, frozen=True):
     ramp_excesses_w: tuple[int, int] = (0, 0)
     # By site and market: the first interval's power before the latest of those releases.
     unrelaxed_w: Int64Array | None = None
-    # By silent site: what the releases so far have taken off its held vector.
+    # By held site: what the releases so far have taken off its held vector.
     fallback_cuts_w: dict[int, Int64Array] = field(default_factory=dict)
     revisions: tuple[Revision, ...] = ()
     # The held sites whose last bids the solve has replaced by their held vectors.
@@ -361,7 +361,7 @@ class Solve(Struct, frozen=True, dict=True):
         curtailed_sites = task.containment.list_curtailed_sites() if task.containment else ()
         is_cut = self.bids.find_cuts(task.containment.is_clipped if task.containment else None)
         for site, cut_w in task.fallback_cuts_w.items():
-            if self.bids.is_silent[site]:
+            if not self.bids.answered_rounds[site]:
                 is_cut = np.zeros(power_w.shape, np.bool_) if is_cut is None else is_cut
                 is_cut[site] |= cut_w != 0
         terms = self.margins.published, self.correction, is_cut, curtailed_sites, self.is_certified

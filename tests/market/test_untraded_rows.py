@@ -1,0 +1,85 @@
+"""A held site's row gives way where no schedule has covered it, before a plan fails or a bid is refused."""
+
+import copy
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE
+from gridquorum.simulation.events import SiteAttack, SiteSilent
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.market.metered_district import create_scenario
+from tests.market.plant_district import create_grid_site, create_load, create_site, list_final_failures
+
+WORKS, HELD_SITE = range(2)
+FAULTS = {
+    "silent": SiteSilent(("held",), at_minute=5),
+    "stale": SiteAttack(("held",), "replay", at_minute=5),
+    "quarantined": SiteAttack(("held",), "equivocate", at_minute=5, duration_minutes=12),
+    "excluded": SiteAttack(("held",), "out_of_bounds", at_minute=5),
+}
+
+
+def create_held_scenario(kind, market, events, loads_kw):
+    """`loads_kw` has the fixed load of the works: today, and in the intervals that enter the horizon."""
+    works = create_site("works", create_load(1, market, "load"), **{market: (400, 0)})
+    load = CurtailableLoad(market, 1.0, 200, 0.0, cost_per_kwh=0.5)
+    held, feeders = create_site("held", load, **{market: (200, 0)}), ()
+    supplier_kw = 400 if kind == "shortage" else 600
+    supplier = create_site("supplier", Generator(market, supplier_kw, 0.09), **{market: (0, 600)})
+    if kind == "surplus":
+        held = create_site("held", Generator(market, 400, 0.05), **{market: (0, 400)})
+    elif kind == "feeder":
+        key = "feeder" if market == "electricity" else "heat_feeder"
+        works, held = (replace(site, **{key: "north"}) for site in (works, held))
+        feeders = (FeederSpecification("north", **{market: FlowLimits(400, 0)}),)
+    sites = works, held, supplier, create_grid_site(1, 0)
+    scenario = replace(create_scenario([1]), sites=sites, feeders=feeders, events=tuple(events))
+    is_changed = np.arange(3 * HORIZON) > HORIZON
+    scenario.forecast.columns["load"] = np.where(is_changed, *np.array(loads_kw[::-1], float))
+    return scenario
+
+
+def start_district(*arguments):
+    return InProcessDistrict(create_held_scenario(*arguments))
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("market", MARKETS)
+@pytest.mark.parametrize(
+    ("kind", "loads_kw"), [("feeder", (100, 300)), ("shortage", (100, 300)), ("surplus", (300, 200))]
+)
+def test_untraded_row_neither_fails_a_roll_nor_displaces_a_bid(kind, loads_kw, market, fault):
+    district, index = start_district(kind, market, [FAULTS[fault]], loads_kw), MARKETS.index(market)
+    district.run_until(47)
+    plan = district.state.schedule.plan
+    assert list_final_failures(district) == []
+    assert plan.first_interval == district.state.rolled_interval
+    assert plan.power_w[WORKS, index, -3:] == pytest.approx(1000 * loads_kw[1], abs=2)
+    cut_kw = np.abs(plan.power_w[HELD_SITE, index, -4] - plan.power_w[HELD_SITE, index, -3:]) / 1000
+    assert cut_kw == pytest.approx(112, abs=12)
+    assert np.argwhere(plan.is_cut[HELD_SITE]).tolist() == [[index, HORIZON + item] for item in (-3, -2, -1)]
+    assert np.abs(plan.prices[index]).max() < PRICE_SCALE
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_failure_names_the_site_whose_traded_row_causes_it(fault):
+    district = start_district("surplus", "heat", [FAULTS[fault]], (300, 300))
+    district.run_until(14)
+    forecast = copy.deepcopy(district.agents[WORKS].planner.forecast)
+    forecast.columns["load"][:] = 200
+    district.agents[WORKS].controller.set_forecast(forecast, is_material=True)
+    district.run_until(32)
+    failures = list_final_failures(district)
+    assert failures and all(HELD_SITE in failure.sites for failure in failures)
+
+
+def test_refused_excess_leaves_no_cut():
+    events = FAULTS["silent"], SiteAttack(("works",), "always_maximum", at_minute=5)
+    district = start_district("feeder", "electricity", events, (100, 100))
+    district.run_until(16)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[HELD_SITE, 0] == pytest.approx(200_000, abs=2)
