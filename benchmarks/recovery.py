@@ -65,9 +65,7 @@ def run_benchmark(
         print(f"{mode}: {slowdown:.3f} times a healthy round; {format_distribution(values, ' ms', 1)}")
         problems += [f"{mode} slows a round by a factor of {slowdown:.3f}"] if slowdown > MAX_SLOWDOWN else []
     for event, result in zip(events, report.events, strict=True):
-        print(
-            f"Solve {event.at_solve}: voting {result.recovery_seconds} s after the return from {event.mode}"
-        )
+        print(f"Solve {event.at_solve}: voting {result.voting_seconds} s after the return from {event.mode}")
     if problems:
         simulate.exit_with_failure("\n".join(problems))
 

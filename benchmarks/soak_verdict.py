@@ -188,8 +188,8 @@ def check_rejections(scenario, report):
 def check_recoveries(scenario, report):
     times_s = defaultdict(list)
     for event, result in zip(scenario.events, report.events, strict=True):
-        if result.recovery_seconds is not None:
-            times_s[event.mode].append(result.recovery_seconds)
+        if result.voting_seconds is not None:
+            times_s[event.mode].append(result.voting_seconds)
     problems = []
     for mode, values in times_s.items():
         name = f"Slowest of {len(values)} returns from {mode} (median {statistics.median(values):.1f}), s"
@@ -204,7 +204,7 @@ def print_slowdowns(scenario, report):
     rounds_s = [solve.duration_seconds / solve.round_count for solve in rolls]
     ratios = defaultdict(list)
     for event, result in zip(scenario.events, report.events, strict=True):
-        if result.recovery_seconds is not None and event.mode in ("crash", "wipe"):
+        if result.voting_seconds is not None and event.mode in ("crash", "wipe"):
             start, end = (
                 bisect.bisect_left(start_minutes, round(minute))
                 for minute in (result.start_minute, result.end_minute)

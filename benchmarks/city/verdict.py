@@ -104,7 +104,7 @@ def _judge_report(run):
         f"They serve all their clients within {MAX_RECONNECTION_S} s of their return",
         bool(times_s) and all(time_s is not None and time_s <= MAX_RECONNECTION_S for time_s in times_s),
         "; ".join(
-            f"{event.description}: voting after {_format_time(event.recovery_seconds)}, "
+            f"{event.description}: voting after {_format_time(event.voting_seconds)}, "
             f"all connections after {_format_time(event.reconnection_seconds)}"
             for event in faults
         ),

@@ -39,7 +39,7 @@ def create_run():
         for solve, minute in MINUTE_BY_SOLVE.items()
     ]
     fault = EventReport("validator_fault", fired=True, start_height=490, validators=[0])
-    fault.recovery_seconds, fault.reconnection_seconds = 20, 30
+    fault.voting_seconds, fault.reconnection_seconds = 20, 30
     report = Report(
         site_count=20,
         validator_count=4,

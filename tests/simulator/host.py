@@ -255,7 +255,7 @@ class Host:
             self.cluster.coverage["maintenance_jobs"] += 1
             job.run()
             node.store.finish_maintenance_job(job)
-        job = node.store.take_maintenance_job() if node.dissemination.collection is None else None
+        job = node.store.take_maintenance_job()
         self._scheduler.call_later(MAINTENANCE_POLL_MS, self._call_node, self._maintain_store, node, job)
 
     def create_node(self):

@@ -96,6 +96,10 @@ class State(Record, frozen=True):
     deferred_requests: DeferredRequests = DeferredRequests()
     # Whether a site has lost a device, so that the next solve makes all on/off decisions anew.
     is_outage_reported: bool = False
+    # The entries since the last checkpoint, which a restart executes again.
+    replay_entry_count: int = 0
+    # Whether a solve is due, and the last block has left it to the next one in order to be a checkpoint.
+    is_solve_deferred: bool = False
 
     @property
     def balancing_input(self) -> BalancingInput:

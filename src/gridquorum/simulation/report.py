@@ -64,6 +64,8 @@ class EventReport(Struct):
     # Of an event with a `phase` that has ended: the validators that reached it.
     struck_validators: list[int] = []
     # From the end of a validator fault until its validators had caught up and voted again.
+    voting_seconds: float | None = None
+    # ... and until they also held the history.
     recovery_seconds: float | None = None
     # ... and until they also had every connection that a site dials.
     reconnection_seconds: float | None = None

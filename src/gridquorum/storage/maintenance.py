@@ -93,6 +93,8 @@ class Job:
             if is_first_of_span(self.disk, self.snapshot[0], self.archive_block_count):
                 write_snapshot(self.disk, self.fingerprint, *self.snapshot, ARCHIVE_DIRECTORY)
             write_snapshot(self.disk, self.fingerprint, *self.snapshot)
+            # It would keep an old state in memory for as long as the sealing waits.
+            self.snapshot = None
         if self.sealing:
             self.sealing.write(wait_until_idle)
         self.is_complete = True

@@ -34,6 +34,10 @@ def list_snapshot_heights(disk: Disk, directory: str = "") -> list[int]:
     return sorted((int(match[1]) for match in matches), reverse=True)
 
 
+def get_snapshot_size(disk: Disk, height: int) -> int:
+    return disk.get_size(_get_name(height))
+
+
 def is_first_of_span(disk: Disk, height: int, archive_block_count: int) -> bool:
     span = SEGMENTS_PER_ARCHIVED_SNAPSHOT * archive_block_count
     return height // span > max(list_snapshot_heights(disk), default=0) // span

@@ -93,6 +93,7 @@ class Store:
         self._staged: tuple[tuple[Batch, ...], Location] | None = None
         self._pending_snapshot: tuple[int, Sequence[bytes | memoryview]] | None = None
         self._job: Job | None = None
+        self._snapshot_job: Job | None = None
         self.recovered_records = self._load_voting_records()
         for name in self._disk.list_files():
             if name.startswith("snapshot-") and name.endswith(TEMPORARY_SUFFIX):
@@ -202,10 +203,17 @@ class Store:
         snapshot = self.read_compressed_snapshot()
         return snapshot and (snapshot[0], snapshots.decompress_state(snapshot[1]))
 
-    def read_compressed_snapshot(self) -> tuple[int, bytes] | None:
+    def find_smaller_snapshot_height(self, first_height: int, factor: float) -> int | None:
+        """Return the latest one's, if the blocks from `first_height` to it have `factor` times its size."""
+        height = max(snapshots.list_snapshot_heights(self._disk), default=0)
+        logged = filter(None, map(self._history.logged.get, range(first_height, height + 1)))
+        block_bytes = sum(item.batches.size for item in logged)
+        return height if block_bytes > factor * snapshots.get_snapshot_size(self._disk, height) else None
+
+    def read_compressed_snapshot(self, min_height: int = 0) -> tuple[int, bytes] | None:
         for directory in ("", ARCHIVE_DIRECTORY):
             for height in snapshots.list_snapshot_heights(self._disk, directory):
-                if height in self.gaps or self.read_block(height) is None:
+                if height < min_height or height in self.gaps or self.read_block(height) is None:
                     continue
                 if data := snapshots.read_compressed_state(self._disk, self._fingerprint, height, directory):
                     return height, data
@@ -238,21 +246,32 @@ class Store:
         self._adopt_restored_segments()
         max_pinned_bytes = MAX_PINNED_SEGMENT_COUNT * self._limits.log_segment_bytes
         heights = select_heights_to_seal(self._history, self._log.position, max_pinned_bytes)
-        if heights is None and self._pending_snapshot is None:
+        if heights or self._pending_snapshot:
+            self._job = self._create_job(heights)
+        return self._job
+
+    def take_snapshot_job(self) -> Job | None:
+        """Return a job that only writes the pending snapshot. It may run beside any other job or check."""
+        if self._snapshot_job is not None or self._pending_snapshot is None:
             return None
+        self._snapshot_job = self._create_job(None)
+        return self._snapshot_job
+
+    def _create_job(self, heights: range | None) -> Job:
         # Neither a snapshot nor the archive may be ahead of the durable log.
         self.sync()
         sealing = Sealing(self._disk, self._fingerprint, self._history, heights) if heights else None
-        block_count = self._manifest.archive_block_count
-        self._job = Job(self._disk, self._fingerprint, self._pending_snapshot, block_count, sealing)
-        self._pending_snapshot = None
-        return self._job
+        snapshot, self._pending_snapshot = self._pending_snapshot, None
+        return Job(self._disk, self._fingerprint, snapshot, self._manifest.archive_block_count, sealing)
 
     def finish_maintenance_job(self, job: Job) -> None:
         self._disk.check_usable()
-        if job is not self._job or not job.is_complete:
+        if not (job.is_complete and (job is self._job or job is self._snapshot_job)):
             raise SafetyError("the maintenance job is not the current one, or has not run")
-        self._job = None
+        if job is self._job:
+            self._job = None
+        else:
+            self._snapshot_job = None
         if job.sealing:
             job.sealing.publish(self._history)
             self._history.mark_absent_segments()

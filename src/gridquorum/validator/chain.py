@@ -4,15 +4,19 @@ from collections.abc import Collection, Sequence
 from itertools import chain
 from typing import Final
 
+import numpy as np
+
 from gridquorum.consensus.simplex import BlockId
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
 from gridquorum.protocol.early_requests import is_early_block
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.entry_table import BoolArray, EntryTable
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.rules import RULES_VERSION
+from gridquorum.protocol.units import Int64Array
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.execution import (
@@ -35,6 +39,10 @@ REPLAY_SNAPSHOT_BLOCK_COUNT: Final = 1024
 def _borders_upgrade(header: Header) -> bool:
     """Whether it is the last block of this release's rules, or the first after a migration."""
     return header.next_rules_version > RULES_VERSION or DocumentKind.STATE in header.outcome.document_kinds
+
+
+def _accept_signatures(_table: EntryTable, indexes: Int64Array, _district: Digest | None = None) -> BoolArray:
+    return np.ones(len(indexes), np.bool_)
 
 
 class Chain:
@@ -207,10 +215,11 @@ class Chain:
                 return None
             self._earlier.execute_block(block, self.height)
             return self.add_executed(self._earlier.migrate_result(block))
-        executed = self.add_executed(reexecute_block(parent.state, block, self._signatures.check_signatures))
-        if executed.header != block.header:
-            raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
-        return executed
+        # The signatures take most of the time, and the header's outcome rejects every invalid one.
+        for check in (_accept_signatures, self._signatures.check_signatures):
+            if (executed := reexecute_block(parent.state, block, check)).header == block.header:
+                return self.add_executed(executed)
+        raise SafetyError(f"the result at height {block.header.context.height} differs from the signed one")
 
     def _restore(self, block: Block, state_bytes: bytes) -> ExecutedBlock:
         state = restore_checkpoint(self.genesis, block.header, state_bytes)

@@ -70,6 +70,8 @@ class NodeStatus(NamedTuple):
     is_voting: bool
     is_serving: bool
     connected_peer_count: int
+    # False while it lacks blocks that a peer may hold.
+    has_history: bool
 
 
 class Node:
@@ -158,9 +160,15 @@ class Node:
 
     def get_status(self) -> NodeStatus:
         simplex, peer_count = self.simplex, len(self.peers.list_connected())
-        is_serving = self.recovery.is_ready
+        is_serving, has_history = self.recovery.is_ready, not self.backfill.is_pending
         return NodeStatus(
-            self.chain.height, simplex.view, simplex.leader, simplex.is_voting, is_serving, peer_count
+            self.chain.height,
+            simplex.view,
+            simplex.leader,
+            simplex.is_voting,
+            is_serving,
+            peer_count,
+            has_history,
         )
 
     def connect_peer(self, peer: int) -> None:
@@ -330,8 +338,7 @@ class Node:
         # What seems to be lacking may be the result of a running job.
         if not (self.executor.is_busy or self.vote_log.is_syncing):
             self.catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
-        if self.dissemination.collection is None:
-            self.backfill.step(self.catch_up.awaited_peer, timer)
+        self.backfill.step(self.catch_up.awaited_peer, self.dissemination.collection is not None, timer)
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
 
     def _follow_recovery(self, timer: Timer) -> None:

@@ -25,7 +25,7 @@ from gridquorum.market.transition.entries import (
     apply_block_readings,
 )
 from gridquorum.market.transition.interval_end import settle_due_interval
-from gridquorum.market.transition.sealing import Transition, borders_upgrade, seal_block
+from gridquorum.market.transition.sealing import Transition, borders_upgrade, is_checkpoint_due, seal_block
 from gridquorum.market.transition.trades import trade_schedule
 from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.entry_table import ReadingColumns
@@ -153,4 +153,14 @@ def _trigger_solve(state: State, block: BlockInput, findings: Findings) -> State
         return state
     if state.solve is not None:
         return expedite_due_solve(state, state.solve, block, findings)
-    return state if borders_upgrade(state, findings) else start_due_solve(state, block)
+    if borders_upgrade(state, findings):
+        return state
+    opened = start_due_solve(structs.replace(state, is_solve_deferred=False), block)
+    # No state with a solve can be encoded, and one solve may follow another without end.
+    if (
+        opened.solve is not None
+        and not state.is_solve_deferred
+        and is_checkpoint_due(state, block.height - 1)
+    ):
+        return structs.replace(state, is_solve_deferred=True)
+    return opened

@@ -56,7 +56,8 @@ def get_missed_round_counts(state: State) -> dict[int, int]:
 
 def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
-    if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
+    is_unconfirmed = state.schedule is not None and not state.schedule.is_confirmed
+    if state.is_migrated or state.is_solve_deferred or is_unconfirmed:
         return state.time_ms
     # The next block's time counts as that of a correction's result.
     if state.schedule and state.schedule.binding_correction and state.time_ms == state.confirmation_ms:

@@ -1,6 +1,6 @@
 """The end of a block's execution: its outcome, its documents, and the root of its state."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from msgspec import structs
 
@@ -13,6 +13,11 @@ from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import DocumentKind, Outcome
 from gridquorum.protocol.rules import RULES_VERSION
+
+# A checkpoint is due after this many entries, which a restart executes in about a second. In a large
+# district it is this many per site, since the checkpoint's own cost grows with the sites.
+CHECKPOINT_ENTRY_COUNT: Final = 1 << 16
+CHECKPOINT_ENTRIES_PER_SITE: Final = 8
 
 
 class Transition(NamedTuple):
@@ -34,20 +39,30 @@ def borders_upgrade(state: State, findings: Findings) -> bool:
     return state.is_migrated or isinstance(findings.handover, Upgrade)
 
 
+def is_checkpoint_due(state: State, height: int) -> bool:
+    """`state` counts the entries up to the block at `height`."""
+    max_entry_count = max(CHECKPOINT_ENTRY_COUNT, CHECKPOINT_ENTRIES_PER_SITE * len(state.roster.sites))
+    return (
+        height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
+        or state.replay_entry_count >= max_entry_count
+    )
+
+
 def seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
-    state = structs.replace(state, time_ms=block.time_ms)
+    entry_count = state.replay_entry_count + len(block.entries)
+    state = structs.replace(state, time_ms=block.time_ms, replay_entry_count=entry_count)
     outcome = _build_outcome(state, findings, parent_cases, block.height)
     if outcome.flags or outcome.closed_cases:
         state = structs.replace(state, flag_height=block.height)
     # Not in a solve's last block, where encoding the state would delay the schedule.
     is_checkpoint = borders_upgrade(state, findings) or (
-        state.solve is None
-        and findings.solve_end is None
-        and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
+        state.solve is None and findings.solve_end is None and is_checkpoint_due(state, block.height)
     )
     documents, parts = tuple(findings.documents[kind] for kind in sorted(findings.documents)), None
     if is_checkpoint:
-        state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
+        state = structs.replace(
+            state, checkpoint_height=block.height, replay_entry_count=0, is_migrated=False
+        )
         parts = list_snapshot_parts(state)
         root = compute_checkpoint_root(state.roster.district, parts)
         if DocumentKind.STATE in outcome.document_kinds:

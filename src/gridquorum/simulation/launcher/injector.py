@@ -27,8 +27,12 @@ RECONNECTION_POLL_S: Final = 0.5
 LOST_DISK_MODES: Final = ("wipe", "rollback")
 
 
-def is_caught_up(status: NodeStatus, height: int) -> bool:
+def is_voting_at_tip(status: NodeStatus, height: int) -> bool:
     return status.is_serving and status.is_voting and status.height >= height - MAX_NORMAL_LAG_BLOCK_COUNT
+
+
+def is_caught_up(status: NodeStatus, height: int) -> bool:
+    return is_voting_at_tip(status, height) and status.has_history
 
 
 def check_events(scenario: Scenario, validator_count: int) -> None:
@@ -248,17 +252,22 @@ class Injector:
 
     async def _time_recovery(self, report: EventReport) -> None:
         start_ms, waiting = self._clock.get_monotonic_ms(), set(report.validators)
+        non_voting = set(waiting)
         while waiting:
             await asyncio.sleep(RECOVERY_POLL_S)
             if any(self._fleet.validators[index].faults for index in waiting):
                 return
             height, statuses = self._height, await self._fleet.get_node_statuses()
             waiting -= {index for index, status in statuses.items() if is_caught_up(status, height)}
+            non_voting -= {index for index, status in statuses.items() if is_voting_at_tip(status, height)}
+            if not non_voting and report.voting_seconds is None:
+                report.voting_seconds = round((self._clock.get_monotonic_ms() - start_ms) / 1000, 3)
         report.recovery_seconds = round((self._clock.get_monotonic_ms() - start_ms) / 1000, 3)
 
     async def _time_reconnection(self, report: EventReport, recovery: asyncio.Task[None]) -> None:
         start_ms = self._clock.get_monotonic_ms()
-        await recovery
+        while report.voting_seconds is None and not recovery.done():
+            await asyncio.sleep(RECOVERY_POLL_S)
         while not any(self._fleet.validators[index].faults for index in report.validators):
             hosts = await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)
             if all(host.unconnected_validators.isdisjoint(report.validators) for host in hosts.values()):

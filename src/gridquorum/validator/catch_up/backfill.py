@@ -31,6 +31,10 @@ from gridquorum.validator.timer import Timer
 HISTORY_TIMEOUT_MS: Final = 2000.0
 # While no peer holds any of the missing blocks.
 IDLE_POLL_MS: Final = 250.0
+# During a solve, fetching takes this share of the time, whether the link or a processor limits it.
+SOLVE_TIME_SHARE: Final = 0.1
+# So that a peer that answers slowly cannot stall the backfill for long.
+MAX_SOLVE_PAUSE_MS: Final = 2 * HISTORY_TIMEOUT_MS
 MAX_PAGE_BLOCK_COUNT: Final = TARGET_RESPONSE_BYTES // BLOCK_OVERHEAD_BYTES
 
 
@@ -58,6 +62,9 @@ class Backfill:
         # By peer. An earlier request could exceed its budget, and would be dropped and cost a timeout.
         self._refill_times_ms = [0.0] * committee.size
         self._next_peer: int | None = None
+        # The time of the request that has been answered since the last step.
+        self._answered_request_ms: float | None = None
+        self._solve_pause_end_ms = 0.0
 
     @property
     def is_pending(self) -> bool:
@@ -65,8 +72,14 @@ class Backfill:
         gaps = self._store.gaps
         return bool(gaps.boundaries) and self._sources.may_hold_any(gaps, self._peers.list_connected())
 
-    def step(self, awaited_peer: int | None, timer: Timer) -> None:
+    def step(self, awaited_peer: int | None, is_solve_open: bool, timer: Timer) -> None:
         """`awaited_peer` owes a sync response, whose charge to its budget is not known yet."""
+        if self._answered_request_ms is not None:
+            pause_ms = (timer.now_ms - self._answered_request_ms) * (1 / SOLVE_TIME_SHARE - 1)
+            self._solve_pause_end_ms = timer.now_ms + min(pause_ms, MAX_SOLVE_PAUSE_MS)
+            self._answered_request_ms = None
+        if is_solve_open and not timer.has_passed(self._solve_pause_end_ms):
+            return
         # Fetching is faster than sealing, so the log would otherwise grow with the gap.
         if not self._store.get_gap() or self._store.is_log_full or not timer.has_passed(self._deadline_ms):
             return
@@ -118,7 +131,7 @@ class Backfill:
         # A peer that trickles blocks must not stay the only one that is asked.
         is_useful = bool(blocks) and (self._is_at_bottom(blocks, gap) or verification.is_full_page(blocks))
         self._rotation.record_answer(peer, is_useful)
-        self._deadline_ms = 0.0
+        self._deadline_ms, self._answered_request_ms = 0.0, request_ms
 
     def record_sync_response(self, peer: int, response: SyncResponse, now_ms: float) -> None:
         """The peer has charged it to the same budget."""

@@ -1,9 +1,8 @@
-"""Runs a Node on an event loop, with its disk, its connections and a maintenance thread."""
+"""Runs a Node on an event loop, with its disk, its connections and its maintenance."""
 
 import asyncio
 import os
 import shutil
-import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -35,14 +34,14 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.signature_library import check_signature_library
 from gridquorum.storage.disk import FileDisk
-from gridquorum.storage.scrubber import Scrubber
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.effects import Effects, Job
-from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
+from gridquorum.validator.hosting.allocator import tune_allocator
 from gridquorum.validator.hosting.client_links import MAX_BUFFERED_BYTES, PROOF_HISTORY_BYTES, ClientLinks
 from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.lane_library import choose_lane_function
+from gridquorum.validator.hosting.maintenance import maintain_archive, write_snapshots
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
 from gridquorum.validator.hosting.stepper import Stepper
@@ -53,7 +52,7 @@ from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
-MAINTENANCE_POLL_SECONDS: Final = 0.25
+HEALTH_POLL_SECONDS: Final = 0.25
 # Like workers, they need idle cores. Four finish the handshakes of a city's restarted validator.
 MAX_RELAY_PROCESS_COUNT: Final = 4
 
@@ -109,7 +108,6 @@ class ValidatorProcess:
         )
         self._roster = node.chain.tip.state.roster
         self._tip_header = node.chain.tip.header
-        self._scrubber = Scrubber(store)
         self._retired_keys: set[bytes] = set()
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
@@ -144,15 +142,20 @@ class ValidatorProcess:
             )
         )
         exchange = asyncio.create_task(self._handovers.run())
+        tasks = (
+            asyncio.create_task(write_snapshots(self.node)),
+            asyncio.create_task(maintain_archive(self.node, lambda: self._stepper.is_running)),
+        )
+        for task in tasks:
+            task.add_done_callback(self._stepper.report_task_error)
         try:
-            while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
+            while not (await asyncio.wait([failure], timeout=HEALTH_POLL_SECONDS))[0]:
                 self.health.track_progress()
-                await self._maintain_store()
             failure.result()
         finally:
             self._stepper.stop()
-            probe.cancel()
-            exchange.cancel()
+            for task in (probe, exchange, *tasks):
+                task.cancel()
             listener.close()
             self.peer_links.close()
             if self.workers:
@@ -319,22 +322,3 @@ class ValidatorProcess:
                 self.send_to_peer(peer, frame)
             if connection:
                 connection.uncork()
-
-    async def _maintain_store(self) -> None:
-        # Between solves only: compression would compete with a round for the disk and the interpreter.
-        store = self.node.store
-        if self.node.dissemination.collection is not None:
-            return
-        if job := store.take_maintenance_job():
-            await asyncio.to_thread(job.run, self._wait_for_solve_end)
-            store.finish_maintenance_job(job)
-            if job.sealing:
-                release_memory()
-        elif check := self._scrubber.take_check(start_s := time.monotonic()):
-            await asyncio.to_thread(check.run, self._wait_for_solve_end)
-            self._scrubber.finish_check(check, time.monotonic() - start_s, time.monotonic())
-
-    def _wait_for_solve_end(self) -> None:
-        """On the maintenance thread."""
-        while self.node.dissemination.collection is not None and self._stepper.is_running:
-            time.sleep(MAINTENANCE_POLL_SECONDS / 5)

@@ -29,6 +29,11 @@ class Stepper:
     def stop(self) -> None:
         self.is_running = False
 
+    def report_task_error(self, task: asyncio.Task[None]) -> None:
+        """A done callback for a task without which the node must not step."""
+        if not task.cancelled() and (error := task.exception()):
+            self._handle_exception(self._loop, {"message": "a task failed", "exception": error})
+
     def queue_step(self) -> None:
         """Step once after all sockets that are ready have been read."""
         if self.is_running and not self._is_step_queued:

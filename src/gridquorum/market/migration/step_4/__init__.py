@@ -20,5 +20,7 @@ def migrate_state(genesis: Genesis, old: layout_4.State) -> State:
         credit=credit.migrate_credit(old),
         settlement=settlement.migrate_settlement(old),
         balancing=balancing.migrate_balancing(old),
+        replay_entry_count=0,
+        is_solve_deferred=False,
         **solve.migrate_state_fields(old),
     )
