@@ -6,7 +6,7 @@ import pytest
 
 from gridquorum.client.outbox import MAX_FLIGHT_SIZE
 from gridquorum.market.balancing.limits import list_current_limits
-from gridquorum.market.credit.cases import open_case
+from gridquorum.market.credit.cases import open_cases
 from gridquorum.market.membership.verdicts import MAX_OUTSIDER_HISTORY_COUNT, OWNER_VERDICT_COUNT
 from gridquorum.market.transition.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
@@ -44,7 +44,7 @@ def district():
 
 
 def open_meter_case(district):
-    cases = open_case(district.state.credit.cases, Flag(1, "meter_rollback", feeder=0))
+    cases = open_cases(district.state.credit.cases, [Flag(1, "meter_rollback", feeder=0)])
     district.state = replace_nested(district.state, "credit.cases", cases)
 
 

@@ -120,7 +120,8 @@ def test_invalid_change_is_rejected(change):
 
 def test_only_the_first_of_two_conflicting_changes_applies():
     district, rival = start_district(), SiteJoin(create_site_card(4, site_id="site-3"))
-    assert district.list_reasons(district.sign_approvals(JOIN) + district.sign_approvals(rival)) == []
+    approvals = district.sign_approvals(JOIN) + district.sign_approvals(rival)
+    assert district.list_reasons(approvals) == [Reason.INVALID_CHANGE]
     assert [applied.change for applied in district.members.changes] == [JOIN]
 
 

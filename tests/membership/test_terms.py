@@ -176,6 +176,7 @@ def test_more_than_256_sites_join():
         assert (
             district.list_reasons([entry for join in joins for entry in district.sign_approvals(join)]) == []
         )
+        district.finish_due_work()
     district.run_solve()
     assert len(district.get_rows()) == 303
 

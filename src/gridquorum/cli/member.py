@@ -27,8 +27,9 @@ _APPROVAL_CAUSES: Final = {
     "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
     "RATE_LIMITED": "this owner has approved too many proposals that are still open",
     "INVALID_CHANGE": (
-        "the change has been applied, no longer fits the members, or reuses a meter's key; if a meter "
-        "exchange has claimed the joining meter's key, first approve with that key"
+        "the change has been applied, no longer fits the members, conflicts with another approved change, "
+        "or reuses a meter's key; if a meter exchange has claimed the joining meter's key, first approve "
+        "with that key"
     ),
 }
 _SERVICE_CAUSES: Final = {

@@ -253,11 +253,12 @@ def _find_insertion_error(members: Members, insertion: FeederInsertion) -> str |
         other.feeder: card.feeder if index in children else names[members.feeder_parents[index]]
         for index, other in enumerate(members.feeders)
     }
+    covered = {feeder for feeder in names if children.intersection(members.list_feeder_path(feeder))}
     errors = (
         _find_rating_error(card.check_meter, site, market)
         for site in members.sites
         for market, feeder in enumerate(members.get_site_feeders(site))
-        if children.intersection(members.list_feeder_path(feeder))
+        if feeder in covered
     )
     return find_parent_error(parents | {card.feeder: names[insertion.parent]}) or next(
         filter(None, errors), None

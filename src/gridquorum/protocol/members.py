@@ -1,6 +1,7 @@
 """The district's members and terms: the genesis with the ledger's changes, as everybody derives it."""
 
 from collections.abc import Iterable
+from copy import copy
 from functools import cached_property
 
 import numpy as np
@@ -40,7 +41,8 @@ class Members:
     """Not modified after its creation. A card whose key was replaced no longer has a valid signature."""
 
     def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
-        self.genesis, self.changes = genesis, tuple(changes)
+        self.genesis = genesis
+        self.changes: tuple[AppliedChange, ...] = ()
         self.validators = list(genesis.validators)
         self.feeders: list[FeederCard] = []
         # By feeder; None below the district itself.
@@ -79,23 +81,35 @@ class Members:
         self.released_keys: dict[PublicKey, tuple[int, list[int]]] = {}
         # By meter number: whether it is a check meter, and the index of its feeder or site.
         self._meter_locations: list[tuple[bool, int]] = []
+        # By case-folded id.
+        self._site_indexes: dict[str, int] = {}
         for site in genesis.sites:
             self._add_site(site)
         for feeder in genesis.feeders:
             self._add_feeder(feeder)
-        for applied in self.changes:
-            self._apply_change(applied)
         # A genesis ends with that card.
         has_shared_limit = bool(genesis.sites) and genesis.sites[-1].is_shared_limit
         self.shared_limit_site = len(genesis.sites) - 1 if has_shared_limit else None
         if self.shared_limit_site is not None:
-            self.sites[self.shared_limit_site] = create_limit_card(self.sites)
             self.unmetered_intervals[self.shared_limit_site] = genesis.first_interval
+        self._apply_changes(tuple(changes))
 
     @classmethod
     def decode(cls, genesis: Genesis, leaves: Iterable[bytes]) -> "Members":
         """`leaves` must have been verified against a finalized header."""
         return cls(genesis, (decode(leaf, AppliedChange) for leaf in leaves))
+
+    def extend_changes(self, changes: Iterable[AppliedChange]) -> "Members":
+        """Return the members after further `changes`, without repeating the earlier ones.
+
+        Only the attributes are copied, so a change must replace their items instead of modifying them.
+        """
+        members = Members.__new__(Members)
+        for name, value in vars(self).items():
+            if not hasattr(Members, name):  # That skips the cached properties.
+                setattr(members, name, copy(value) if isinstance(value, list | dict | set) else value)
+        members._apply_changes(tuple(changes))
+        return members
 
     @cached_property
     def document(self) -> Document:
@@ -176,10 +190,7 @@ class Members:
 
     def find_site(self, site_id: str) -> int | None:
         """Ids that differ only in letter case are equal."""
-        folded_id = site_id.casefold()
-        return next(
-            (site for site, card in enumerate(self.sites) if card.site_id.casefold() == folded_id), None
-        )
+        return self._site_indexes.get(site_id.casefold())
 
     def list_grid_sites(self) -> list[int]:
         """Oldest first. All but the last have been replaced."""
@@ -196,6 +207,13 @@ class Members:
 
     def is_outdated(self, reference: RosterReference | None) -> bool:
         return reference is not None and reference.change_count > len(self.changes)
+
+    def _apply_changes(self, changes: tuple[AppliedChange, ...]) -> None:
+        self.changes += changes
+        for applied in changes:
+            self._apply_change(applied)
+        if self.shared_limit_site is not None:
+            self.sites[self.shared_limit_site] = create_limit_card(self.sites)
 
     def _apply_change(self, applied: AppliedChange) -> None:
         change, next_interval = applied.change, applied.time_ms // INTERVAL_MS + 1
@@ -234,7 +252,7 @@ class Members:
                     self.feeder_parents[child] = len(self.feeders)
                 self._add_feeder(change.card)
             case FeederLimits():
-                self.feeder_limits.setdefault(change.feeder, []).append(change)
+                self.feeder_limits[change.feeder] = [*self.feeder_limits.get(change.feeder, ()), change]
             case ConnectionIncrease():
                 self._increase_connection(change.card)
             case MeterExchange():
@@ -242,6 +260,7 @@ class Members:
 
     def _add_site(self, card: SiteCard) -> None:
         self._meter_locations.append((False, len(self.sites)))
+        self._site_indexes.setdefault(card.site_id.casefold(), len(self.sites))
         self.sites.append(card)
         self.site_signers.append({card.bidding_key, card.meter.key})
         self.used_keys.update(list_keys(card))
@@ -252,7 +271,7 @@ class Members:
         self.used_keys.update(list_keys(card))
 
     def _increase_connection(self, card: SiteCard) -> None:
-        site = [other.site_id for other in self.sites].index(card.site_id)
+        site = self._site_indexes[card.site_id.casefold()]
         meter = self.sites[site].meter
         meter = meter.replace_rating(map(max, meter.rating_w, card.meter.rating_w))
         self.sites[site] = replace(self.sites[site], bounds=card.bounds, meter=meter)
@@ -274,12 +293,12 @@ class Members:
                 self.sites[index] = replace(site, owner_key=new_key)
             elif site.bidding_key == revoked_key:
                 self.sites[index] = replace(site, bidding_key=new_key)
-                self.site_signers[index].add(new_key)
+                self.site_signers[index] = self.site_signers[index] | {new_key}
 
     def _exchange_meter(self, exchange: MeterExchange) -> None:
         index = self.get_meter_index(exchange.meter)
         # The approved rating limits that of every successor, and only a quorum's record can exceed it.
-        ratings_w = tuple(map(max, exchange.card.rating_w, self.list_meters()[index].rating_w))
+        ratings_w = tuple(map(max, exchange.card.rating_w, self._get_meter(index).rating_w))
         card = exchange.card.replace_rating(ratings_w)
         self.service_counts[exchange.meter] = exchange.service_count
         if card.key not in self.used_keys:
@@ -287,18 +306,22 @@ class Members:
             self.exchanged_keys.add(card.key)
         self._set_meter(index, card)
         if index < len(self.sites):
-            self.site_signers[index].add(card.key)
+            self.site_signers[index] = self.site_signers[index] | {card.key}
 
     def _release_meter_key(self, key: PublicKey, height: int) -> None:
         """An approved change takes the key from an exchange that only claimed it."""
         self.exchanged_keys.remove(key)
         sites = [site for site, signers in enumerate(self.site_signers) if key in signers]
         self.released_keys[key] = (height, sites)
-        for signers in self.site_signers:
-            signers.discard(key)
+        for site in sites:
+            self.site_signers[site] = self.site_signers[site] - {key}
         for index, card in enumerate(self.list_meters()):
             if card.key == key:
                 self._set_meter(index, replace(card, key=UNUSABLE_KEY))
+
+    def _get_meter(self, index: int) -> MeterCard:
+        feeder = index - len(self.sites)
+        return self.sites[index].meter if feeder < 0 else self.feeders[feeder].check_meter
 
     def _set_meter(self, index: int, card: MeterCard) -> None:
         if (feeder := index - len(self.sites)) >= 0:

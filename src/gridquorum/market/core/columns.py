@@ -53,9 +53,9 @@ def add_rows(record: RecordT, axis: Axis, index: int | None = None) -> RecordT:
     """
 
     def extend_value(value: Any, value_type: Any) -> Any:
-        origin, arguments = get_origin(value_type), get_args(value_type)
-        if value is None or (origin is Annotated and SELF_ALIGNED in arguments):
+        if value is None:
             return value
+        origin, arguments = get_origin(value_type), get_args(value_type)
         if isinstance(value, Record):
             return add_rows(value, axis, index)
         if origin is Annotated:
@@ -70,13 +70,27 @@ def add_rows(record: RecordT, axis: Axis, index: int | None = None) -> RecordT:
             return tuple([extend_value(item, arguments[0]) for item in value])
         return value
 
-    values = {name: extend_value(getattr(record, name), hint) for name, hint in _list_fields(type(record))}
-    return structs.replace(record, **values)
+    fields = _list_column_fields(type(record), axis)
+    return structs.replace(
+        record, **{name: extend_value(getattr(record, name), hint) for name, hint in fields}
+    )
 
 
 @cache
-def _list_fields(record_type: type[Record]) -> list[tuple[str, Any]]:
-    return [(field.name, field.type) for field in structs.fields(record_type)]
+def _list_column_fields(record_type: type[Record], axis: Axis) -> list[tuple[str, Any]]:
+    """The other fields hold a record per site or meter, which are too many to visit for each new row."""
+    fields = structs.fields(record_type)
+    return [(field.name, field.type) for field in fields if _has_column(field.type, axis, set())]
+
+
+def _has_column(hint: Any, axis: Axis, visited_types: set[type]) -> bool:
+    if isinstance(hint, Column):
+        return hint.axis == axis
+    parts = get_args(hint)
+    if isinstance(hint, type) and issubclass(hint, Record) and hint not in visited_types:
+        visited_types.add(hint)
+        parts = tuple(field.type for field in structs.fields(hint))
+    return SELF_ALIGNED not in parts and any(_has_column(part, axis, visited_types) for part in parts)
 
 
 def _add_row(values: Any, column: Column, index: int | None) -> Any:

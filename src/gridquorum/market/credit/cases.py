@@ -1,6 +1,9 @@
-"""Open flags, their disputes and the rulings that close them."""
+"""Open flags, their disputes and the rulings that close them.
 
-from collections.abc import Collection, Iterable
+Each function copies the open cases once, so pass it all of a block's flags together.
+"""
+
+from collections.abc import Collection, Iterable, Sequence, Set
 from typing import Any, Final
 
 import numpy as np
@@ -72,25 +75,24 @@ def get_quarantined_sites(cases: Cases) -> list[int]:
 
 def quarantine_equivocators(cases: Cases, flags: Iterable[Flag], height: int) -> Cases:
     """Two signed bids for one round are proof and not statistics, so they outlast their solve."""
-    for flag in flags:
-        if flag.site is not None and flag.rule == Reason.EQUIVOCATION.name.lower():
-            heights = (height, height)
-            cases = open_case(
-                cases, Flag(flag.site, RULE_QUARANTINE, heights=heights, clearance=Clearance.RULING)
-            )
-    return cases
+    quarantines = [
+        Flag(flag.site, RULE_QUARANTINE, heights=(height, height), clearance=Clearance.RULING)
+        for flag in flags
+        if flag.site is not None and flag.rule == Reason.EQUIVOCATION.name.lower()
+    ]
+    return open_cases(cases, quarantines)
 
 
 def flag_overdue_calls(cases: Cases, overdue_sites: Collection[int], height: int) -> Cases:
     """Keep one case open for each of `overdue_sites`, so that the district sees whom to remove."""
     numbers = {flag.site: flag.case for flag in list_flags(cases) if flag.rule == RULE_OVERDUE_CALL}
-    for site, number in numbers.items():
-        if site not in overdue_sites:
-            cases = close_case(cases, number)
-    for site in sorted(site for site in overdue_sites if site not in numbers):
-        flag = Flag(site, RULE_OVERDUE_CALL, heights=(height, height), clearance=Clearance.PAYMENT)
-        cases = open_case(cases, flag)
-    return cases
+    cases = close_cases(cases, {number for site, number in numbers.items() if site not in overdue_sites})
+    flags = [
+        Flag(site, RULE_OVERDUE_CALL, heights=(height, height), clearance=Clearance.PAYMENT)
+        for site in sorted(overdue_sites)
+        if site not in numbers
+    ]
+    return add_cases(cases, flags)
 
 
 def list_changes(before: Cases, after: Cases) -> tuple[list[Flag], tuple[int, ...]]:
@@ -102,26 +104,44 @@ def list_changes(before: Cases, after: Cases) -> tuple[list[Flag], tuple[int, ..
     return [flag for flag in list_flags(after) if flag not in known], closed
 
 
-def open_case(cases: Cases, flag: Flag) -> Cases:
-    """Add a case unless one with the rule and party of `flag` is open, which bounds their number."""
-    party = (flag.rule, flag.site, flag.feeder)
-    if any((other.rule, other.site, other.feeder) == party for other in list_flags(cases)):
+def open_cases(cases: Cases, flags: Sequence[Flag]) -> Cases:
+    """Add a case for each flag unless one with its rule and party is open, which bounds their number."""
+    if not flags:
         return cases
-    return add_case(cases, flag)
+    parties, new_flags = set(map(_get_party, list_flags(cases))), []
+    for flag in flags:
+        if _get_party(flag) not in parties:
+            parties.add(_get_party(flag))
+            new_flags.append(flag)
+    return add_cases(cases, new_flags)
 
 
-def add_case(cases: Cases, flag: Flag) -> Cases:
-    """Give `flag` a case number."""
-    number = cases.case_count + 1
-    return replace(_put_case(cases, Case(replace(flag, case=number), {}, {})), case_count=number)
+def add_cases(cases: Cases, flags: Sequence[Flag]) -> Cases:
+    """Give each of `flags` a case number."""
+    if not flags:
+        return cases
+    numbered = enumerate(flags, cases.case_count + 1)
+    added = [Case(replace(flag, case=number), {}, {}) for number, flag in numbered]
+    return replace(put_cases(cases, added), case_count=cases.case_count + len(flags))
+
+
+def put_cases(cases: Cases, changed: Sequence[Case]) -> Cases:
+    if not changed:
+        return cases
+    return replace(cases, open_cases=cases.open_cases | {case.flag.case: case for case in changed})
 
 
 def amend_case(cases: Cases, number: int, **changes: Any) -> Cases:
-    return _put_case(cases, replace(cases.open_cases[number], **changes))
+    return put_cases(cases, [replace(cases.open_cases[number], **changes)])
 
 
-def close_case(cases: Cases, number: int) -> Cases:
-    return replace(cases, open_cases={key: case for key, case in cases.open_cases.items() if key != number})
+def close_cases(cases: Cases, numbers: Set[int]) -> Cases:
+    if not numbers:
+        return cases
+    remaining = dict(cases.open_cases)
+    for number in numbers:
+        del remaining[number]
+    return replace(cases, open_cases=remaining)
 
 
 def apply_dispute(topology: Topology, cases: Cases, signer: PublicKey, dispute: Dispute) -> Cases | Reason:
@@ -133,7 +153,7 @@ def apply_dispute(topology: Topology, cases: Cases, signer: PublicKey, dispute: 
         return Reason.WRONG_KEY
     if signer in case.disputes:
         return Reason.DUPLICATE if case.disputes[signer] == dispute.statement else Reason.REPLAY
-    return _put_case(cases, replace(case, disputes={**case.disputes, signer: dispute.statement}))
+    return amend_case(cases, dispute.case, disputes={**case.disputes, signer: dispute.statement})
 
 
 def apply_ruling(
@@ -148,10 +168,10 @@ def apply_ruling(
         return Reason.OUT_OF_BOUNDS
     rulings = add_approval(case.rulings, signer, ruling)
     if not is_quorum(topology, list_supporters(rulings, signer)):
-        return _put_case(cases, replace(case, rulings=rulings))
+        return amend_case(cases, ruling.case, rulings=rulings)
     site = case.flag.site
     return replace(
-        close_case(cases, ruling.case),
+        close_cases(cases, {ruling.case}),
         cleared_ms=cases.cleared_ms if site is None else {**cases.cleared_ms, site: time_ms},
         resolutions=(*cases.resolutions, Resolution(case.flag, ruling)),
     )
@@ -174,5 +194,5 @@ def _is_ruling_in_scope(topology: Topology, flag: Flag, ruling: Ruling) -> bool:
     )
 
 
-def _put_case(cases: Cases, case: Case) -> Cases:
-    return replace(cases, open_cases={**cases.open_cases, case.flag.case: case})
+def _get_party(flag: Flag) -> tuple[str, int | None, int | None]:
+    return flag.rule, flag.site, flag.feeder

@@ -1,14 +1,14 @@
 """Turns forged readings, and the findings of a measured interval, into cases."""
 
+from collections import defaultdict
 from collections.abc import Sequence
-from functools import reduce
 from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.credit import cases as case_rules
-from gridquorum.market.credit.cases import Cases
+from gridquorum.market.credit.cases import Case, Cases
 from gridquorum.market.metering.admission import UnknownReading
 from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
@@ -43,45 +43,59 @@ def record_findings(
 
 
 def record_gaps(cases: Cases, findings: Sequence[Finding]) -> Cases:
-    return reduce(_record_gap, findings, cases)
+    """A finding concerns only its feeder's cases, so it is applied to those alone."""
+    if not findings:
+        return cases
+    by_feeder, case_count = defaultdict[int | None, dict[int, Case]](dict), cases.case_count
+    for number, case in cases.open_cases.items():
+        by_feeder[case.flag.feeder][number] = case
+    for finding in findings:
+        feeder = finding.flag.feeder
+        result = _record_gap(replace(cases, open_cases=by_feeder[feeder], case_count=case_count), finding)
+        by_feeder[feeder], case_count = result.open_cases, result.case_count
+    all_cases = sorted(item for group in by_feeder.values() for item in group.items())
+    return replace(cases, open_cases=dict(all_cases), case_count=case_count)
 
 
 def flag_forgeries(
     topology: Topology, cases: Cases, readings: Sequence[UnknownReading], time_ms: int, height: int
 ) -> Cases:
     """Flag the sites whose own keys have signed fresh `readings`. Anyone can replay an old forgery."""
+    flags = []
     for index, key, reading_ms in readings:
         site = topology.site_by_key.get(key)
         if site is not None and cases.cleared_ms.get(site, 0) < reading_ms <= time_ms + MAX_CLOCK_SKEW_MS:
             forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
-            cases = case_rules.open_case(cases, create_meter_flag(topology, site, forgery, height))
-    return cases
+            flags.append(create_meter_flag(topology, site, forgery, height))
+    return case_rules.open_cases(cases, flags)
 
 
 def _flag_silent_meters(
     topology: Topology, cases: Cases, metering: Metering, energy: Series, height: int
 ) -> Cases:
-    counts = metering.usage.silent_counts
+    counts, closed_numbers, amended = metering.usage.silent_counts, set(), []
     for flag in case_rules.list_flags(cases):
         if flag.rule != RULE_SILENT_METER:
             continue
         index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
         if not counts[index]:
-            cases = case_rules.close_case(cases, flag.case)
+            closed_numbers.add(flag.case)
         elif (marked := _mark_suspension(flag, metering, index)) != flag:
-            cases = case_rules.amend_case(cases, flag.case, flag=marked)
+            amended.append(replace(cases.open_cases[flag.case], flag=marked))
+    cases = case_rules.put_cases(case_rules.close_cases(cases, closed_numbers), amended)
     # If most meters are missing, the ledger or its network failed and not a site.
     # While the ledger catches up, a meter may have reported only later intervals.
     if 2 * np.count_nonzero((counts > 0) | energy.is_unmeasured.all(1)) > len(counts):
         return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
+    flags = []
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
         if topology.get_meter_site(index) not in flagged_sites:
             numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
             violation = Violation(RULE_SILENT_METER, int(metering.table[index, BASE + HEIGHT]), numbers)
             flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
-            cases = case_rules.open_case(cases, _mark_suspension(flag, metering, index))
-    return cases
+            flags.append(_mark_suspension(flag, metering, index))
+    return case_rules.open_cases(cases, flags)
 
 
 def _mark_suspension(flag: Flag, metering: Metering, index: int) -> Flag:
@@ -107,7 +121,7 @@ def _record_gap(cases: Cases, finding: Finding) -> Cases:
         # Another site's case does not block the payouts of this gap's suspects.
         if others and {other.site for other in others}.issuperset(finding.suspects):
             return cases
-        cases = case_rules.open_case(cases, flag)
+        cases = case_rules.open_cases(cases, [flag])
         known = cases.open_cases[cases.case_count].flag
     if known.site is not None:
         return cases

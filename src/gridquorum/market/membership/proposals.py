@@ -9,9 +9,10 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from gridquorum.market.membership.approvals import is_quorum
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.change_rules import find_change_error
-from gridquorum.protocol.changes import Proposal
+from gridquorum.protocol.changes import AppliedChange, Proposal, Upgrade
 from gridquorum.protocol.encoding import Digest, PublicKey, Record
 from gridquorum.protocol.members import Members, list_new_keys
 from gridquorum.protocol.outcome import Reason
@@ -30,6 +31,7 @@ class OpenProposal(Record, frozen=True):
     has_had_quorum: bool = False
 
 
+# Those with a quorum are in the order in which they have reached it, and apply in that order.
 OpenProposals = dict[Digest, OpenProposal]
 
 
@@ -56,7 +58,26 @@ def approve_proposal(
     pending = replace(pending, supporters=(*pending.supporters, signer))
     if not is_proposal_valid(members, pending, unproven_keys, retired_keys):
         return Reason.INVALID_CHANGE
-    return {**proposals, proposal.digest: pending}
+    if pending.has_had_quorum or not is_quorum(topology, pending.supporters):
+        return {**proposals, proposal.digest: pending}
+    # A quorum is final, so the change must also be valid after those that precede it.
+    later_members = _apply_approved_changes(members, proposals, time_ms)
+    if later_members is not members and not is_proposal_valid(
+        later_members, pending, unproven_keys, retired_keys
+    ):
+        return Reason.INVALID_CHANGE
+    others = {digest: item for digest, item in proposals.items() if item.proposal != proposal}
+    return {**others, proposal.digest: replace(pending, has_had_quorum=True)}
+
+
+def _apply_approved_changes(members: Members, proposals: OpenProposals, time_ms: int) -> Members:
+    """An upgrade waits for its own time, so it precedes no other change. No rule reads the height."""
+    changes = [
+        AppliedChange(0, time_ms, item.proposal.change)
+        for item in proposals.values()
+        if item.has_had_quorum and not isinstance(item.proposal.change, Upgrade)
+    ]
+    return members.extend_changes(changes) if changes else members
 
 
 def is_proposal_valid(

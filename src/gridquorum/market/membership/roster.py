@@ -17,8 +17,16 @@ from gridquorum.protocol.units import Int64Array
 
 class Roster:
     def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
-        self.genesis = genesis
-        self.members = members = Members(genesis, changes)
+        self._index_members(Members(genesis, changes))
+
+    def extend_changes(self, changes: Iterable[AppliedChange]) -> "Roster":
+        roster = Roster.__new__(Roster)
+        roster._index_members(self.members.extend_changes(changes))
+        return roster
+
+    def _index_members(self, members: Members) -> None:
+        self.members = members
+        self.genesis = genesis = members.genesis
         self.district = genesis.fingerprint
         self.parameters = members.parameters
         self.committee = members.epochs.committee

@@ -47,7 +47,9 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
             block_gap([*named_sites, *case.suspects], get_node(flag.feeder), case.unmatched_suspects)
         # A site that may have lied is paid nothing. Silence and a debt are no lies.
         if flag.clearance != Clearance.COMPLETE_READINGS and flag.rule != RULE_OVERDUE_CALL:
-            blocks_micros[named_sites] = np.maximum(blocks_micros, old.deposits_micros)[named_sites]
+            blocks_micros[named_sites] = np.maximum(
+                blocks_micros[named_sites], old.deposits_micros[named_sites]
+            )
     for terms in days.terms.values():
         for ruling in terms.rulings:
             if ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site is not None:

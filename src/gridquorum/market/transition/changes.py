@@ -1,5 +1,9 @@
-"""Applies approved changes. A solve's arrays are by site, so this runs between solves."""
+"""Applies approved changes. A solve's arrays are by site, so this runs between solves.
 
+A block has a budget of meter exchanges and of changes. The rest stays due, and keeps its order.
+"""
+
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -7,11 +11,9 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.tariffs import create_shared_tariffs
-from gridquorum.market.membership.approvals import is_quorum
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.membership.membership import replace_declarations
-from gridquorum.market.membership.proposals import OpenProposal, is_proposal_valid
-from gridquorum.market.membership.roster import Roster
+from gridquorum.market.membership.proposals import OpenProposal, OpenProposals, is_proposal_valid
 from gridquorum.market.metering.meter_table import LINK_COUNT
 from gridquorum.market.metering.metering import Metering, replace_meters
 from gridquorum.market.settlement.adjustments import exclude_nonrecurring
@@ -44,31 +46,40 @@ from gridquorum.protocol.members import list_new_keys
 
 # More than half a year of solves at the highest rate.
 SKIPPED_SOLVE_COUNT: Final = 1_000_000
+MAX_BLOCK_EXCHANGE_COUNT: Final = 1024
+MAX_BLOCK_CHANGE_COUNT: Final = 16
+# A change takes time in proportion to the sites, so this bounds the product of both counts.
+MAX_BLOCK_CHANGED_SITE_COUNT: Final = 12_000
+# Open proposals that are validated again, per change of the budget.
+REVALIDATIONS_PER_CHANGE: Final = 4
 
 
 def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     """Also drop the proposals that have expired, or that another change has made invalid."""
     state = _record_meter_exchanges(state, block)
-    if not state.membership.proposals:
+    # A change is validated against the keys of all exchanges.
+    if not state.membership.proposals or _has_unrecorded_exchanges(state):
         return state
-    remaining = {}
-    proposals = {
-        digest: replace(item, has_had_quorum=_is_approved(state, item))
-        for digest, item in state.membership.proposals.items()
-    }
-    for digest, item in proposals.items():
+    remaining, budget = {}, compute_change_budget(len(state.roster.sites))
+    for digest, item in state.membership.proposals.items():
         change = item.proposal.change
+        is_due = item.has_had_quorum and block.time_ms >= _get_start_ms(change)
         # A block ends one epoch at most.
-        if findings.handover or not _is_approved(state, item) or block.time_ms < _get_start_ms(change):
-            if block.time_ms < item.proposal.expiry_ms:
-                remaining[digest] = item
-        elif _is_valid(state, item):
-            state = _apply_change(state, change, block)
-            findings.handover = change if isinstance(change, Handover) else None
+        if is_due and budget and not findings.handover:
+            budget -= 1
+            if _is_valid(state, item):
+                state = _apply_change(state, change, block)
+                findings.handover = change if isinstance(change, Handover) else None
+        elif item.has_had_quorum or block.time_ms < item.proposal.expiry_ms:
+            remaining[digest] = item
     members = state.roster.members
     if members.changes and members.changes[-1].height == block.height:
-        remaining = {digest: item for digest, item in remaining.items() if _is_valid(state, item)}
+        remaining = _drop_invalid_proposals(state, remaining)
     return replace(state, membership=replace(state.membership, proposals=remaining))
+
+
+def compute_change_budget(site_count: int) -> int:
+    return min(max(MAX_BLOCK_CHANGED_SITE_COUNT // site_count, 1), MAX_BLOCK_CHANGE_COUNT)
 
 
 def apply_recovery(state: State, block: BlockInput, recovery: Recovery) -> State:
@@ -79,21 +90,26 @@ def apply_recovery(state: State, block: BlockInput, recovery: Recovery) -> State
             state = _apply_change(state, lost, block)
         else:
             recovery_count += isinstance(lost, Recovery)
-            state = _extend_roster(state, Recovery(), block)
+            state = _extend_roster(state, [Recovery()], block)
     # Sites have signed bids for the lost solves, so none of those numbers may be used again.
     solve_count = state.solve_count + recovery_count * SKIPPED_SOLVE_COUNT
     state = replace(state, solve=None, solve_count=solve_count, is_solve_requested=True)
-    return _extend_roster(state, Recovery(), block)
+    return _extend_roster(state, [Recovery()], block)
 
 
 def list_change_times_ms(state: State) -> list[int]:
-    """Return the times at which the approved changes are due."""
+    """Return the times at which the meter exchanges and the approved changes are due."""
     proposals = state.membership.proposals.values()
-    return [_get_start_ms(item.proposal.change) for item in proposals if _is_approved(state, item)]
+    times_ms = [_get_start_ms(item.proposal.change) for item in proposals if item.has_had_quorum]
+    return [*times_ms, state.time_ms] if _has_unrecorded_exchanges(state) else times_ms
 
 
-def _is_approved(state: State, item: OpenProposal) -> bool:
-    return item.has_had_quorum or is_quorum(state.roster.topology, item.supporters)
+def _drop_invalid_proposals(state: State, proposals: OpenProposals) -> OpenProposals:
+    """That only frees their supporters' quotas. A valid one moves to the end, so that all get their turn."""
+    max_count = REVALIDATIONS_PER_CHANGE * compute_change_budget(len(state.roster.sites))
+    digests = [digest for digest, item in proposals.items() if not item.has_had_quorum][:max_count]
+    others = {digest: item for digest, item in proposals.items() if digest not in digests}
+    return others | {digest: proposals[digest] for digest in digests if _is_valid(state, proposals[digest])}
 
 
 def _is_valid(state: State, item: OpenProposal) -> bool:
@@ -105,18 +121,29 @@ def _get_start_ms(change: ProposedChange) -> int:
     return change.start_ms if isinstance(change, Upgrade) else 0
 
 
+def _has_unrecorded_exchanges(state: State) -> bool:
+    return state.metering.service_count != sum(state.roster.members.service_counts.values())
+
+
+def _list_unrecorded_exchanges(state: State) -> list[TimedMeterExchange]:
+    """Oldest first."""
+    members, meters = state.roster.members, state.metering.meters
+    exchanges = [
+        TimedMeterExchange(
+            number, meter.card, meter.service_count, meter.service_height, meter.service_time_ms
+        )
+        for number, meter in zip(state.roster.meter_numbers.tolist(), meters, strict=True)
+        if meter.service_count != members.service_counts.get(number, 0)
+    ]
+    return sorted(exchanges, key=lambda exchange: (exchange.service_height, exchange.meter))
+
+
 def _record_meter_exchanges(state: State, block: BlockInput) -> State:
-    members = state.roster.members
-    keys = state.membership.unproven_keys
-    if state.metering.service_count != sum(members.service_counts.values()):
-        for number in range(len(state.metering.meters)):
-            meter = state.metering.meters[members.get_meter_index(number)]
-            if meter.service_count != members.service_counts.get(number, 0):
-                keys += () if meter.card.key in members.used_keys else (meter.card.key,)
-                exchange = TimedMeterExchange(
-                    number, meter.card, meter.service_count, meter.service_height, meter.service_time_ms
-                )
-                state = _extend_roster(state, exchange, block)
+    keys, used_keys = state.membership.unproven_keys, state.roster.members.used_keys
+    if _has_unrecorded_exchanges(state):
+        exchanges = _list_unrecorded_exchanges(state)[:MAX_BLOCK_EXCHANGE_COUNT]
+        keys += tuple(exchange.card.key for exchange in exchanges if exchange.card.key not in used_keys)
+        state = _extend_roster(state, exchanges, block)
     keys = tuple(key for key in keys if not _has_signed_reading(state.metering, key))
     return replace(state, membership=replace(state.membership, unproven_keys=keys))
 
@@ -127,7 +154,7 @@ def _has_signed_reading(metering: Metering, key: PublicKey) -> bool:
 
 def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
     previous = state.roster
-    state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), change, block)
+    state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), [change], block)
     match change:
         case SiteJoin():
             state = add_site(state, change, block.height)
@@ -192,9 +219,9 @@ def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
     return replace(state, metering=replace_meters(state.metering, meters), membership=membership)
 
 
-def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
-    changes = (*state.roster.members.changes, AppliedChange(block.height, block.time_ms, change))
-    return replace(state, roster=Roster(state.roster.genesis, changes))
+def _extend_roster(state: State, changes: Sequence[Change], block: BlockInput) -> State:
+    applied = [AppliedChange(block.height, block.time_ms, change) for change in changes]
+    return replace(state, roster=state.roster.extend_changes(applied))
 
 
 def _stop_trading(state: State, site: int) -> State:

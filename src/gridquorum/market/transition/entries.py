@@ -83,7 +83,7 @@ def apply_block_readings(
     state = reduce(record_readings, admitted.accepted, state)
     balancing = count_spans(state.balancing_input, admitted.spans, block.time_ms)
     # Each suspension has its own evidence and ruling. The service records between them bound their number.
-    cases = reduce(case_rules.add_case, admitted.flags, cases)
+    cases = case_rules.add_cases(cases, admitted.flags)
     return replace(state, balancing=balancing, credit=replace(state.credit, cases=cases))
 
 
