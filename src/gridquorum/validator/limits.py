@@ -5,9 +5,12 @@ from typing import Final, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
+from gridquorum.protocol.cases import MeteredService, MeterService
 from gridquorum.protocol.changes import Proposal
+from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.payloads import ProposalApproval, VoteEvidence
+from gridquorum.protocol.payloads import FeederRestriction, ProposalApproval, VoteEvidence
+from gridquorum.protocol.payments import PaymentBatch, Tariff, UtilityInvoice
 from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 
@@ -15,6 +18,9 @@ from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 TICK_MS: Final = 100
 MAX_BATCHES_PER_RELAY: Final = 128
 MAX_WINDOW_BATCH_COUNT: Final = 16
+# A witness answers with a proof of one header, whose packed rejections grow with the entries of a block.
+MIN_WITNESS_FRAME_BYTES: Final = 256 << 10
+_WITNESS_FRAME_BYTES_PER_SITE: Final = 32
 _MIN_IDLE_BLOCK_WEIGHT: Final = 2048
 _MIN_ROUND_WINDOW_WEIGHT: Final = 4
 _EXECUTED_SITES_PER_MS: Final = 8
@@ -22,21 +28,28 @@ _EXECUTED_SITES_PER_MS: Final = 8
 _MAX_WAIT_FACTOR: Final = 2.5
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
-# Executing these entries checks signatures, which takes as long as this many other entries.
-_COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal, ProposalApproval)
-_COSTLY_KINDS: Final = tuple(cast(int, item.__struct_config__.tag) for item in _COSTLY_PAYLOAD_TYPES)
-_COSTLY_ENTRY_WEIGHT: Final = 16
+# Executing an entry of these types takes as long as this many other entries, in a small district.
+_COSTLY_WEIGHTS: Final[dict[type[Record], int]] = {
+    **dict.fromkeys((FeederRestriction, PaymentBatch, UtilityInvoice), 4),
+    **dict.fromkeys((VoteEvidence, Proposal, ProposalApproval, MeterService, MeteredService), 16),
+    Tariff: 64,
+}
+_EXTRA_WEIGHTS: Final = {
+    cast(int, item.__struct_config__.tag): weight - 1 for item, weight in _COSTLY_WEIGHTS.items()
+}
+# Full windows take this share of the maximum block age to execute, which leaves as much for the due work.
+_WINDOW_AGE_DIVISOR: Final = 8
 # In pools and blocks a unit of weight counts as at least this, so their sizes also bound the execution time.
 _MIN_BYTES_PER_WEIGHT: Final = 512
 
 
 def get_entry_weight(entry: Entry) -> int:
-    return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
+    return _COSTLY_WEIGHTS.get(type(entry.payload), 1)
 
 
 def _sum_entry_weights(batch: Batch) -> int:
     kinds = batch.entry_kinds
-    return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * sum(map(kinds.count, _COSTLY_KINDS))
+    return len(kinds) + sum(weight * kinds.count(kind) for kind, weight in _EXTRA_WEIGHTS.items())
 
 
 def compute_charged_size(size: int, weight: int) -> int:
@@ -90,7 +103,8 @@ class Limits:
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
         # A relay's window of unfinalized entries other than bids. All windows together hold a block that
         # takes about as long as a round, and during a solve as many entries as an active round.
-        self.idle_window_weight = max(site_count, _MIN_IDLE_BLOCK_WEIGHT) // validator_count
+        idle_block_weight = max(site_count, _MIN_IDLE_BLOCK_WEIGHT)
+        self.idle_window_weight = idle_block_weight // validator_count
         self.round_window_weight = max(site_count // (8 * validator_count), _MIN_ROUND_WINDOW_WEIGHT)
         self.window_batch_count = min(MAX_BLOCK_BATCH_COUNT // (2 * validator_count), MAX_WINDOW_BATCH_COUNT)
         self.relay_entry_burst = site_count + 256
@@ -110,6 +124,8 @@ class Limits:
         # A proposal can wait unread while a signature of every site is checked.
         self.max_block_age_ms = MAX_CLOCK_SKEW_MS + site_count // _EXECUTED_SITES_PER_MS
         self.max_wait_ms = _MAX_WAIT_FACTOR * self.max_block_age_ms
+        self.weight_unit_ns = 1_000_000 * self.max_block_age_ms // (_WINDOW_AGE_DIVISOR * idle_block_weight)
+        self.max_witness_frame_bytes = MIN_WITNESS_FRAME_BYTES + _WITNESS_FRAME_BYTES_PER_SITE * site_count
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
         for bucket, get_limits in self._buckets:
             bucket.set_limits(*get_limits())

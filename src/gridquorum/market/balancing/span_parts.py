@@ -66,12 +66,12 @@ def _divide_steps(
     spans: Int64Array, ranks: Int64Array, lengths_ms: Int64Array, rows_w: Int64Array, is_planned: Mask
 ) -> Int64Array:
     """The arguments are by part. A part without a plan expects its span's mean power."""
-    # Python integers, because a product of two energies can exceed int64.
-    steps_wh, parts_ms = spans[:, STEPS_WH].astype(object), lengths_ms.astype(object)[:, None]
-    wholes_ms = (spans[:, [END_MS]] - spans[:, [START_MS]]).astype(object)
-    directed_w = np.stack((rows_w, -rows_w), 2).reshape(len(spans), -1).clip(0).astype(object)
-    expected_wh = np.where(
-        is_planned[:, None], directed_w * parts_ms // HOUR_MS, np.maximum(steps_wh, 0) * parts_ms // wholes_ms
+    steps_wh, parts_ms = spans[:, STEPS_WH], lengths_ms[:, None]
+    wholes_ms = spans[:, [END_MS]] - spans[:, [START_MS]]
+    expected_wh = np.stack((rows_w, -rows_w), 2).reshape(len(spans), -1).clip(0) * parts_ms // HOUR_MS
+    (unplanned,) = np.nonzero(~is_planned)
+    expected_wh[unplanned] = _scale_exactly(
+        steps_wh[unplanned].clip(0), parts_ms[unplanned], wholes_ms[unplanned]
     )
     first_parts = np.arange(len(spans)) - ranks
     last_parts = np.flatnonzero(np.roll(ranks == 0, -1))[np.cumsum(ranks == 0) - 1]
@@ -82,6 +82,17 @@ def _divide_steps(
 
     so_far_wh = accumulate_parts(expected_wh)
     filled_wh = np.maximum(np.minimum(steps_wh, so_far_wh[last_parts]), 0)
-    totals_wh = so_far_wh * filled_wh // np.maximum(so_far_wh[last_parts], 1)
-    totals_wh += (steps_wh - filled_wh) * accumulate_parts(parts_ms) // wholes_ms
-    return np.asarray(totals_wh - np.roll(totals_wh, 1, 0) * (ranks > 0)[:, None], np.int64)
+    totals_wh = _scale_exactly(so_far_wh, filled_wh, np.maximum(so_far_wh[last_parts], 1))
+    totals_wh += _scale_exactly(steps_wh - filled_wh, accumulate_parts(parts_ms), wholes_ms)
+    return np.asarray(totals_wh - np.roll(totals_wh, 1, 0) * (ranks > 0)[:, None])
+
+
+def _scale_exactly(values: Int64Array, factors: Int64Array, divisors: Int64Array) -> Int64Array:
+    """Return values * factors // divisors, with Python integers only where the product exceeds int64."""
+    scaled = values * factors // divisors
+    if (is_wide := np.abs(values) > np.iinfo(np.int64).max // np.maximum(factors, 1)).any():
+        values, factors, divisors = (
+            item[is_wide].astype(object) for item in np.broadcast_arrays(values, factors, divisors)
+        )
+        scaled[is_wide] = values * factors // divisors
+    return np.asarray(scaled)

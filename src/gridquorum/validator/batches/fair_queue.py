@@ -9,13 +9,14 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.validator.batches.key_quotas import EntryClass
-from gridquorum.validator.limits import get_entry_weight
 
 ENTRIES_PER_KEY_PER_TICK: Final = 3
 ENTRY_BURST_PER_KEY: Final = 64
 MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
 # In the queue's order a smaller entry counts as this, since the budget also limits the number of entries.
 MIN_ENTRY_COST_BYTES: Final = 1024
+# A heavier entry counts as this weight, so that a tariff does not wait for every backlog to end.
+MAX_ORDER_WEIGHT: Final = 16
 
 
 class QueuedEntry(NamedTuple):
@@ -26,6 +27,8 @@ class QueuedEntry(NamedTuple):
     is_forwarded: bool
     entry_class: EntryClass
     needs_receipt: bool = True
+    # See `entry_costs.py`.
+    window_weight: int = 1
 
 
 class _Position(NamedTuple):
@@ -63,7 +66,9 @@ class FairQueue:
         key, digest = item.charged_key, item.entry.digest
         if self._item_counts[key] >= MAX_QUEUED_ENTRIES_PER_KEY or not self._budgets[key].try_spend(1, tick):
             return False
-        cost_bytes = max(len(item.entry.data), MIN_ENTRY_COST_BYTES * get_entry_weight(item.entry))
+        cost_bytes = max(
+            len(item.entry.data), MIN_ENTRY_COST_BYTES * min(item.window_weight, MAX_ORDER_WEIGHT)
+        )
         self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
         self._items[digest] = item
         self._item_counts[key] += 1

@@ -22,6 +22,7 @@ from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.payloads import Bid, Reading, RequestId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
+from gridquorum.validator.batches.entry_costs import EntryCosts
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
 from gridquorum.validator.batches.key_quotas import EntryClass, KeyQuotas
 from gridquorum.validator.batches.reading_order import ReadingOrder
@@ -90,6 +91,7 @@ class Relay:
         self._sequence = 0
         self._quotas = KeyQuotas()
         self._reading_order = ReadingOrder()
+        self._costs = EntryCosts(limits)
         # The unfinalized batches of this relay.
         self._window: dict[Digest, _PublishedBatch] = {}
 
@@ -123,7 +125,8 @@ class Relay:
         if is_forwarded and any(entry.digest in published.items for published in self._window.values()):
             return True
         is_own_bid = isinstance(bid, Bid) and state.roster.is_bidding_key(bid.site, key)
-        item = QueuedEntry(entry, key, authenticator, is_forwarded, entry_class, needs_receipt)
+        weight = self._costs.estimate_weight(entry, state, entry_class is EntryClass.READING)
+        item = QueuedEntry(entry, key, authenticator, is_forwarded, entry_class, needs_receipt, weight)
         if entry_class is EntryClass.READING and self._reading_order.is_blocked(entry, state, now_ms):
             return False
         has_credit = self._quotas.has_credit(key, entry, entry_class, is_own_bid, now_ms)
@@ -133,6 +136,8 @@ class Relay:
         if not is_queued:
             return False
         self._quotas.charge_entry(key, entry, entry_class, is_own_bid)
+        if entry_class is EntryClass.READING:
+            self._costs.record_reading(entry, state)
         if isinstance(bid, Bid):
             self._record_bid(bid, key, state, now_ms)
         elif len(queue) == 1:
@@ -208,7 +213,7 @@ class Relay:
             items.append(item)
             size, weight = size + entry_size, weight + entry_weight
             if queue is self._others:
-                other_weight += entry_weight
+                other_weight += item.window_weight
                 other_size += compute_charged_size(entry_size, entry_weight)
                 free_weight = free_weight if other_size < free_other_bytes else 0
         if not items:
