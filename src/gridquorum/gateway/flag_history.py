@@ -113,7 +113,7 @@ class FlagHistory:
 def _list_raised_flags(header: Header) -> list[RaisedFlag]:
     outcome, context = header.outcome, header.context
     by_site: defaultdict[int | None, list[Rejection]] = defaultdict(list)
-    # The rejections of a flagged site are never packed.
+    # The first rejections of a flagged site are not packed.
     for rejection in outcome.listed_rejections if outcome.flags else ():
         if rejection.site is not None and len(by_site[rejection.site]) < MAX_EVIDENCE_COUNT:
             by_site[rejection.site].append(rejection)

@@ -24,6 +24,9 @@ from gridquorum.protocol.payments import InvoiceRecord, PaymentRecord
 
 # For one reason in one block. Each takes 10 to 18 bytes of the header.
 MAX_LISTED_REJECTION_COUNT: Final = 128
+# Further rejections that are listed as the evidence of a block's flags: in all, and of one site.
+MAX_EVIDENCE_COUNT: Final = 1024
+MAX_SITE_EVIDENCE_COUNT: Final = 32
 
 # An entry with its index in the block.
 IndexedEntry = tuple[int, Entry]
@@ -74,11 +77,20 @@ class Findings:
         self, flags: Iterable[Flag], height: int
     ) -> tuple[tuple[Rejection, ...], tuple[tuple[Reason, IndexSet], ...]]:
         """Return the outcome's listed and packed rejections. Those of a site in `flags` are its evidence."""
-        flagged_sites = {flag.site for flag in flags} - {None}
+        evidence_counts = {flag.site: 0 for flag in flags if flag.site is not None}
         listed: list[Rejection] = []
         by_reason: defaultdict[Reason, list[Rejection]] = defaultdict(list)
         for rejection in self.rejections:
-            (listed if rejection.site in flagged_sites else by_reason[rejection.reason]).append(rejection)
+            site = rejection.site
+            if (
+                site in evidence_counts
+                and evidence_counts[site] < MAX_SITE_EVIDENCE_COUNT
+                and len(listed) < MAX_EVIDENCE_COUNT
+            ):
+                evidence_counts[site] += 1
+                listed.append(rejection)
+            else:
+                by_reason[rejection.reason].append(rejection)
         packed = []
         for reason, rejections in sorted(by_reason.items()):
             if len(rejections) <= MAX_LISTED_REJECTION_COUNT:

@@ -11,6 +11,7 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.scheduled_interval import Positions
 from gridquorum.market.credit.cases import Cases, quarantine_equivocators
 from gridquorum.market.credit.claims import Changes, Claim, compute_moved_power, record_claims, spread_changes
+from gridquorum.market.credit.flag_queue import FlagQueue
 from gridquorum.market.credit.ranges import Credit, suspend_credit
 from gridquorum.market.topology.feeder_tree import get_node
 from gridquorum.market.topology.topology import Topology
@@ -40,6 +41,7 @@ class CreditState(Record, frozen=True):
     charged_solves: tuple[int, ...] = ()
     # The sum of the corrections' changes since the last plan of a whole day.
     corrected_w: Changes = field(default_factory=dict)
+    flag_queue: FlagQueue = FlagQueue()
 
 
 def list_violators(flags: Sequence[Flag]) -> list[int]:

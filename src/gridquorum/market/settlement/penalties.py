@@ -26,6 +26,8 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 # A violation's fee is this fraction of the collateral that the site's connection requires.
 FEES_PER_DEPOSIT: Final = 256
+# Of one site from the start of one solve to that of the next, for all kinds of violation together.
+MAX_FEE_COUNT: Final = 3
 # Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
 
@@ -43,6 +45,16 @@ class DeniedTrade(Record, frozen=True):
 DeniedTrades = dict[int, dict[int, DeniedTrade]]
 
 
+class FeeCounts(Record, frozen=True):
+    """The fees since the start of `solve`."""
+
+    solve: int = 0
+    by_site: dict[int, int] = field(default_factory=dict)
+
+    def copy_counts(self, solve: int) -> Counter[int]:
+        return Counter(self.by_site if solve == self.solve else {})
+
+
 class Penalties(Record, frozen=True):
     # By site: what the next bills charge.
     due_micros: dict[int, int]
@@ -55,6 +67,7 @@ class Penalties(Record, frozen=True):
     # By denier: the surcharges that the next bills charge; see `uncertified_trades.py`.
     surcharges_micros: dict[int, int] = field(default_factory=dict)
     denied_trades: DeniedTrades = field(default_factory=dict)
+    fee_counts: FeeCounts = FeeCounts()
 
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
@@ -103,12 +116,22 @@ def post_surcharges(topology: Topology, penalties: Penalties, position: Position
     return Posting(LineKind.DENIAL, None, amounts_micros)
 
 
-def charge_violations(topology: Topology, penalties: Penalties, flags: Sequence[Flag]) -> Penalties:
-    due_micros = Counter(penalties.due_micros)
+def charge_violations(
+    topology: Topology, penalties: Penalties, flags: Sequence[Flag], solve: int
+) -> Penalties:
+    """`solve` is the latest one that had started before the block."""
+    due_micros, fee_counts = Counter(penalties.due_micros), penalties.fee_counts.copy_counts(solve)
     for site in list_violators(flags):
-        due_micros[site] += compute_fee_micros(topology, site)
+        if fee_counts[site] < MAX_FEE_COUNT:
+            fee_counts[site] += 1
+            due_micros[site] += compute_fee_micros(topology, site)
     flagged_sites = {*penalties.flagged_sites, *(flag.site for flag in flags if flag.site is not None)}
-    return replace(penalties, due_micros=dict(due_micros), flagged_sites=tuple(sorted(flagged_sites)))
+    return replace(
+        penalties,
+        due_micros=dict(due_micros),
+        flagged_sites=tuple(sorted(flagged_sites)),
+        fee_counts=FeeCounts(solve, dict(fee_counts)),
+    )
 
 
 def charge_plan(

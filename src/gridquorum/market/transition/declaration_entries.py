@@ -12,6 +12,7 @@ from gridquorum.market.membership.declarations import (
     charge_request,
 )
 from gridquorum.market.membership.membership import apply_notice, find_notice_error
+from gridquorum.market.settlement.penalties import MAX_FEE_COUNT
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.revisions import take_in_request, take_in_restriction
 from gridquorum.market.state import State
@@ -28,6 +29,7 @@ def apply_declarations(
     if not entries:
         return state
     standings = list(state.membership.declarations)
+    flag_counts = state.settlement.penalties.fee_counts.copy_counts(state.solve_count)
     for index, entry in entries:
         payload, site = entry.payload, state.roster.get_site(entry.public_key)
         reason = _find_key_error(state, entry)
@@ -36,7 +38,8 @@ def apply_declarations(
             standings[site], reason = apply_declaration(
                 standings[site], state.roster.sites[site], entry, payload
             )
-            if reason == Reason.OUT_OF_BOUNDS:
+            if reason == Reason.OUT_OF_BOUNDS and flag_counts[site] < MAX_FEE_COUNT:
+                flag_counts[site] += 1
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
                 state, standings[site] = _request_solve(state, standings[site], payload, time_ms)

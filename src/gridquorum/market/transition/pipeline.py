@@ -43,7 +43,7 @@ class _SortedEntries(NamedTuple):
 
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
-    findings, parent_cases = Findings(), state.credit.cases
+    findings, parent_cases, parent_solve = Findings(), state.credit.cases, state.solve_count
     signed = _sort_entries(state, block, findings)
     entries = _select_fresh_entries(state, signed)
     state = trade_schedule(state, block, findings)
@@ -54,7 +54,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     state = _extend_secret(state, entries)
     if entries.readings is not None:
         state = apply_block_readings(state, block, entries.readings, findings)
-    state = _record_bid_flags(state, block, findings)
+    state = _record_bid_flags(state, block, findings, parent_solve)
     state = _record_verdicts(state, block, signed, findings)
     # Bills and changes of membership wait for a solve, whose rounds are the critical path.
     if is_between_solves := state.solve is None and findings.solve_end is None:
@@ -126,10 +126,10 @@ def _extend_secret(state: State, entries: _SortedEntries) -> State:
     return structs.replace(state, settlement=extend_secret(state.settlement, private_entries))
 
 
-def _record_bid_flags(state: State, block: BlockInput, findings: Findings) -> State:
+def _record_bid_flags(state: State, block: BlockInput, findings: Findings, solve: int) -> State:
     if not findings.flags:
         return state
-    penalties = charge_violations(state.roster.topology, state.settlement.penalties, findings.flags)
+    penalties = charge_violations(state.roster.topology, state.settlement.penalties, findings.flags, solve)
     settlement = structs.replace(state.settlement, penalties=penalties)
     return structs.replace(
         state, credit=record_violations(state.credit, findings.flags, block), settlement=settlement

@@ -62,6 +62,8 @@ def get_due_time_ms(state: State) -> int:
     # The next block's time counts as that of a correction's result.
     if state.schedule and state.schedule.binding_correction and state.time_ms == state.confirmation_ms:
         return state.time_ms
+    if not state.credit.flag_queue.is_empty:
+        return state.time_ms
     return min(
         get_next_solve(state, state.time_ms)[0],
         get_settlement_due_ms(state),

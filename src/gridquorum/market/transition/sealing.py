@@ -5,7 +5,8 @@ from typing import Final, NamedTuple
 from msgspec import structs
 
 from gridquorum.market.core.block import BlockInput, Findings
-from gridquorum.market.credit.cases import Cases, list_changes
+from gridquorum.market.credit.cases import Cases
+from gridquorum.market.credit.flag_queue import FlagPublication, publish_flags
 from gridquorum.market.exchange.update import get_starting_prices
 from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
 from gridquorum.protocol.changes import Upgrade
@@ -51,7 +52,13 @@ def is_checkpoint_due(state: State, height: int) -> bool:
 def seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
     entry_count = state.replay_entry_count + len(block.entries)
     state = structs.replace(state, time_ms=block.time_ms, replay_entry_count=entry_count)
-    outcome = _build_outcome(state, findings, parent_cases, block.height)
+    credit, is_round = state.credit, state.solve is not None
+    published = publish_flags(
+        credit.flag_queue, findings.flags, parent_cases, credit.cases, block.height, is_round
+    )
+    if published.queue is not credit.flag_queue:
+        state = structs.replace(state, credit=structs.replace(credit, flag_queue=published.queue))
+    outcome = _build_outcome(state, findings, published, block.height)
     if outcome.flags or outcome.closed_cases:
         state = structs.replace(state, flag_height=block.height)
     # Not in a solve's last block, where encoding the state would delay the schedule.
@@ -75,7 +82,7 @@ def seal_block(state: State, block: BlockInput, findings: Findings, parent_cases
     return Transition(structs.replace(state, root=root), outcome, documents, root, parts)
 
 
-def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height: int) -> Outcome:
+def _build_outcome(state: State, findings: Findings, published: FlagPublication, height: int) -> Outcome:
     solve, schedule = state.solve, state.schedule
     if solve is not None:
         prices = solve.exchange.requests.prices
@@ -83,9 +90,9 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         prices = schedule.plan.prices
     else:
         prices = get_starting_prices(state.roster.parameters)
-    case_flags, closed_cases = list_changes(parent_cases, state.credit.cases)
-    flags = (*findings.flags, *case_flags)
-    listed_rejections, packed_rejections = findings.pack_rejections(flags, height)
+    listed_rejections, packed_rejections = findings.pack_rejections(
+        (*findings.flags, *published.flags), height
+    )
     kinds, roster = tuple(sorted(findings.documents)), state.roster.members.reference
     if state.is_migrated:
         kinds += (DocumentKind.STATE,)
@@ -97,8 +104,8 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         findings.solve_end,
         None if schedule is None else schedule.reference,
         listed_rejections,
-        flags,
-        closed_cases,
+        published.flags,
+        published.closed_cases,
         state.balancing.drift.published_accounts,
         state.settlement.bills,
         kinds,
@@ -111,7 +118,7 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         tuple(findings.applied_payment_records),
         len(state.roster.sites),
         missed_solve=state.missed_solve,
-        open_case_count=len(state.credit.cases.open_cases),
+        open_case_count=published.queue.count_published_cases(state.credit.cases),
         capped_prices=findings.capped_prices,
         final_day=state.settlement.final_bills.reference,
         applied_invoice_records=tuple(findings.applied_invoice_records),

@@ -8,11 +8,12 @@ from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.limits import MIN_WITNESS_FRAME_BYTES
 from gridquorum.validator.node import Node
 
-# The largest frame is a proof with one header. Before it, a client may send its entries in flight.
+# Before its answer, a client may send its entries in flight. The frame limit then grows with the district.
 WITNESS_LIMITS: Final = network.ConnectionLimits(
-    max_frame_size=256 << 10,
+    max_frame_size=MIN_WITNESS_FRAME_BYTES,
     bytes_per_second=512 << 10,
     frames_per_second=256,
     max_send_buffer_size=1024,
@@ -33,6 +34,7 @@ class WitnessLinks:
         return (WITNESS_LIMITS, self) if is_asked else None
 
     def handle_connect(self, connection: Connection) -> None:
+        connection.max_frame_size = self._node.limits.max_witness_frame_bytes
         self._timeouts[connection] = asyncio.get_running_loop().call_later(ANSWER_TIMEOUT_S, connection.close)
         connection.send(encode(self._node.witnesses.create_request()))
 
