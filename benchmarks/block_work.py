@@ -24,6 +24,7 @@ from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import MAX_INCOMPLETE_INTERVAL_COUNT
 from gridquorum.market.membership.proposals import MAX_OPEN_APPROVALS_PER_OWNER
+from gridquorum.market.metering.retired_meters import RetiredMeter, compute_last_interval
 from gridquorum.market.settlement.open_days import get_delay_day_count, get_end_interval
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.changes import KeyReplacement, Proposal, SiteJoin
@@ -201,6 +202,21 @@ def time_readings(district):
         )
 
 
+def time_retired_meters(district):
+    """Every meter has been exchanged, and the old ones deliver a reading each."""
+    metering, time_ms = district.state.metering, district.last_reading_ms + MINUTE_MS
+    retired = {
+        key: RetiredMeter(meter, metering.table[[meter]], time_ms, compute_last_interval(time_ms))
+        for key, meter in metering.meter_by_key.items()
+    }
+    district.state = replace(
+        district.state, metering=replace(metering, meter_by_key={}, retired_meters=retired)
+    )
+    district.time_ms = time_ms
+    readings = (district.create_reading(meter, time_ms) for meter in range(len(retired)))
+    district.execute_windows("readings of retired meters", readings)
+
+
 def time_dispersed_readings(district):
     """Each reading is in another open interval, whose page has readings of many meters already."""
     days, topology = district.state.settlement.days, district.state.roster.topology
@@ -271,6 +287,7 @@ SCENARIOS = (
     time_silent_meters,
     time_rulings,
     time_readings,
+    time_retired_meters,
     time_dispersed_readings,
     time_entries,
 )

@@ -22,6 +22,7 @@ from gridquorum.protocol.changes import (
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Reading
 from tests.market.district import LIMIT_W
 from tests.membership.changing_district import create_meter_card, create_site_card, start_district
 from tests.membership.test_changes import JOIN, create_replacement, get_key, run_all_changes
@@ -109,3 +110,24 @@ def test_extended_members_equal_those_from_the_genesis_and_leave_their_parent_un
         history.append(history[-1].extend_changes([applied]))
     for count, members in enumerate(history):
         assert read_attributes(members) == read_attributes(Members(final.genesis, changes[:count]))
+
+
+def test_backlogs_of_several_retired_meters_apply_together_as_one_by_one():
+    states = []
+    for is_together in (True, False):
+        district, names = start_district(), {2: 2, 3: "check", 1: 1}
+        reading_ms = district.time_ms
+        for number in names:
+            service = MeterService(1, number, 0, create_meter_card(f"new{number}"), district.time_ms + 1000)
+            district.commit([district.sign_with(service, "holder", owner) for owner in range(3)])
+        entries = []
+        for number, name in names.items():
+            drawn_wh, digest = district.meters[name]
+            reading = Reading(district.get_interval() + 1, reading_ms, (drawn_wh + number, 0, 0, 0), digest)
+            entries.append(district.sign_with(reading, "meter", name))
+        for block_entries in [entries] if is_together else [[entry] for entry in entries]:
+            assert district.list_reasons(block_entries) == []
+        assert district.list_reasons(entries) == [Reason.DUPLICATE] * len(entries)
+        states.append(district.state.settlement.days)
+    assert states[0].pages == states[1].pages
+    assert (states[0].reported_until_ms == reading_ms).sum() == len(names)

@@ -10,7 +10,7 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.metering.metering import (
     AcceptedReadings,
     Metering,
-    apply_backlog,
+    apply_backlogs,
     apply_readings,
     is_backlog_reading,
     record_spans,
@@ -35,7 +35,7 @@ class AdmittedReadings(NamedTuple):
     unknown_readings: list[UnknownReading]
     # Of the meters that have been suspended.
     flags: list[Flag]
-    # Of each retired meter, and then of the installed ones.
+    # Of the retired meters, and then of the installed ones.
     accepted: list[AcceptedReadings]
     # Between the installed meters' readings, with the columns of `usage.py`.
     spans: Int64Array
@@ -51,18 +51,18 @@ def admit_readings(
     keys, unknown_readings, rejections, accepted = split_rows(readings.public_keys), [], [], []
     meters = np.fromiter(map(metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
     if unknown_rows := np.flatnonzero(meters < 0).tolist():
-        backlog_rows: dict[PublicKey, list[int]] = {}
+        is_backlog = np.zeros(len(keys), np.bool_)
         for row in unknown_rows:
             index, key = int(readings.indexes[row]), keys[row]
             if is_backlog_reading(metering, key, readings.times_ms[row]):
-                backlog_rows.setdefault(key, []).append(row)
+                is_backlog[row] = True
                 continue
             rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
             unknown_readings.append(UnknownReading(index, key, int(readings.times_ms[row])))
-        for key, rows in backlog_rows.items():
-            backlog = readings.select(np.isin(np.arange(len(keys)), rows))
-            metering, refusals, saved = apply_backlog(
-                topology, metering, key, backlog, block.time_ms, block.height
+        if is_backlog.any():
+            backlog = readings.select(is_backlog)
+            metering, refusals, saved = apply_backlogs(
+                topology, metering, backlog, block.time_ms, block.height
             )
             accepted.append(saved)
             rejections += refusals

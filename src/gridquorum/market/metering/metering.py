@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
-from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.arrays import Mask, split_rows
 from gridquorum.market.core.columns import BY_METER, Axis, add_rows
 from gridquorum.market.core.scheduled_interval import ScheduledInterval
 from gridquorum.market.membership.approvals import Approvals
@@ -124,25 +124,27 @@ def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> b
     return key in metering.retired_meters and reading_ms <= metering.retired_meters[key].end_ms
 
 
-def apply_backlog(
-    topology: Topology,
-    metering: Metering,
-    key: PublicKey,
-    readings: ReadingColumns,
-    time_ms: int,
-    height: int,
+def apply_backlogs(
+    topology: Topology, metering: Metering, readings: ReadingColumns, time_ms: int, height: int
 ) -> tuple[Metering, list[Rejection], AcceptedReadings]:
-    """Apply `readings` of the retired meter with `key`, for which `is_backlog_reading` holds."""
-    retired, rows = metering.retired_meters[key], np.zeros(len(readings.indexes), np.int64)
-    table, index = retired.table.copy(), topology.members.get_meter_index(retired.number)
+    """Apply `readings` of retired meters, for which `is_backlog_reading` holds."""
+    keys = split_rows(readings.public_keys)
+    retired = {key: metering.retired_meters[key] for key in keys}
+    rows_by_key = {key: row for row, key in enumerate(retired)}
+    table, rows = (
+        np.vstack([item.table for item in retired.values()]),
+        np.array([rows_by_key[key] for key in keys]),
+    )
+    meters = np.array([topology.members.get_meter_index(item.number) for item in retired.values()])[rows]
     reasons, spans, _ = judge_readings(
         table, rows, readings, time_ms, height, topology.genesis.first_interval
     )
-    spans[:, METER] = index
+    spans[:, METER] = meters
+    judged = {key: replace(retired[key], table=table[[row]]) for key, row in rows_by_key.items()}
     return (
-        replace(metering, retired_meters={**metering.retired_meters, key: replace(retired, table=table)}),
-        _list_rejections(topology, readings, rows + index, reasons, table[:, _ORDER_COLUMNS][rows]),
-        _select_accepted(rows + index, readings, spans, reasons),
+        replace(metering, retired_meters=metering.retired_meters | judged),
+        _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][rows]),
+        _select_accepted(meters, readings, spans, reasons),
     )
 
 
@@ -236,7 +238,7 @@ def close_interval(topology: Topology, metering: Metering, interval: int, energy
         is_complete = table[site, BASE + TIME_MS] >= end_interval * INTERVAL_MS
         is_expired = interval >= end_interval + DEPARTED_BACKLOG_INTERVAL_COUNT
         if (is_complete or is_expired) and not table[site, IS_SUSPENDED]:
-            table = table.copy()
+            table = table.copy() if table is metering.table else table
             table[site, IS_SUSPENDED] = True
     return replace(
         metering,

@@ -11,6 +11,7 @@ import numpy as np
 from gridquorum.market.core.arrays import Mask, split_rows
 from gridquorum.market.core.block import BlockInput
 from gridquorum.market.membership.verdicts import is_fresh
+from gridquorum.market.metering.metering import is_backlog_reading
 from gridquorum.market.metering.readings import find_next_readings
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
@@ -68,12 +69,15 @@ def find_fresh_readings(state: State, readings: ReadingColumns) -> FreshReadings
     is_retired = meters < 0
     is_next = find_next_readings(metering.table, meters, readings) & ~is_retired
     numbers = state.roster.meter_numbers[meters]
-    for key, retired in metering.retired_meters.items() if is_retired.any() else ():
-        is_backlog = (readings.public_keys == np.frombuffer(key, np.uint8)).all(1) & is_retired
-        is_backlog &= readings.times_ms <= retired.end_ms
-        backlog = readings.select(is_backlog)
-        is_next[is_backlog] = find_next_readings(retired.table, np.zeros_like(backlog.indexes), backlog)
-        numbers[is_backlog] = retired.number
+    is_backlog, backlog_meters = np.zeros_like(is_retired), []
+    for row in np.flatnonzero(is_retired).tolist():
+        if is_backlog_reading(metering, keys[row], readings.times_ms[row]):
+            is_backlog[row] = True
+            backlog_meters.append(metering.retired_meters[keys[row]])
+    if backlog_meters:
+        table = np.vstack([meter.table for meter in backlog_meters])
+        is_next[is_backlog] = find_next_readings(table, np.arange(len(table)), readings.select(is_backlog))
+        numbers[is_backlog] = [meter.number for meter in backlog_meters]
     return FreshReadings(readings.indexes[is_next], numbers[is_next], is_retired[is_next])
 
 
