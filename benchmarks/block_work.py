@@ -193,13 +193,19 @@ def time_rulings(district):
 
 
 def time_readings(district):
-    meters = range(len(district.digests))
-    for name, delay_ms in (("a minute", MINUTE_MS), ("7 days", 7 * DAY_MS), ("28 days", 28 * DAY_MS)):
+    """The last ones span all intervals that can be open."""
+    meters, days = range(len(district.digests)), district.state.settlement.days
+    end_interval = get_end_interval(days, get_delay_day_count(district.state.roster.topology))
+    for name, delay_ms, next_interval in (
+        ("a minute", MINUTE_MS, days.next_interval),
+        ("a halt of 70 days", 70 * DAY_MS, days.next_interval),
+        ("a gap of 70 days", 70 * DAY_MS, end_interval),
+    ):
         copied = copy(district)
+        copied.state = replace_nested(copied.state, "settlement.days.next_interval", next_interval)
         copied.time_ms = time_ms = district.last_reading_ms + delay_ms
-        copied.execute_windows(
-            f"readings after {name}", (copied.create_reading(meter, time_ms) for meter in meters)
-        )
+        readings = (copied.create_reading(meter, time_ms) for meter in meters)
+        copied.execute_windows(f"readings after {name}", readings)
 
 
 def time_retired_meters(district):
@@ -274,9 +280,9 @@ def time_district(site_count, options):
         if options.only in scenario.__name__:
             profile.runcall(scenario, copy(district)) if options.profile else scenario(copy(district))
     print(f"{site_count} sites, {district.limits.max_block_age_ms} ms of maximum block age")
-    print(f"  {'':32}{'CPU ms':>8}{'entries':>9}{'outcome kB':>12}")
+    print(f"  {'':34}{'CPU ms':>8}{'entries':>9}{'outcome kB':>12}")
     for name, (cpu_ms, entry_count, size) in district.slowest_blocks.items():
-        print(f"  {name:32}{cpu_ms:8.0f}{entry_count:9}{size / 1000:12.1f}", flush=True)
+        print(f"  {name:34}{cpu_ms:8.0f}{entry_count:9}{size / 1000:12.1f}", flush=True)
     if options.profile:
         pstats.Stats(profile).strip_dirs().sort_stats("cumulative").print_stats(60)
 

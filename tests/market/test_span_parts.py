@@ -1,7 +1,7 @@
 """A span's parts against a loop over Python integers, for energies whose products exceed int64 too."""
 
 import random
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 
 import numpy as np
 import pytest
@@ -37,12 +37,22 @@ def test_parts_are_exact_at_every_magnitude(seed):
         step_wh = generator.choice([1, 1, -1]) * generator.getrandbits(generator.randrange(1, 56))
         spans.append((meter, start_ms, end_ms, step_wh, 0, 0, 0))
         intervals = range(start_ms // INTERVAL_MS, (end_ms - 1) // INTERVAL_MS + 1)
+        # Adjacent intervals without a row are one part.
+        intervals = [next(run) for _, run in groupby(intervals, lambda item: rows_w[item] is None or [item])]
         times_ms = [start_ms, *(interval * INTERVAL_MS for interval in intervals[1:]), end_ms]
         own_w = [rows_w[interval] for interval in intervals]
         parts_wh = divide_step(step_wh, np.diff(times_ms).tolist(), own_w)
         expected_wh += [part_wh for part_wh, row_w in zip(parts_wh, own_w, strict=True) if row_w is not None]
 
     def read_rows(interval, meters):
-        return None if rows_w[interval] is None else np.tile([rows_w[interval], 0], (len(meters), 1))
+        return np.tile([rows_w[interval], 0], (len(meters), 1)) if interval in row_intervals else None
 
-    assert divide_spans(np.array(spans), 0, read_rows).net_wh[:, 0].tolist() == expected_wh
+    row_intervals = np.flatnonzero([row_w is not None for row_w in rows_w])
+    assert divide_spans(np.array(spans), row_intervals, read_rows).net_wh[:, 0].tolist() == expected_wh
+
+
+def test_halt_of_any_length_is_one_part():
+    last_interval, read_intervals = 1_000_000, []
+    spans = np.array([(0, 0, (last_interval + 1) * INTERVAL_MS, 10**9, 0, 0, 0)])
+    divide_spans(spans, np.array([0, last_interval]), lambda interval, _: read_intervals.append(interval))
+    assert read_intervals == [0, 1, last_interval]

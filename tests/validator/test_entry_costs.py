@@ -8,10 +8,11 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
+from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.signatures.cache import SignatureCache
+from tests.market.records import replace_nested
 from tests.membership.changing_district import create_meter_card, start_district
 from tests.validator.test_relay_window import VALIDATOR_COUNT, StalledRelay
 
@@ -40,11 +41,15 @@ def test_windows_bound_tariffs_and_service_records_at_every_size(district, site_
 
 
 @pytest.mark.parametrize(
-    ("period_ms", "expected_count"), [(INTERVAL_MS, 60), (7 * DAY_MS, 11), (28 * DAY_MS, 3)]
+    ("period_ms", "expected_count"),
+    [(INTERVAL_MS, 60), (3 * DAY_MS, 22), (8 * DAY_MS, 10), (70 * DAY_MS, 10)],
 )
-def test_reading_weighs_the_time_since_its_predecessor_even_if_that_is_queued(
-    district, period_ms, expected_count
+def test_reading_weighs_the_open_intervals_since_its_predecessor_even_if_that_is_queued(
+    period_ms, expected_count
 ):
+    district = start_district()
+    next_interval = district.state.settlement.days.first_open_interval + 7 * HORIZON
+    district.state = replace_nested(district.state, "settlement.days.next_interval", next_interval)
     readings = [
         Reading(district.time_ms + index, district.time_ms + index * period_ms, (0, 0, 0, 0), ZERO_DIGEST)
         for index in range(1, 61)

@@ -58,6 +58,11 @@ class BalancingInput(NamedTuple):
     first_open_interval: int
     read_settled_rows: RowReader
 
+    def list_row_intervals(self) -> Int64Array:
+        """Return the intervals in which `read_rows` can have rows. No halt adds to their number."""
+        settled_intervals = np.arange(self.first_open_interval, self.unsettled_interval)
+        return np.concatenate((settled_intervals, np.fromiter(self.positions, np.int64)))
+
     def read_rows(self, interval: int, meters: Int64Array) -> Int64Array | None:
         """It is a `RowReader`. A check meter's row is the sum of its sites', with the losses."""
         has_feeders = meters.max() >= self.topology.site_count
@@ -74,7 +79,7 @@ class BalancingInput(NamedTuple):
         """Return the parts in the unsettled `interval` of all spans of `meters`."""
         spans = list_spans(self.metering.usage, meters)
         spans = spans[spans[:, END_MS] > interval * INTERVAL_MS]
-        parts = divide_spans(spans, self.first_open_interval, self.read_rows)
+        parts = divide_spans(spans, self.list_row_intervals(), self.read_rows)
         return parts.select(parts.intervals == interval)
 
 
@@ -109,7 +114,7 @@ def count_spans(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Bala
     topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
     if not len(spans := spans[topology.is_member_meter[spans[:, METER]]]):
         return inputs.balancing
-    parts = divide_spans(spans, inputs.first_open_interval, inputs.read_rows)
+    parts = divide_spans(spans, inputs.list_row_intervals(), inputs.read_rows)
     flagged_sites, drift = get_flagged_sites(inputs.credit.cases), inputs.balancing.drift
     if (is_late := parts.intervals < inputs.unsettled_interval).any():
         drift = drift_rules.count_late_drift(topology, drift, parts.select(is_late), positions, flagged_sites)

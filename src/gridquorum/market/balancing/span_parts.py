@@ -34,15 +34,18 @@ class SpanParts(NamedTuple):
         return SpanParts._make(item[is_selected] for item in self)
 
 
-def divide_spans(spans: Int64Array, first_interval: int, read_rows: RowReader) -> SpanParts:
-    """`read_rows` has no rows before `first_interval`, so that time is one part of a span, however long."""
-    firsts = np.maximum(spans[:, START_MS] // INTERVAL_MS, first_interval - 1)
-    counts = ((spans[:, END_MS] - 1) // INTERVAL_MS - firsts + 1).clip(1)
+def divide_spans(spans: Int64Array, row_intervals: Int64Array, read_rows: RowReader) -> SpanParts:
+    """`read_rows` has rows in `row_intervals` at most. Any time between them is one part of a span."""
+    starts = np.unique(np.concatenate(([-1], row_intervals, row_intervals + 1)))
+    ends_ms = np.append(starts[1:] * INTERVAL_MS, np.iinfo(np.int64).max)
+    firsts = np.searchsorted(ends_ms, spans[:, START_MS], "right")
+    counts = (np.searchsorted(ends_ms, spans[:, END_MS]) - firsts + 1).clip(1)
     indexes, first_parts = np.repeat(np.arange(len(spans)), counts), counts.cumsum() - counts
     ranks, own = np.arange(len(indexes)) - first_parts[indexes], spans[indexes]
-    intervals = firsts[indexes] + ranks
+    segments = firsts[indexes] + ranks
+    intervals = starts[segments]
     from_ms = np.where(ranks, 0, own[:, START_MS] - intervals * INTERVAL_MS)
-    to_ms = (own[:, END_MS] - intervals * INTERVAL_MS).clip(max=INTERVAL_MS)
+    to_ms = np.minimum(own[:, END_MS], ends_ms[segments]) - intervals * INTERVAL_MS
     rows_w, is_planned = _gather_rows(intervals, own[:, METER], read_rows)
     steps_wh = own[:, STEPS_WH].copy()
     if len(rows := np.flatnonzero(counts[indexes] > 1)):

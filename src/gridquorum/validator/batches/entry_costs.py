@@ -74,5 +74,7 @@ class EntryCosts:
         last_ms = self._last_times_ms.get(state.roster.meter_numbers.item(meter), NO_SAMPLE_MS)
         if (start_ms := max(start_ms, last_ms) if last_ms <= time_ms else start_ms) == NO_SAMPLE_MS:
             return 0
-        first_interval = max(start_ms // INTERVAL_MS, state.settlement.days.first_open_interval)
-        return max(time_ms // INTERVAL_MS - first_interval, 0)
+        # The intervals of a halt have no rows, and are one part.
+        days = state.settlement.days
+        max_count = days.next_interval - days.first_open_interval + len(state.settlement.positions)
+        return min(max(time_ms // INTERVAL_MS - start_ms // INTERVAL_MS, 0), max_count)
