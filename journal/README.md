@@ -121,6 +121,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where a re-solve's time goes](where-the-time-goes.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Round latency](round-latency.md)
+- [The work of a block](block-work.md)
 - [Small gateways: idle traffic, disk writes and memory](small-gateways.md)
 - [The re-solve while validators fail](fault-tail.md)
 - [200 rounds on slow links, with real packets](slow-links.md)
