@@ -4,15 +4,16 @@ from itertools import count
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.local_io.reading_queue import MAX_QUEUED_READING_COUNT
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Bid, Reading, SolveRequest
+from gridquorum.protocol.payloads import Bid, Reading, ResendRequest, SolveRequest, VoteEvidence
 from gridquorum.protocol.units import DAY_MS
-from gridquorum.protocol.votes import Committee
-from gridquorum.validator.batches import key_quotas
+from gridquorum.protocol.votes import Committee, Statement, VoteKind
+from gridquorum.validator.batches import fair_queue, key_quotas
 from gridquorum.validator.batches.pool import BatchPool, PooledBatch
 from gridquorum.validator.batches.reading_order import REFUSAL_EXPIRY_MS
 from gridquorum.validator.batches.relay import Relay
@@ -175,3 +176,53 @@ def test_forwarding_a_pending_bid_again_and_again_does_not_use_up_its_signers_qu
         driver.advance(TICK_MS)
     assert driver.finalize_block() == (bid,)
     assert driver.submit(Bid(0, 1, 2, bytes(768)), create_key("bid", 0))
+
+
+def create_evidence(district):
+    committee, key = district.state.roster.committee, create_key("vote", 0)
+    statements = (Statement(VoteKind.NOTARIZE, 0, 1, bytes([value]) * 32) for value in (1, 2))
+    return VoteEvidence(*(committee.sign_vote(statement, 0, key) for statement in statements))
+
+
+@pytest.mark.parametrize("create_payload", [lambda _: ResendRequest(0, bytes(32)), create_evidence])
+def test_entries_of_generated_keys_share_their_senders_quota(create_payload):
+    driver = RelayDriver()
+    payload = create_payload(driver.district)
+    entries = [sign_entry(payload, SigningKey.generate(), driver.fingerprint) for _ in range(200)]
+    assert sum(driver.forward(entry, METER_KEY) for entry in entries) == fair_queue.ENTRY_BURST_PER_KEY
+
+
+def test_replayed_resend_requests_use_up_no_quota_of_their_signer(small_quota_driver):
+    driver, key = small_quota_driver, create_key("bid", 0)
+    for height in range(100):
+        driver.forward(sign_entry(ResendRequest(height, bytes(32)), key, driver.fingerprint), METER_KEY)
+    assert driver.submit(SolveRequest(0, 1), key)
+
+
+def test_full_queue_takes_only_a_few_entries_of_each_key(monkeypatch):
+    monkeypatch.setattr(fair_queue, "MAX_SHARED_BYTES", 10 * fair_queue.MIN_ENTRY_COST_BYTES)
+    driver = RelayDriver()
+
+    def count_accepted(site):
+        return sum(
+            driver.submit(SolveRequest(site, next(driver.numbers)), create_key("bid", site))
+            for _ in range(20)
+        )
+
+    assert [count_accepted(0), count_accepted(1)] == [10, fair_queue.RESERVED_ENTRIES_PER_KEY]
+    driver.advance(TICK_MS)
+    driver.finalize_block()
+    assert count_accepted(2) == 10
+
+
+def test_keys_without_a_quota_leave_the_tables_when_the_roster_changes():
+    driver, member_key = RelayDriver(), create_key("bid", 0)
+    for key in (member_key, SigningKey.generate()):
+        assert driver.submit(SolveRequest(0, 1), key)
+    driver.advance(TICK_MS)
+    driver.finalize_block()
+    driver.district.state = replace(driver.district.state, roster=District(4).state.roster)
+    assert driver.submit(SolveRequest(0, 2), member_key)
+    queue, buckets = driver.relay._others, driver.relay._quotas._sizes[key_quotas.EntryClass.OTHER]
+    for table in (queue._budgets, queue._finish_tags, queue._item_counts, buckets):
+        assert list(table) == [member_key.public_key]

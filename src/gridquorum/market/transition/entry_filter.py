@@ -65,6 +65,10 @@ def filter_entries(state: State, block: BlockInput) -> FilterResult:
     return FilterResult(replace(state, membership=membership), is_retained, requestable_digests)
 
 
+def has_quota(state: State, key: PublicKey) -> bool:
+    return state.is_client(key) or any(card.signing_key == key for card in state.roster.committee.cards)
+
+
 def _find_first_copies(table: EntryTable) -> Mask:
     prefixes = np.sort(np.frombuffer(table.digests, np.uint64)[:: DIGEST_SIZE // 8])
     if (prefixes[1:] != prefixes[:-1]).all():
@@ -82,7 +86,6 @@ class _EntryFilter:
         self._charges = BlockCharges(state.membership.quotas.full_times_ms, block.time_ms)
         self._grants = state.membership.quotas.resend_grants
         self._changed_grants: dict[PublicKey, ResendGrant] = {}
-        self._validator_keys = {card.signing_key for card in state.roster.committee.cards}
 
     def charge_fresh_readings(self, is_signed: Mask) -> None:
         if (readings := self._block.readings) is None or not len(readings.indexes):
@@ -101,7 +104,7 @@ class _EntryFilter:
         for index in indexes[is_signed[indexes]].tolist():
             entry = self._table[index]
             key, payload = entry.public_key, entry.payload
-            if not self._has_quota(key):
+            if not has_quota(self._state, key):
                 continue
             if isinstance(payload, ResendRequest):
                 # Nobody awaits its verdict, so a stale one is not worth storing.
@@ -137,12 +140,9 @@ class _EntryFilter:
         grants = self._grants
         if self._changed_grants:
             grants = {
-                key: item for key, item in grants.items() if self._has_quota(key)
+                key: item for key, item in grants.items() if has_quota(self._state, key)
             } | self._changed_grants
         return Quotas(self._charges.build_full_times_ms(), grants)
-
-    def _has_quota(self, key: PublicKey) -> bool:
-        return self._state.is_client(key) or key in self._validator_keys
 
     def _select_known(self, indexes: Int64Array) -> Int64Array:
         """A revoked key has no quota, but whoever still forwards its entries needs their verdicts."""

@@ -1,7 +1,7 @@
 """Entries that wait for a relay's batch, in an order in which no key waits behind another's backlog."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from heapq import heapify, heappop, heappush
 from typing import Final, NamedTuple
 
@@ -13,7 +13,11 @@ from gridquorum.validator.batches.key_quotas import EntryClass
 ENTRIES_PER_KEY_PER_TICK: Final = 3
 ENTRY_BURST_PER_KEY: Final = 64
 MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
-# In the queue's order a smaller entry counts as this, since the budget also limits the number of entries.
+# Beyond this total, a key gets only the smaller share. So a full queue refuses no key with few entries.
+MAX_SHARED_BYTES: Final = 64 << 20
+RESERVED_ENTRIES_PER_KEY: Final = 2
+# In that total and in the queue's order a smaller entry counts as this, since the budget also limits
+# the number of entries.
 MIN_ENTRY_COST_BYTES: Final = 1024
 # A heavier entry counts as this weight, so that a tariff does not wait for every backlog to end.
 MAX_ORDER_WEIGHT: Final = 16
@@ -37,6 +41,10 @@ class _Position(NamedTuple):
     digest: Digest
 
 
+def _get_charged_bytes(item: QueuedEntry) -> int:
+    return max(len(item.entry.data), MIN_ENTRY_COST_BYTES)
+
+
 class FairQueue:
     """Self-clocked fair queueing. The entries of one key stay in order."""
 
@@ -50,7 +58,7 @@ class FairQueue:
         self._item_counts: defaultdict[PublicKey, int] = defaultdict(int)
         self._finish_tags: defaultdict[PublicKey, int] = defaultdict(int)
         self._heap: list[_Position] = []
-        self._virtual_time = 0
+        self._virtual_time = self._total_bytes = 0
 
     def __len__(self) -> int:
         return len(self._items)
@@ -64,7 +72,9 @@ class FairQueue:
     def try_push(self, item: QueuedEntry, tick: float) -> bool:
         """Return False if `item.charged_key` is over its rate or its share of the queue."""
         key, digest = item.charged_key, item.entry.digest
-        if self._item_counts[key] >= MAX_QUEUED_ENTRIES_PER_KEY or not self._budgets[key].try_spend(1, tick):
+        is_full = self._total_bytes >= MAX_SHARED_BYTES
+        max_count = RESERVED_ENTRIES_PER_KEY if is_full else MAX_QUEUED_ENTRIES_PER_KEY
+        if self._item_counts[key] >= max_count or not self._budgets[key].try_spend(1, tick):
             return False
         cost_bytes = max(
             len(item.entry.data), MIN_ENTRY_COST_BYTES * min(item.window_weight, MAX_ORDER_WEIGHT)
@@ -72,6 +82,7 @@ class FairQueue:
         self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
         self._items[digest] = item
         self._item_counts[key] += 1
+        self._total_bytes += _get_charged_bytes(item)
         heappush(self._heap, _Position(finish_tag, digest[self._tie_offset :], digest))
         return True
 
@@ -91,5 +102,13 @@ class FairQueue:
             self._heap = [position for position in self._heap if position.digest in self._items]
             heapify(self._heap)
 
+    def retain_keys(self, is_retained: Callable[[PublicKey], bool]) -> None:
+        """Forget the other keys, unless they have a queued entry."""
+        for key in [key for key, count in self._item_counts.items() if not (count or is_retained(key))]:
+            for table in (self._item_counts, self._budgets, self._finish_tags):
+                table.pop(key, None)
+
     def _remove_item(self, digest: Digest) -> None:
-        self._item_counts[self._items.pop(digest).charged_key] -= 1
+        item = self._items.pop(digest)
+        self._item_counts[item.charged_key] -= 1
+        self._total_bytes -= _get_charged_bytes(item)

@@ -1,6 +1,7 @@
 """What one key may add to the ledger through one relay in the long run. The ledger keeps every entry."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from enum import Enum, auto
 from functools import partial
 from typing import Final
@@ -65,6 +66,13 @@ class KeyQuotas:
     def charge_rejection(self, key: PublicKey, entry: Entry, entry_class: EntryClass) -> None:
         if not isinstance(entry.payload, Bid):
             self._sizes[entry_class][key].charge((REJECTED_SIZE_FACTOR - 1) * len(entry.data))
+
+    def retain_keys(self, is_retained: Callable[[PublicKey], bool]) -> None:
+        for item in [item for item in self._bids if not is_retained(item[0])]:
+            del self._bids[item]
+        for buckets in self._sizes.values():
+            for key in [key for key in buckets if not is_retained(key)]:
+                del buckets[key]
 
     def record_block(self, context: Context) -> None:
         self._round_count += context.closes_round

@@ -1,5 +1,6 @@
 """Once a relay has refused a reading, it refuses the later ones too, which would make that one a replay."""
 
+from collections.abc import Callable
 from typing import Final, NamedTuple, cast
 
 from gridquorum import market
@@ -31,6 +32,9 @@ class ReadingOrder:
             and cast(Reading, refusal.entry.payload).sequence < cast(Reading, entry.payload).sequence
             and market.is_pending(state, refusal.entry)
         )
+
+    def retain_keys(self, is_retained: Callable[[PublicKey], bool]) -> None:
+        self._refusals = {key: item for key, item in self._refusals.items() if is_retained(key)}
 
     def record_attempt(self, entry: Entry, is_queued: bool, now_ms: float) -> None:
         """`entry` was not blocked."""

@@ -6,9 +6,11 @@ while the pools hold one ordinary block. In a large district, whose readings tak
 entries have batches of their own, and wait for the end of a solve unless it is a long one.
 
 The unfinalized batches never exceed the relay's quota in the pools, which would evict the oldest of them.
+An entry is charged to its sender or to a key with a quota on the ledger, which bounds the tables of keys.
 """
 
 from collections.abc import Container
+from functools import partial
 from itertools import accumulate
 from math import inf
 from typing import Final, NamedTuple
@@ -20,7 +22,7 @@ from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
-from gridquorum.protocol.payloads import Bid, Reading, RequestId
+from gridquorum.protocol.payloads import Bid, Reading, RequestId, ResendRequest
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.entry_costs import EntryCosts
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
@@ -73,6 +75,15 @@ def is_obsolete(entry: Entry, state: market.State) -> bool:
     return bid.site < solve.site_count and bid.round < int(solve.tracker.heard_rounds[bid.site])
 
 
+def _is_chargeable_to_signer(entry: Entry, state: market.State) -> bool:
+    """Anyone can generate keys. A ResendRequest is never forwarded, and the state cannot show it stale."""
+    return (
+        market.has_quota(state, entry.public_key)
+        and not isinstance(entry.payload, ResendRequest)
+        and market.is_pending(state, entry)
+    )
+
+
 class Relay:
     def __init__(self, index: int, signatures: SignatureCache, limits: Limits) -> None:
         # The sites that use this validator as their relay.
@@ -89,6 +100,8 @@ class Relay:
         self._awaited_site = -1
         self._last_round_ms = -inf
         self._sequence = 0
+        # The one by which the tables of keys were last pruned.
+        self._roster: object = None
         self._quotas = KeyQuotas()
         self._reading_order = ReadingOrder()
         self._costs = EntryCosts(limits)
@@ -110,13 +123,17 @@ class Relay:
         queue = self._bids if isinstance(bid, Bid) else self._others
         if entry.digest in queue:
             return True
+        if self._roster is not state.roster:
+            self._roster = state.roster
+            for table in (self._bids, self._others, self._quotas, self._reading_order):
+                table.retain_keys(partial(market.has_quota, state))
         # Nothing here depends on the signature of a sender's own bid, so those of a batch can share lanes.
         is_deferred = self._signatures.has_lanes and isinstance(bid, Bid) and entry.public_key == sender_key
         is_forged = not (is_deferred or self._signatures.is_valid(entry))
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
         if entry.public_key == sender_key and not isinstance(bid, Reading):
             entry_class = EntryClass.OTHER
-        elif is_forged or not market.is_pending(state, entry):
+        elif is_forged or not _is_chargeable_to_signer(entry, state):
             entry_class = EntryClass.REDUNDANT
         else:
             entry_class = EntryClass.READING if isinstance(bid, Reading) else EntryClass.OTHER
