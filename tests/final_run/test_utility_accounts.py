@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.core.arithmetic import pack_array
 from gridquorum.market.settlement.rent import GridTerms, trade_rent
 from gridquorum.market.settlement.utility_accounts import (
     MAX_DAILY_WEIGHT_COUNT,
@@ -16,7 +17,7 @@ from gridquorum.market.settlement.utility_accounts import (
 )
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import UtilityInvoice
-from gridquorum.protocol.units import HORIZON, MAX_POWER_W
+from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH
 from tests.final_run.districts import FIRST_INTERVAL, District, start_ledger
 
 GRID, TRUE_PRICE = 6, 50_000
@@ -24,17 +25,20 @@ IS_MEMBER = np.arange(GRID + 1) != GRID
 END_INTERVAL = FIRST_INTERVAL + HORIZON
 
 
-def settle_with_tariff(declared_price):
+def settle_with_tariff(declared_price, revise_position=lambda position: position, own_supply_w=0):
     """Return the ledger, and the true invoice. The utility's price is never above the district's."""
     district = District(0)
-    ledger, terms = start_ledger(district), GridTerms(declared_price, 0, MAX_POWER_W, 0)
+    ledger, terms = (
+        start_ledger(district),
+        GridTerms(declared_price, 0, MAX_POWER_W, 0, own_supply_w=own_supply_w),
+    )
     ledger.add_readings(district.sign_all_readings())
     for index in range(district.interval_count):
         position = district.create_position(index)
         rent = trade_rent(
             None, terms, 1, position.prices_micros_per_kwh[0], 0, int(position.power_w[GRID, 0])
         )
-        ledger.record_interval(replace(position, rents={GRID: rent}))
+        ledger.record_interval(revise_position(replace(position, rents={GRID: rent})))
     ledger.finish_runs()
     energy_wh = -int(district.true_wh[GRID, 0, :HORIZON].sum())
     return ledger, UtilityInvoice(
@@ -57,6 +61,56 @@ def test_false_tariff_gains_the_holder_nothing_after_the_invoice(declared_price)
     )
 
 
+def sum_holder_micros(ledger):
+    """Of its electricity. An honest holder is paid its cost for that."""
+    honest, invoice = settle_with_tariff(TRUE_PRICE)
+    return ledger.sum_lines()[GRID] - honest.sum_lines()[GRID] - invoice.import_cost_micros
+
+
+def settle_holder_micros(ledger, invoice):
+    return (
+        sum_holder_micros(ledger) + settle_invoice(ledger.days.history.utility, invoice, IS_MEMBER)[1][GRID]
+    )
+
+
+@pytest.mark.parametrize("declared_price", [TRUE_PRICE, 150_000])
+@pytest.mark.parametrize("markup", [40_000, -5_000])
+def test_trades_at_earlier_prices_count_as_they_were_paid(declared_price, markup):
+    def trade_earlier(position):
+        traded_micros = position.traded_micros.copy()
+        traded_micros[:, 0] += position.power_w[:, 0] * markup // QWH_PER_KWH
+        traded_micros[GRID, 0] -= traded_micros[:, 0].sum() - position.traded_micros[:, 0].sum()
+        return replace(position, packed_traded_micros=pack_array(traded_micros))
+
+    ledger, invoice = settle_with_tariff(declared_price, trade_earlier)
+    # A holder that has sold below its cost is not refunded.
+    expected_micros = max(-invoice.import_cost_micros, sum_holder_micros(ledger))
+    assert settle_holder_micros(ledger, invoice) == pytest.approx(expected_micros, abs=4 * HORIZON)
+
+
+@pytest.mark.parametrize("own_supply_w", [100_000, MAX_POWER_W])
+def test_own_generator_keeps_its_income_only_as_far_as_the_invoice_lacks_its_energy(own_supply_w):
+    ledger, invoice = settle_with_tariff(TRUE_PRICE, own_supply_w=own_supply_w)
+    assert settle_holder_micros(ledger, invoice) == pytest.approx(
+        -invoice.import_cost_micros, abs=4 * HORIZON
+    )
+    import_wh = max(invoice.import_wh - HORIZON * own_supply_w // 4, 0)
+    true_invoice = replace(invoice, import_wh=import_wh, import_cost_micros=import_wh * TRUE_PRICE // 1000)
+    assert (
+        settle_holder_micros(ledger, true_invoice) == sum_holder_micros(ledger) < -invoice.import_cost_micros
+    )
+
+
+def test_invoice_replaces_the_advances_of_every_holder_in_its_period():
+    flows = np.zeros((4, UtilityAccounts().flows.shape[1]), np.int64)
+    flows[:, :3] = (0, 9, 7), (0, 10, 300), (2, 11, 500), (2, 12, 9)
+    accounts, amounts_micros = settle_invoice(
+        UtilityAccounts(flows), UtilityInvoice(0, 2, 10, 12, 0, 0, 1000), np.arange(3) == 1
+    )
+    assert amounts_micros.tolist() == [300, 200, -500]
+    assert accounts.flows[:, 1].tolist() == [9, 12]
+
+
 def test_invoice_with_the_holders_own_draw_counts_at_its_mean_price():
     ledger, invoice = settle_with_tariff(150_000)
     larger = replace(
@@ -71,12 +125,17 @@ def test_invoice_with_the_holders_own_draw_counts_at_its_mean_price():
 def test_invoice_settles_only_final_intervals_of_a_grid_connection_and_each_once():
     ledger, invoice = settle_with_tariff(150_000)
     accounts = ledger.days.history.utility
-    for fields in ({"site": 0}, {"end_interval": END_INTERVAL + 1}, {"end_interval": FIRST_INTERVAL}):
+    for fields in ({"end_interval": END_INTERVAL + 1}, {"end_interval": FIRST_INTERVAL}):
         assert (
-            check_invoice(accounts, (GRID,), replace(invoice, **fields), END_INTERVAL) == Reason.OUT_OF_BOUNDS
+            check_invoice(accounts, range(END_INTERVAL), replace(invoice, **fields), END_INTERVAL)
+            == Reason.OUT_OF_BOUNDS
         )
     assert (
-        check_invoice(accounts, (GRID,), invoice, END_INTERVAL + MAX_UNINVOICED_INTERVAL_COUNT)
+        check_invoice(accounts, range(END_INTERVAL), invoice, END_INTERVAL + MAX_UNINVOICED_INTERVAL_COUNT)
+        == Reason.OUT_OF_BOUNDS
+    )
+    assert (
+        check_invoice(accounts, range(END_INTERVAL, 2 * END_INTERVAL), invoice, END_INTERVAL)
         == Reason.OUT_OF_BOUNDS
     )
     first, second = (
@@ -85,7 +144,9 @@ def test_invoice_settles_only_final_intervals_of_a_grid_connection_and_each_once
     )
     whole_micros = settle_invoice(accounts, invoice, IS_MEMBER)[1]
     accounts, first_micros = settle_invoice(accounts, first, IS_MEMBER)
-    assert [check_invoice(accounts, (GRID,), item, END_INTERVAL) for item in (first, invoice, second)] == [
+    assert [
+        check_invoice(accounts, range(END_INTERVAL), item, END_INTERVAL) for item in (first, invoice, second)
+    ] == [
         Reason.REPLAY,
         Reason.REPLAY,
         None,

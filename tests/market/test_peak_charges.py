@@ -63,7 +63,7 @@ def sum_invoiced_peaks(district, cost_micros):
     """Return what the holder has received for its peaks, once the owners have recorded `cost_micros`."""
     utility, end_interval = district.final.history.utility, START_INTERVAL + len(district.summaries)
     invoice = UtilityInvoice(0, GRID, START_INTERVAL, end_interval, 0, 0, cost_micros)
-    assert check_invoice(utility, [GRID], invoice, end_interval) is None
+    assert check_invoice(utility, range(end_interval), invoice, end_interval) is None
     _, amounts_micros = settle_invoice(utility, invoice, np.arange(GRID + 1) != GRID)
     assert amounts_micros.sum() == 0
     return -district.sum_lines(GRID, LineKind.PEAK_CHARGE) - amounts_micros[GRID]

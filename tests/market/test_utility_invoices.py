@@ -1,18 +1,24 @@
 """The owners record the utility's invoice with `gridquorum utility-invoice`, and the next bills have it."""
 
+import random
 from copy import copy
+from itertools import pairwise, product
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.cli import utility_invoice
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
+from gridquorum.market.core.postings import Posting
+from gridquorum.market.settlement.clearing import book_final_day
+from gridquorum.market.settlement.waterfall import Exposure
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.changes import SiteJoin
+from gridquorum.protocol.changes import GridReplacement, SiteJoin
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import UtilityInvoice
@@ -73,6 +79,58 @@ def test_invoice_replaces_the_advances_of_both_releases_once(district):
     assert min(amounts_micros[1:]) > 0
     final = finalize_days(district.state)
     assert [final.sum_lines(site, LineKind.UTILITY_INVOICE) for site in range(4)] == amounts_micros
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_records_of_several_invoices_count_in_any_order(district, seed):
+    invoice = create_invoice(district)
+    periods = list(
+        pairwise([invoice.first_interval, *range(invoice.end_interval - 2, invoice.end_interval + 1)])
+    )
+    records = list(product(range(2), periods))
+    random.Random(seed).shuffle(records)
+    applied_count = 0
+    for owner, (first_interval, end_interval) in records:
+        outcome = district.commit(
+            sign_records(district, [owner], first_interval=first_interval, end_interval=end_interval)
+        )
+        assert outcome.rejections == ()
+        applied_count += len(outcome.applied_invoice_records)
+    assert applied_count == len(records)
+    due_micros = district.state.settlement.invoices.due_micros
+    assert due_micros[GRID] == sum(district.advances_micros) - len(periods) * CHARGE_MICROS
+
+
+def test_record_beyond_the_owners_limit_is_refused_and_replaces_none(district):
+    end_interval = create_invoice(district).end_interval
+    periods = [
+        {"first_interval": end_interval - count - 1, "end_interval": end_interval - count}
+        for count in range(17)
+    ]
+    reasons = [district.list_reasons(sign_records(district, [0], **period)) for period in periods]
+    assert reasons == [[]] * 16 + [[Reason.RATE_LIMITED]]
+    assert district.commit(sign_records(district, [1], **periods[0])).applied_invoice_records
+
+
+def test_invoice_belongs_to_the_holder_of_its_period(district, run_command):
+    district.commit(
+        district.sign_approvals(GridReplacement(create_site_card(5, is_grid_connection=True, feeder=None)))
+    )
+    assert district.members.list_grid_sites() == [GRID, 4]
+    assert district.list_reasons(sign_records(district, [2], site=4)) == [Reason.OUT_OF_BOUNDS]
+    assert run_command().site == GRID
+
+
+def test_refund_for_earlier_days_lowers_no_collateral(district):
+    topology, clearing = district.state.roster.topology, district.state.settlement.clearing
+    clearing = replace(clearing, provisional_days=2 * clearing.provisional_days)
+    zeros = 0 * clearing.recurring_micros
+    refund = Posting(LineKind.UTILITY_INVOICE, None, np.array([3, -1, -1, -1]) * CHARGE_MICROS)
+    with_refund, without_refund = (
+        book_final_day(topology, clearing, postings, zeros, Exposure(zeros, {}), district.time_ms)
+        for postings in ([refund], [])
+    )
+    assert np.array_equal(with_refund.recurring_micros[1:], without_refund.recurring_micros[1:])
 
 
 def test_unequal_records_take_no_effect(district):

@@ -1,6 +1,6 @@
 """`gridquorum utility-invoice`."""
 
-from typing import Annotated, Final
+from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
@@ -11,9 +11,13 @@ from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
 
+if TYPE_CHECKING:
+    from gridquorum.protocol.members import Members
+
 _CAUSE_BY_REASON: Final = {
     "WRONG_KEY": "a record of the utility's invoice needs a validator's owner key",
-    "REPLAY": "an invoice that ends after --from has taken effect already; only an adjustment can amend it",
+    "REPLAY": "an invoice has settled a part of this period already; only an adjustment can amend it",
+    "RATE_LIMITED": "too many of this owner's records await those of other owners; let them sign first",
     "OUT_OF_BOUNDS": (
         "the days before --until are not final yet, so record the invoice again later; "
         "or --from is more than 128 days before the last final day"
@@ -41,7 +45,8 @@ def run_utility_invoice(
         str | None, typer.Option(metavar="AMOUNT", help="What the utility has paid for that energy.")
     ] = None,
     site_id: Annotated[
-        str | None, typer.Option("--site", help="A former grid connection. The default is the current one.")
+        str | None,
+        typer.Option("--site", help="Who has paid it, if the connection has changed hands in the period."),
     ] = None,
     fingerprint: Fingerprint = None,
 ) -> None:
@@ -53,10 +58,7 @@ def run_utility_invoice(
         raise InputError(f"--until is {end!r}, which is not after --from {start!r}")
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
-    if not (grid_sites := members.list_grid_sites()):
-        raise InputError("the district has no grid connection, and so no utility's invoice")
-    if (site := grid_sites[-1] if site_id is None else find_site(members.sites, site_id)) not in grid_sites:
-        raise InputError(f"--site is {site_id!r}, which is no grid connection")
+    site = _find_holder(members, site_id, range(first_interval, end_interval))
     digit_count = members.parameters.account_unit.digit_count
     invoice = UtilityInvoice(
         get_time_ms(),
@@ -71,6 +73,27 @@ def run_utility_invoice(
     is_applied = (credentials.key.public_key, sequence) in header.outcome.applied_invoice_records
     status = "has taken effect, and the next bills have it" if is_applied else "awaits more equal records"
     typer.echo(f"The record is saved at height {header.context.height}; the invoice {status}")
+
+
+def _find_holder(members: "Members", site_id: str | None, period: range) -> int:
+    if not (grid_sites := [site for site in members.list_grid_sites() if members.get_holder_intervals(site)]):
+        raise InputError("the district has no grid connection, and so no utility's invoice")
+    holders = [
+        site
+        for site in grid_sites
+        for intervals in (members.get_holder_intervals(site),)
+        if intervals.start < period.stop and period.start < intervals.stop
+    ]
+    names = " and ".join(repr(members.sites[site].site_id) for site in holders) or "nobody"
+    if site_id is None and len(holders) == 1:
+        return holders[0]
+    if site_id is None:
+        raise InputError(f"{names} held the grid connection in this period; --site must name who has paid")
+    if (site := find_site(members.sites, site_id)) not in holders:
+        raise InputError(
+            f"--site is {site_id!r}, which is no grid connection in this period; {names} held it"
+        )
+    return site
 
 
 def _parse_boundary(option: str, text: str) -> int:

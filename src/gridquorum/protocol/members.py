@@ -26,7 +26,7 @@ from gridquorum.protocol.changes import (
     SiteJoin,
     Upgrade,
 )
-from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64, encode
+from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, decode, decode_vector64, encode
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.feeder_parents import load_parents
 from gridquorum.protocol.founding_limits import load_limits
@@ -195,6 +195,12 @@ class Members:
     def list_grid_sites(self) -> list[int]:
         """Oldest first. All but the last have been replaced."""
         return [site for site, card in enumerate(self.sites) if card.is_grid_connection]
+
+    def get_holder_intervals(self, site: int) -> range:
+        """Return those in which `site` holds the connection to the utility."""
+        if site not in self.list_grid_sites() or site == self.shared_limit_site:
+            return range(0)
+        return range(self.takeover_intervals.get(site, 0), self.unmetered_intervals.get(site, MAX_COUNTER))
 
     def rewind(self, height: int) -> "Members":
         """Return the members under which the block at `height` was executed."""

@@ -68,7 +68,7 @@ class Reason(IntEnum):
     BEYOND_LIMIT = 17
     # The vector exceeds the `unannounced` bounds of its request, and has no notice.
     MISSING_NOTICE = 18
-    # An owner has too many open proposals. Before rules version 4, also too many requests or restrictions.
+    # An owner has too many open proposals or invoices. Before rules version 4, also requests or restrictions.
     RATE_LIMITED = 19
     # The proposed change does not apply to the current members, or has been applied already.
     INVALID_CHANGE = 20

@@ -278,8 +278,9 @@ def book_final_day(
     totals_micros = sum_by_site(postings, site_count)
     amounts_micros = totals_micros - sum_by_site(postings, site_count, LineKind.DEFAULT)
     recurring_micros = totals_micros - sum_by_site(postings, site_count, *NONRECURRING_KINDS)
-    # A positive correction counts for the collateral, or a site could hide its draw by reporting it late.
-    recurring_micros -= sum_by_site(postings, site_count, LineKind.CORRECTION).clip(max=0)
+    # A charge for earlier days counts for the collateral, or a site could hide its draw by reporting it late.
+    for kind in (LineKind.CORRECTION, LineKind.RESTITUTION, LineKind.UTILITY_INVOICE):
+        recurring_micros -= sum_by_site(postings, site_count, kind).clip(max=0)
     energy_qwh = np.pad(energy_qwh, (0, site_count - len(energy_qwh)))
     final_day = replace(
         day,

@@ -209,8 +209,11 @@ def _charge_intervals(
         due_rulings = rulings if is_last else select_due_rulings(network, energy, rulings)
         gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
-        utility, advances = record_imports(network, utility, interval, terms[index], energy, day.rounding_wh)
-        utility, repayments = pay_charges_from_rent(utility, trades.sum_lines(LineKind.RENT, (ELECTRICITY,)))
+        rents_micros = trades.sum_lines(LineKind.RENT, (ELECTRICITY,))
+        utility, advances = record_imports(
+            network, utility, interval, terms[index], energy, day.rounding_wh, rents_micros
+        )
+        utility, repayments = pay_charges_from_rent(utility, rents_micros)
         postings += (
             *charges.postings,
             claims,

@@ -21,7 +21,7 @@ from gridquorum.market.topology.feeder_tree import FeederTree, get_node
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, Int64Array
 
 _LAST_PRICES: Final = 0
 
@@ -63,6 +63,7 @@ class IntervalTerms(Record, frozen=True):
     position: Position
     reference_prices: tuple[int, ...]
     # By site whose price is its feeder's own, or may be scarce: its row's value less its trades' cost.
+    # Also for a grid connection's heat, which is no part of the utility's invoice.
     gains_micros: PackedTable
     # The same for all sites, summed over the markets.
     results_micros: PackedTable
@@ -134,6 +135,7 @@ def freeze_terms(
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
     is_assessed = (find_site_zones(position, network.tree) > 0) | (position.baselines is not None)
+    is_assessed[list(network.grid_sites), HEAT] = True
     projected_deviations = (
         tuple(
             ProjectedDeviation(

@@ -5,12 +5,12 @@ The holder only declares its tariff and its peak charge. So a final run pays a n
 charge has raised the price, and a false tariff could keep that rent anyway.
 
 Where the owners record the utility's invoice, its peak charge replaces the advances of its period. The holder
-also returns what its declared tariff has earned it beyond the invoiced one, since that was congestion rent.
+also returns what its trades have earned it beyond the invoiced price, since that was congestion rent.
 The members share both by their energy.
 """
 
-from collections.abc import Collection, Iterable
-from typing import Final
+from collections.abc import Iterable
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import field
@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.core.arithmetic import PPM, clip_magnitude
 from gridquorum.market.core.arrays import Mask
+from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
 from gridquorum.market.core.tariffs import TARIFF_TOLERANCE_DIVISOR, GridTerms
 from gridquorum.market.metering.network import MeterNetwork
@@ -32,26 +33,39 @@ from gridquorum.market.settlement.peak_charges import (
     open_month,
     record_import,
 )
-from gridquorum.market.settlement.rent import compute_utility_flow_w
+from gridquorum.market.settlement.rent import compute_rent_micros, compute_utility_flow_w
 from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, UtilityInvoice
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 # For this long after an interval, an invoice can still settle it.
 MAX_UNINVOICED_INTERVAL_COUNT: Final = MAX_MONTH_COUNT * MAX_MONTH_INTERVAL_COUNT
 # Above this many sites, the members' energy is kept for several days together.
 MAX_DAILY_WEIGHT_COUNT: Final = 4_000
-# The columns of an interval: its advance; then for its import and for its export, the energy under the
-# utility's contract, and its value at the price that the connection has kept after the rent.
-_SITE, _INTERVAL, _ADVANCE_MICROS, _IMPORT_QWH, _IMPORT_MICROS, _EXPORT_QWH, _EXPORT_MICROS = range(7)
-# The part of its declared charge that no advance has paid yet.
-_UNPAID_MICROS: Final = _EXPORT_MICROS + 1
-_COLUMN_COUNT: Final = _UNPAID_MICROS + 1
+# An invoice may have this fraction more energy than the ledger knows of, since its meter is another.
+ENERGY_TOLERANCE_DIVISOR: Final = 32
+# The columns of an interval: its advance, and the part of its declared charge that no advance has paid yet.
+# A `_Flow` for its import follows, and one for its export.
+_SITE, _INTERVAL, _ADVANCE_MICROS, _UNPAID_MICROS = range(4)
+_IMPORT, _EXPORT = slice(4, 9), slice(9, 14)
 _W_PER_KW: Final = 1000
+
+
+class _Flow(NamedTuple):
+    """One direction of the connection. An income is what the holder has kept after the rent."""
+
+    # What the district has exchanged with the utility, by the holder's declaration.
+    utility_qwh: int
+    utility_income_micros: int
+    # What it has exchanged with the holder's own devices.
+    own_qwh: int
+    own_income_micros: int
+    # What those devices have exchanged with the utility.
+    private_qwh: int
 
 
 class EnergySpan(Record, frozen=True):
@@ -63,11 +77,11 @@ class EnergySpan(Record, frozen=True):
 
 class UtilityAccounts(Record, frozen=True):
     # Of the final intervals that no invoice has settled.
-    flows: Int64Array = field(default_factory=lambda: np.zeros((0, _COLUMN_COUNT), np.int64))
+    flows: Int64Array = field(default_factory=lambda: np.zeros((0, _EXPORT.stop), np.int64))
     # By a month's first interval.
     peaks: dict[int, MonthPeak] = field(default_factory=dict)
-    # By grid connection: the end of its last invoice.
-    invoiced_intervals: dict[int, int] = field(default_factory=dict)
+    # The first and the end interval of each run of invoiced intervals, in order.
+    invoiced_periods: tuple[tuple[int, int], ...] = ()
     # Of the final days that an invoice can still settle, oldest first.
     energy_spans: tuple[EnergySpan, ...] = ()
 
@@ -79,8 +93,12 @@ def record_imports(
     terms: IntervalTerms,
     energy: Series,
     rounding_wh: Int64Array,
+    rents_micros: Int64Array,
 ) -> tuple[UtilityAccounts, Posting]:
-    """Add a final interval, and return its advances. The last two arguments are by meter and market."""
+    """Add a final interval, and return its advances.
+
+    `energy` and `rounding_wh` are by meter and market, and `rents_micros` has each site's `rent` line.
+    """
     peaks, rows, advances_micros = dict(old.peaks), [], np.zeros(network.site_count, np.int64)
     for site, rent in terms.position.rents.items():
         if energy.quality[site, ELECTRICITY] == Quality.ABSENT:
@@ -89,12 +107,9 @@ def record_imports(
         advances_micros[site], unpaid_micros = advance_peak_charge(
             peaks, interval, rent.terms, import_w, terms.approved_peak_micros_per_kw
         )
-        power_w, price = (
-            QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY]),
-            terms.position.prices_micros_per_kwh[ELECTRICITY],
-        )
-        values = (*_value_import(rent.terms, power_w, price), *_value_export(rent.terms, power_w, price))
-        rows.append((site, interval, advances_micros[site], *values, unpaid_micros))
+        power_w = QWH_PER_WH * int(energy.net_wh[site, ELECTRICITY])
+        imported, exported = _value_flows(terms, site, power_w, int(rents_micros[site]))
+        rows.append((site, interval, advances_micros[site], unpaid_micros, *imported, *exported))
     is_kept = old.flows[:, _INTERVAL] > interval - MAX_UNINVOICED_INTERVAL_COUNT
     flows, peaks = np.vstack((old.flows[is_kept], *rows)), dict(sorted(peaks.items())[-MAX_MONTH_COUNT:])
     return replace(old, flows=flows, peaks=peaks), Posting(LineKind.PEAK_CHARGE, None, -advances_micros)
@@ -138,25 +153,23 @@ def advance_peak_charge(
     return advance_micros, min(rise_w * micros_per_kw // _W_PER_KW - advance_micros, MAX_PAYMENT_MICROS)
 
 
-def add_advances(old: UtilityAccounts, advances: Iterable[tuple[int, int, int, int]]) -> UtilityAccounts:
-    """Add a site, an interval, an advance and the unpaid rest for each charge that no final run has made."""
-    rows = [
-        (site, interval, amount_micros, 0, 0, 0, 0, min(unpaid_micros, MAX_PAYMENT_MICROS))
-        for site, interval, amount_micros, unpaid_micros in advances
-        if amount_micros or unpaid_micros
-    ]
-    return replace(old, flows=np.vstack((old.flows, *rows)))
-
-
 def check_invoice(
-    accounts: UtilityAccounts, grid_sites: Collection[int], invoice: UtilityInvoice, final_interval: int
+    accounts: UtilityAccounts, holder_intervals: range, invoice: UtilityInvoice, final_interval: int
 ) -> Reason | None:
-    """The intervals before `final_interval` are final. Each can be settled once, and in order."""
-    if invoice.first_interval < accounts.invoiced_intervals.get(invoice.site, 0):
+    """The invoice's site has held the connection in `holder_intervals`.
+
+    The intervals before `final_interval` are final. Each can be settled once.
+    """
+    if any(overlaps_period(invoice, *period) for period in accounts.invoiced_periods):
         return Reason.REPLAY
     is_recent = final_interval - MAX_UNINVOICED_INTERVAL_COUNT <= invoice.first_interval
     is_final = invoice.first_interval < invoice.end_interval <= final_interval
-    return None if invoice.site in grid_sites and is_recent and is_final else Reason.OUT_OF_BOUNDS
+    is_holder = overlaps_period(invoice, holder_intervals.start, holder_intervals.stop)
+    return None if is_holder and is_recent and is_final else Reason.OUT_OF_BOUNDS
+
+
+def overlaps_period(invoice: UtilityInvoice, first_interval: int, end_interval: int) -> bool:
+    return max(first_interval, invoice.first_interval) < min(end_interval, invoice.end_interval)
 
 
 def settle_invoice(
@@ -164,57 +177,95 @@ def settle_invoice(
 ) -> tuple[UtilityAccounts, Int64Array]:
     """`check_invoice` has accepted `invoice`. Also return by site its amount, which sums to 0.
 
-    The sites of `is_member` share the result. Without any, the holder keeps what it has.
+    Every holder in its period returns its advances and its excess, and the invoice's site is paid the peak
+    charge. The sites of `is_member` share the result. Without any, that site keeps it.
     """
-    is_ended = (old.flows[:, _SITE] == invoice.site) & (old.flows[:, _INTERVAL] < invoice.end_interval)
-    rows = old.flows[is_ended & (old.flows[:, _INTERVAL] >= invoice.first_interval)]
-    sums = [sum(column) for column in rows.T.tolist()]
-    holder_micros = sums[_ADVANCE_MICROS] - invoice.peak_charge_micros
-    holder_micros += _compute_excess_micros(
-        sums[_IMPORT_QWH], sums[_IMPORT_MICROS], invoice.import_wh, invoice.import_cost_micros
-    )
-    holder_micros += _compute_excess_micros(
-        sums[_EXPORT_QWH], -sums[_EXPORT_MICROS], invoice.export_wh, -invoice.export_credit_micros
-    )
-    holder_micros = clip_magnitude(holder_micros, MAX_PAYMENT_MICROS)
-    amounts_micros = split_amount(-holder_micros, _sum_weights(old.energy_spans, invoice, is_member))
+    intervals, amounts_micros = old.flows[:, _INTERVAL], np.zeros(len(is_member), np.int64)
+    is_invoiced = (invoice.first_interval <= intervals) & (intervals < invoice.end_interval)
+    # The sums may exceed 64 bits.
+    rows = old.flows[is_invoiced].astype(object)
+    for site in sorted({invoice.site, *rows[:, _SITE]}):
+        site_rows = rows[rows[:, _SITE] == site]
+        amount_micros = sum(site_rows[:, _ADVANCE_MICROS]) - invoice.peak_charge_micros * (
+            site == invoice.site
+        )
+        for columns, invoiced in (
+            (_IMPORT, (invoice.import_wh, invoice.import_cost_micros)),
+            (_EXPORT, (invoice.export_wh, -invoice.export_credit_micros)),
+        ):
+            flow, total = (_Flow(*item[:, columns].sum(0)) for item in (site_rows, rows))
+            amount_micros += _compute_excess_micros(flow, total, *invoiced)
+        amounts_micros[site] = clip_magnitude(amount_micros, MAX_PAYMENT_MICROS)
+    weights_wh = _sum_weights(old.energy_spans, invoice, is_member)
+    amounts_micros += split_amount(-sum_amounts(amounts_micros), weights_wh)
     amounts_micros[invoice.site] -= sum_amounts(amounts_micros)
-    invoiced_intervals = old.invoiced_intervals | {invoice.site: invoice.end_interval}
-    return replace(old, flows=old.flows[~is_ended], invoiced_intervals=invoiced_intervals), amounts_micros
+    periods = merge_periods((*old.invoiced_periods, (invoice.first_interval, invoice.end_interval)))
+    return replace(old, flows=old.flows[~is_invoiced], invoiced_periods=periods), amounts_micros
 
 
-def _value_import(terms: GridTerms, power_w: int, price: int) -> tuple[int, int]:
-    """Return the energy that the utility bills, and what the connection has kept of `price` for it."""
-    contracted_qwh, excess_qwh = (
-        compute_utility_flow_w(terms, min(power_w, 0)),
-        terms.compute_excess_w(min(power_w, 0)),
+def merge_periods(periods: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
+    """Join those that touch, and drop those that are too old for an invoice."""
+    merged: list[tuple[int, int]] = []
+    for start, end in sorted(periods):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end)
+        else:
+            merged.append((start, end))
+    return tuple(item for item in merged if item[1] > merged[-1][1] - MAX_UNINVOICED_INTERVAL_COUNT)
+
+
+def _value_flows(
+    interval_terms: IntervalTerms, site: int, power_w: int, rent_micros: int
+) -> tuple[_Flow, _Flow]:
+    """Return the import and the export of a connection whose meter shows `power_w`."""
+    position, rows = interval_terms.position, np.array([site])
+    terms, price = position.rents[site].terms, position.prices_micros_per_kwh[ELECTRICITY]
+    # Its trades had their own prices and tariffs. This is what they have earned beyond the last ones.
+    gain_micros = int(read_rows(interval_terms.results_micros, rows)[0, 0])
+    gain_micros -= int(read_rows(interval_terms.gains_micros, rows)[0, HEAT])
+    gain_micros += compute_rent_micros(terms, price, power_w) - rent_micros
+    supplied_qwh, drawn_qwh = max(-power_w, 0), max(power_w, 0)
+    private_import_qwh, private_export_qwh = (
+        max(terms.own_draw_w - drawn_qwh, 0),
+        max(terms.own_supply_w - supplied_qwh, 0),
     )
-    value = contracted_qwh * min(terms.import_price, price) + excess_qwh * min(
-        terms.import_price + terms.excess_price, price
+    # An export's price and income are negative.
+    sign, tariff_price = (1, terms.import_price) if power_w <= 0 else (-1, -terms.export_price)
+    contracted_qwh, excess_qwh = compute_utility_flow_w(terms, power_w), terms.compute_excess_w(power_w)
+    income = contracted_qwh * min(tariff_price, sign * price)
+    income += excess_qwh * min(tariff_price + terms.excess_price, sign * price)
+    own_qwh = min(abs(power_w), terms.own_supply_w if sign > 0 else terms.own_draw_w)
+    own_gain_micros = (
+        gain_micros * own_qwh // abs(power_w)
+        if power_w
+        else gain_micros * bool(private_import_qwh or private_export_qwh)
     )
-    return contracted_qwh + excess_qwh, value // QWH_PER_KWH
-
-
-def _value_export(terms: GridTerms, power_w: int, price: int) -> tuple[int, int]:
-    """Like `_value_import`, with what the connection has paid."""
-    contracted_qwh, excess_qwh = (
-        compute_utility_flow_w(terms, max(power_w, 0)),
-        terms.compute_excess_w(max(power_w, 0)),
+    values = (
+        contracted_qwh + excess_qwh,
+        clip_magnitude(income // QWH_PER_KWH + gain_micros - own_gain_micros, MAX_PAYMENT_MICROS),
+        own_qwh,
+        clip_magnitude(own_qwh * sign * price // QWH_PER_KWH + own_gain_micros, MAX_PAYMENT_MICROS),
     )
-    value = contracted_qwh * max(terms.export_price, price) + excess_qwh * max(
-        terms.export_price - terms.excess_price, price
-    )
-    return contracted_qwh + excess_qwh, value // QWH_PER_KWH
+    if sign > 0:
+        return _Flow(*values, private_import_qwh), _Flow(0, 0, 0, 0, private_export_qwh)
+    return _Flow(0, 0, 0, 0, private_import_qwh), _Flow(*values, private_export_qwh)
 
 
-def _compute_excess_micros(
-    energy_qwh: int, income_micros: int, invoiced_wh: int, invoiced_micros: int
-) -> int:
-    """Return what `energy_qwh` has earned the holder beyond its cost, or 0 within the tolerance."""
-    if not invoiced_wh:
+def _compute_excess_micros(flow: _Flow, total: _Flow, invoiced_wh: int, invoiced_micros: int) -> int:
+    """Return what one holder's `flow` has earned beyond its cost, or 0 within the tolerance.
+
+    `total` is of all holders. Invoiced energy that they have not declared was not that of their own devices.
+    """
+    if not (invoiced_qwh := QWH_PER_WH * invoiced_wh):
         return 0
+    energy_qwh, income_micros = flow.utility_qwh, flow.utility_income_micros
+    undeclared_qwh = invoiced_qwh - total.utility_qwh - total.private_qwh
+    if total.own_qwh and ENERGY_TOLERANCE_DIVISOR * undeclared_qwh > invoiced_qwh:
+        false_qwh = min(undeclared_qwh, total.own_qwh)
+        energy_qwh += flow.own_qwh * false_qwh // total.own_qwh
+        income_micros += flow.own_income_micros * false_qwh // total.own_qwh
     # The invoice also has the holder's own flow, so it counts with its mean price.
-    cost_micros = invoiced_micros * energy_qwh // (QWH_PER_WH * invoiced_wh)
+    cost_micros = invoiced_micros * energy_qwh // invoiced_qwh
     excess_micros = income_micros - cost_micros
     return excess_micros if TARIFF_TOLERANCE_DIVISOR * excess_micros > abs(cost_micros) else 0
 

@@ -11,14 +11,15 @@ from gridquorum.protocol.genesis import Genesis
 
 
 def migrate_state(genesis: Genesis, old: layout_4.State) -> State:
+    roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
     return copy_record(
         old,
         State,
-        roster=Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...])),
+        roster=roster,
         membership=membership.migrate_membership(old),
         metering=metering.migrate_metering(old),
         credit=credit.migrate_credit(old),
-        settlement=settlement.migrate_settlement(old),
+        settlement=settlement.migrate_settlement(roster.members, old),
         balancing=balancing.migrate_balancing(old),
         replay_entry_count=0,
         is_solve_deferred=False,

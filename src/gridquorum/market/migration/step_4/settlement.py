@@ -2,10 +2,23 @@
 
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
+from gridquorum.market.settlement.final_run import History
+from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.protocol.members import Members
 
 
-def migrate_settlement(old: layout_4.State) -> Settlement:
-    penalties = copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts())
-    return copy_record(old.settlement, Settlement, penalties=penalties)
+def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
+    days = old.settlement.days
+    history = copy_record(
+        days.history, History, utility=migrate_utility_accounts(members, days.history.utility)
+    )
+    return copy_record(
+        old.settlement,
+        Settlement,
+        days=copy_record(days, OpenDays, history=history),
+        penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
+        invoices=migrate_invoices(old.settlement),
+    )
