@@ -1,3 +1,5 @@
+from copy import copy
+
 import pytest
 from msgspec import structs
 from numpy.testing import assert_array_equal
@@ -5,12 +7,13 @@ from numpy.testing import assert_array_equal
 from gridquorum.client import Reader, ReadError, Verifier
 from gridquorum.client.links import create_validator_order
 from gridquorum.market import Roster
-from gridquorum.protocol.client_messages import Query
+from gridquorum.protocol.changes import AppliedChange, SiteExit
+from gridquorum.protocol.client_messages import Query, Read, ReadResult
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid, Reading
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.validator.reads import answer_read
 from tests.client.fake_ledger import FakeCluster, create_key, fill_vector, forge_proof
 from tests.network.support import run_in_loop
@@ -143,3 +146,38 @@ async def test_latest_read_skips_hung_stopped_and_lagging_validators():
     assert (await reader.read_header(validator=lagging)).height == 1
     result = await reader.read_header()
     assert (result.height, result.validator) == (3, current)
+
+
+@pytest.mark.parametrize("validator_count", [4, 7])
+@run_in_loop
+async def test_validators_that_are_cut_off_do_not_pin_the_latest_height(validator_count):
+    cluster = await FakeCluster.start(validator_count)
+    cluster.ledger.finalize()
+    stale_ledger, roster = copy(cluster.ledger), Roster(cluster.genesis)
+    cluster.ledger.finalize()
+    stale_indexes = create_validator_order(validator_count, AUDITOR_KEY.public_key, None)[
+        : validator_count // 3
+    ]
+    for index, validator in enumerate(cluster.validators):
+        ledger = stale_ledger if index in stale_indexes else cluster.ledger
+        validator.answer_read = lambda read, key, ledger=ledger: answer_read(read, key, ledger, roster)
+    assert (await Reader(Verifier(cluster.genesis), AUDITOR_KEY).read_members()).height == 2
+
+
+@pytest.mark.parametrize("role", ["owner", "site", "meter"])
+@pytest.mark.parametrize(("exit_interval", "may_read"), [(-HORIZON - 1, True), (-HORIZON - 2, False)])
+@run_in_loop
+async def test_site_that_has_left_reads_no_later_row_but_its_own(role, exit_interval, may_read):
+    """The fake ledger's blocks are in interval 0."""
+    cluster = await start_cluster()
+    roster = Roster(cluster.genesis, [AppliedChange(1, exit_interval * INTERVAL_MS, SiteExit(1))])
+
+    def is_answered(query, key):
+        return isinstance(
+            answer_read(Read(1, query, None), key.public_key, cluster.ledger, roster), ReadResult
+        )
+
+    assert is_answered(Query.SCHEDULE, create_key(role, 1)) == may_read
+    assert is_answered(Query.OWN_ENTRIES, create_key(role, 1)) and is_answered(
+        Query.SCHEDULE, create_key(role, 0)
+    )

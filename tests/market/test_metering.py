@@ -157,12 +157,7 @@ def test_rollback_suspends_the_meter_until_a_rebase():
     assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 8
     (flag,) = bench.list_site_flags()
     assert (flag.rule, flag.clearance) == ("meter_rollback", Clearance.RULING)
-    assert dict(flag.numbers) == {
-        "register": 0,
-        "base_wh": 5_240_000,
-        "refused_wh": 5_100_000,
-        "next_wh": 5_520_000,
-    }
+    assert dict(flag.numbers) == {"register": 0}
     assert bench.read(12, 5_520_001) == [Reason.METER_SUSPENDED]
     bench.service(12, bench.keys.sites[0].meter, bench.owners)
     assert bench.read_all([5_520_000, 5_580_000], 12) == [[], []]
@@ -348,8 +343,8 @@ def test_second_rollback_opens_a_second_case_while_the_first_is_open():
     bench.service(10, bench.keys.sites[0].meter, bench.owners)
     bench.read_all([*CLEAN_WH[5:8], *list_rollback_wh(CLEAN_WH[7] - 10_000)], 11)
     flags = [case.flag for case in bench.state.credit.cases.open_cases.values()]
-    bases_wh = [dict(flag.numbers)["base_wh"] for flag in flags if flag.rule == "meter_rollback"]
-    assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]
+    first, second = (flag.heights for flag in flags if flag.rule == "meter_rollback")
+    assert first[0] < first[1] < second[0] < second[1]
 
 
 def test_first_readings_of_a_clock_that_is_months_behind_are_refused():

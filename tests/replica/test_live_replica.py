@@ -29,11 +29,15 @@ async def is_read_from_replica(root, port, height):
     return False
 
 
-async def is_read_from_isolated_replica(root, height):
-    """It serves the replica's directory, and hears no validator."""
+class UncheckedLedger(ReplicaLedger):
+    has_current_members = True
+
+
+async def is_read_from_isolated_replica(root, height, ledger_type=UncheckedLedger):
+    """It serves the replica's directory, and hears no validator. The default ledger ignores that."""
     genesis, key = read_genesis_file(root / "genesis.json"), read_key_file(root / "auditor/auditor.key")
     with closing(FileDisk(root / "replica")) as disk:
-        server = ReadServer(ReplicaLedger(genesis, disk, root / "replica"))
+        server = ReadServer(ledger_type(genesis, disk, root / "replica"))
         with closing(
             await network.listen("127.0.0.1", 0, key, genesis.fingerprint, server.authorize)
         ) as listener:
@@ -70,6 +74,7 @@ def test_reader_accepts_no_discarded_block_and_no_revoked_replica(tmp_path):
         for service in (grid, replica):
             service.kill()
         assert asyncio.run(is_read_from_isolated_replica(root, height))
+        assert not asyncio.run(is_read_from_isolated_replica(root, height, ReplicaLedger))
 
         discard_all_blocks(validators)
         assert not asyncio.run(is_read_from_isolated_replica(root, height))
@@ -82,4 +87,6 @@ def test_reader_accepts_no_discarded_block_and_no_revoked_replica(tmp_path):
         wait_until(lambda: asyncio.run(is_read_from_replica(root, port, 1)))
         assert not any("damaged" in line["message"] for line in replica.read_log())
         apply_change(root, "revoke", "--revoked-key", get_fingerprint(root / "auditor/auditor.key"))
-        assert not asyncio.run(is_read_from_replica(root, port, 1))
+        assert replica.process.wait(TIMEOUT_S) == 1
+        assert "refuse this replica's key" in replica.read_log()[-1]["message"]
+        assert not asyncio.run(is_read_from_isolated_replica(root, 1))

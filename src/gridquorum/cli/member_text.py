@@ -66,6 +66,10 @@ def _name_keys(members: Members) -> dict[PublicKey, str]:
         names[card.owner_key] = f"owner key of site {card.site_id}"
         names[card.bidding_key] = f"bidding key of site {card.site_id}"
     names |= {card.owner_key: f"owner key of feeder {card.feeder}" for card in members.feeders}
+    names |= {
+        members.sites[site].meter.key: f"meter key of {members.sites[site].site_id}"
+        for site in members.final_intervals
+    }
     return names | dict.fromkeys(members.auditor_keys, "key of an auditor")
 
 
@@ -158,6 +162,8 @@ def describe_members(members: Members) -> list[str]:
         lines.append(f"{site:4d} {describe_card(card)}")
         if not card.is_shared_limit:
             lines[-1] += f", bidding key {format_fingerprint(card.bidding_key)}"
+        if card.meter.key in members.former_meter_keys:
+            lines[-1] += f", meter key {format_fingerprint(card.meter.key)}"
         if (final_interval := members.final_intervals.get(site)) is not None:
             lines[-1] += f"; has left, final bill for {format_time(final_interval * INTERVAL_MS)}"
     for index, feeder in enumerate(members.feeders):

@@ -116,7 +116,7 @@ def run_revoke(
     key_path: KeyPath = None,
     fingerprint: Fingerprint = None,
 ) -> None:
-    """Propose to revoke an owner, bidding or auditor key."""
+    """Propose to revoke an owner, bidding or auditor key, or the meter key of a site that has left."""
     from gridquorum.config.genesis_file import matches_fingerprint
     from gridquorum.protocol.changes import KeyReplacement
     from gridquorum.protocol.encoding import PublicKey, decode, encode
@@ -127,9 +127,15 @@ def run_revoke(
     except (ValueError, DecodeError):
         raise InputError(f"--new-key is {successor!r}; expected 64 hexadecimal digits") from None
     members = load_members(district_path, fingerprint, key_path)
-    keys = [key for key in members.replaceable_keys if matches_fingerprint(key, revoked)]
+    keys = [
+        key
+        for key in members.replaceable_keys | members.former_meter_keys
+        if matches_fingerprint(key, revoked)
+    ]
     if not keys:
-        raise InputError(f"--revoked-key {revoked} is no current owner, bidding or auditor key")
+        raise InputError(
+            f"--revoked-key {revoked} is no current owner, bidding or auditor key, nor a leaver's meter key"
+        )
     _write_proposal(members, KeyReplacement(keys[0], new_key), output_path)
 
 

@@ -1,9 +1,10 @@
 """Reads from the validators, over one connection to each that is asked."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Final, TypeVar
 
@@ -12,6 +13,7 @@ from msgspec import Struct
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError, VerifyingReader
 from gridquorum.network import Connection, ConnectionLimits, ConnectTimeoutError, HandshakeError, connect
+from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import (
     Query,
     Read,
@@ -36,6 +38,8 @@ READ_LIMITS: Final = ConnectionLimits(
 # Both apply to an answer, and to each step of a handshake. The link's round trips come on top.
 READ_TIMEOUT_S: Final = 5.0
 STATUS_TIMEOUT_S: Final = 2.0
+# A latest answer that is older is compared with other validators', at most this often.
+MAX_UNCHECKED_AGE_S: Final = 10.0
 # TCP's slow start delivers about 200 kB in this many round trips.
 ANSWER_ROUND_TRIP_COUNT: Final = 4
 MAX_STATUS_BYTES: Final = 256 << 10
@@ -84,6 +88,7 @@ class Reader(VerifyingReader):
     def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
         super().__init__(verifier, key.public_key)
         self._key, self._timeout_s = key, timeout_s
+        self._next_comparison_s = 0.0
         self._sessions: defaultdict[int, ReadSession] = defaultdict(partial(ReadSession, verifier))
 
     async def open_connection(self, validator: int) -> None:
@@ -100,6 +105,30 @@ class Reader(VerifyingReader):
     def close(self) -> None:
         for session in self._sessions.values():
             session.close()
+
+    async def _find_later_source(self, header: Header) -> bool:
+        """A validator that is cut off keeps serving its last block. One of any `f + 1` is up to date."""
+        is_recent = abs(time.time() - header.context.time_ms / 1000) <= MAX_UNCHECKED_AGE_S
+        if is_recent or time.monotonic() < self._next_comparison_s:
+            return False
+        committee, results = self._verifier.committee, []
+        reads = [asyncio.create_task(self.read_header(None, validator)) for validator in self._order]
+        try:
+            for read in asyncio.as_completed(reads):
+                with suppress(ReadError):
+                    results.append(await read)
+                if len(results) > committee.size - committee.quorum:
+                    break
+        finally:
+            for task in reads:
+                task.cancel()
+            await asyncio.gather(*reads, return_exceptions=True)
+        self._next_comparison_s = time.monotonic() + MAX_UNCHECKED_AGE_S
+        latest = max(results, key=lambda result: result.height, default=None)
+        if latest is None or latest.height <= header.context.height:
+            return False
+        self._order.sort(key=lambda validator: validator != latest.validator)
+        return True
 
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
         site_count = len(self.members.sites) if query in _PER_SITE_QUERIES else 0

@@ -201,6 +201,8 @@ class VerifyingReader(ABC):
                     raise VerificationError(f"it answered for height {result_height}, expected {height}")
                 if query in _OWN_QUERIES and self.members.is_outdated(header.outcome.roster):
                     await self.read_members(result_height)
+                if height is None and chosen is None and await self._find_later_source(header):
+                    return await self._read(query, height, chosen, verify)
                 value = verify(header, result)
             except (DecodeError, VerificationError, ReadError, HandshakeError, OSError) as error:
                 if isinstance(error, DecodeError | VerificationError):
@@ -211,6 +213,10 @@ class VerifyingReader(ABC):
                 self._heights[validator] = max(self._heights[validator], result_height)
                 return Verified(value, result_height, result.proof, validator, result)
         raise ReadError("; ".join(causes))
+
+    async def _find_later_source(self, header: Header) -> bool:
+        """Return whether `header` is outdated. A validator with a later one is then the first source."""
+        return False
 
     def _list_sources(self, height: int | None) -> list[int]:
         return list(self._order)

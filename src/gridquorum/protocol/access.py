@@ -5,6 +5,7 @@ from typing import Final
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import INTERVAL_MS
 
 SITE_QUERIES: Final = (Query.OWN_BILL, Query.OWN_ROW, Query.OWN_FINAL_BILL)
 
@@ -16,6 +17,12 @@ def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> 
     if query in SITE_QUERIES and find_own_site(reader_key, members) is None:
         return "only a site's owner or bidding key may read its bill or its own row"
     return None
+
+
+def may_read_rows(key: PublicKey, members: Members, time_ms: int) -> bool:
+    """Whether the key may read all rows of the schedule in force at `time_ms`."""
+    final_interval = members.final_intervals_by_key.get(key)
+    return final_interval is None or time_ms // INTERVAL_MS <= final_interval
 
 
 def may_read_blocks(key: PublicKey, members: Members) -> bool:

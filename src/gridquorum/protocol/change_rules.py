@@ -181,10 +181,13 @@ def _find_exit_error(members: Members, site: int) -> str | None:
 
 
 def _find_revocation_error(members: Members, replacement: KeyReplacement) -> str | None:
-    if replacement.revoked_key not in members.replaceable_keys:
-        return "the revoked key is no current owner, bidding or auditor key"
-    if replacement.new_key is None and replacement.revoked_key not in members.auditor_keys:
-        return "only an auditor's key can be revoked without a new key"
+    is_former_meter = replacement.revoked_key in members.former_meter_keys
+    if replacement.revoked_key not in members.replaceable_keys and not is_former_meter:
+        return "the revoked key is no current owner, bidding or auditor key, nor a former member's meter key"
+    if replacement.new_key is None and not (
+        is_former_meter or replacement.revoked_key in members.auditor_keys
+    ):
+        return "only an auditor's key, or a former member's meter key, can be revoked without a new key"
     return None
 
 

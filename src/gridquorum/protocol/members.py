@@ -142,6 +142,23 @@ class Members:
         return self.replaceable_keys | {card.key for card in self.list_meters()}
 
     @cached_property
+    def former_meter_keys(self) -> frozenset[PublicKey]:
+        """Those of the sites that have left, which no exchange can replace."""
+        return frozenset(self.sites[site].meter.key for site in self.final_intervals) - {UNUSABLE_KEY}
+
+    @cached_property
+    def final_intervals_by_key(self) -> dict[PublicKey, int]:
+        """By key that only sites which have left have: the interval of the last one's final bill."""
+        intervals = sorted(self.final_intervals.items(), key=lambda item: item[1])
+        by_key = {key: interval for site, interval in intervals for key in list_keys(self.sites[site])}
+        sites = (card for site, card in enumerate(self.sites) if site not in self.final_intervals)
+        cards: list[SiteCard | FeederCard | ValidatorCard] = [*sites, *self.feeders, *self.validators]
+        for card in cards:
+            for key in list_keys(card):
+                by_key.pop(key, None)
+        return {key: interval for key, interval in by_key.items() if key not in self.auditor_keys}
+
+    @cached_property
     def sites_by_reader_key(self) -> dict[PublicKey, int]:
         """The first site that has the key as its owner or bidding key."""
         cards = reversed(list(enumerate(self.sites)))
@@ -286,6 +303,9 @@ class Members:
         if revoked_key in self.auditor_keys:
             self.auditor_keys.remove(revoked_key)
             self.auditor_keys += [new_key] if new_key else []
+        for index in self.final_intervals:
+            if (meter := self.sites[index].meter).key == revoked_key:
+                self._set_meter(index, replace(meter, key=UNUSABLE_KEY))
         if new_key is None:
             return
         for index, validator in enumerate(self.validators):

@@ -2,17 +2,22 @@
 
 import asyncio
 import logging
+import time
 from contextlib import closing
+from math import inf
 from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Observer, Reader, ReadError, Verified, Verifier
+from gridquorum.client.reader import KeyRefusedError
 from gridquorum.kernels import load_kernels
 from gridquorum.protocol.blocks import Block, Header
+from gridquorum.protocol.changes import RosterReference
 from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.rules import describe_rules
+from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.chain import Chain
@@ -26,6 +31,9 @@ from gridquorum.validator.upgrades.preparation import open_earlier_release
 READ_TIMEOUT_S: Final = 30.0
 RETRY_DELAY_S: Final = 5.0
 MAINTENANCE_POLL_S: Final = 1.0
+CONFIRMATION_PERIOD_S: Final = 2.0
+# It leaves time for one validator that does not answer.
+MAX_CONFIRMATION_AGE_S: Final = 15.0
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -42,12 +50,21 @@ class ReplicaLedger:
         signatures = SignatureCache(genesis.fingerprint, len(genesis.sites), choose_lane_function())
         self.chain = Chain(genesis, self.store, signatures, open_earlier_release(directory, genesis))
         self._final_height = 0
+        # The monotonic time of the latest header that the validators have named, and its members.
+        self._confirmation: tuple[float, RosterReference | None] = -inf, None
         self._has_new_header = asyncio.Event()
 
     @property
     def max_block_bytes(self) -> int:
         roster = self.chain.tip.state.roster
         return Limits(len(roster.sites), roster.committee.size).max_block_bytes
+
+    @property
+    def has_current_members(self) -> bool:
+        """Whether the validators have recently shown that it lacks no revocation of a key."""
+        time_s, reference = self._confirmation
+        is_recent = time.monotonic() - time_s <= MAX_CONFIRMATION_AGE_S
+        return is_recent and not self.chain.tip.state.roster.members.is_outdated(reference)
 
     async def follow_validators(self, verifier: Verifier, key: SigningKey) -> None:
         """Run until cancelled."""
@@ -64,6 +81,17 @@ class ReplicaLedger:
                     _logger.warning("cannot read the blocks above height %d: %s", self.chain.height, error)
                     self._has_new_header.set()
                     await asyncio.sleep(RETRY_DELAY_S)
+
+    async def confirm_members(self, verifier: Verifier, key: SigningKey) -> None:
+        """Run until cancelled. Raises ServiceError once the validators refuse `key`."""
+        with closing(Reader(verifier, key)) as reader:
+            while True:
+                start_s = time.monotonic()
+                try:
+                    self._confirmation = start_s, (await reader.read_header()).value.outcome.roster
+                except ReadError:
+                    await _check_key(reader, verifier.committee)
+                await asyncio.sleep(CONFIRMATION_PERIOD_S)
 
     async def maintain_store(self) -> None:
         """Run until cancelled."""
@@ -106,3 +134,11 @@ class ReplicaLedger:
                 f"cannot execute the blocks from height {self.chain.height + 1} on, which have "
                 f"{rules}; start from a copy of a validator's data directory"
             )
+
+
+async def _check_key(reader: Reader, committee: Committee) -> None:
+    results = await asyncio.gather(
+        *map(reader.open_connection, range(committee.size)), return_exceptions=True
+    )
+    if sum(isinstance(result, KeyRefusedError) for result in results) > committee.size - committee.quorum:
+        raise ServiceError("the validators refuse this replica's key; start it with a current auditor's key")

@@ -7,7 +7,7 @@ from typing import Final
 from gridquorum.network import Connection, ConnectionLimits, Handler
 from gridquorum.network.buffer_limit import BufferLimit
 from gridquorum.network.work_queue import WorkQueue
-from gridquorum.protocol.client_messages import Read
+from gridquorum.protocol.client_messages import Read, ReadFailure
 from gridquorum.protocol.encoding import PublicKey, decode, encode
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.replica.ledger import ReplicaLedger
@@ -42,8 +42,14 @@ class ReadServer:
         self._admitted_connection = None
         if not self.authorize(key):
             raise DecodeError("the connection's key has been revoked")
-        roster = ledger.chain.tip.state.roster
-        connection.send(encode(answer_read(decode(frame, Read), key, ledger.store, roster, self._documents)))
+        read, roster = decode(frame, Read), ledger.chain.tip.state.roster
+        if ledger.has_current_members:
+            answer = answer_read(read, key, ledger.store, roster, self._documents)
+        else:
+            answer = ReadFailure(
+                read.request_id, ledger.store.height, "it cannot confirm the current members"
+            )
+        connection.send(encode(answer))
         self._buffer_limit.track(connection, MAX_BUFFERED_BYTES + 2 * ledger.max_block_bytes)
 
     def handle_disconnect(self, connection: Connection) -> None:

@@ -36,9 +36,12 @@ async def run_replica(
         _logger.info("serving on port %d, from height %d", listener.port, ledger.chain.height)
         on_listening(ledger, listener.port)
         verifier = Verifier(genesis, credentials.read_handovers())
-        tasks = list(
-            map(asyncio.create_task, (ledger.follow_validators(verifier, key), ledger.maintain_store()))
+        jobs = (
+            ledger.follow_validators(verifier, key),
+            ledger.confirm_members(verifier, key),
+            ledger.maintain_store(),
         )
+        tasks = list(map(asyncio.create_task, jobs))
         try:
             await asyncio.gather(*tasks)
         finally:

@@ -8,7 +8,13 @@ from msgspec import structs
 
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.market import Roster
-from gridquorum.protocol.access import SITE_QUERIES, find_denial_cause, find_own_site, get_own_keys
+from gridquorum.protocol.access import (
+    SITE_QUERIES,
+    find_denial_cause,
+    find_own_site,
+    get_own_keys,
+    may_read_rows,
+)
 from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
 from gridquorum.protocol.encoding import Digest, PublicKey, decode
@@ -64,8 +70,11 @@ def answer_read(
     elif (handovers := read_handovers(store, roster.members.epochs)) is None:
         cause = "this validator does not hold every handover yet"
     elif (proof := store.read_proof(height)) and (
-        result := _read(read, proof, reader_key, store, roster, cache)
+        read.query is Query.SCHEDULE
+        and not may_read_rows(reader_key, roster.members, proof.header.context.time_ms)
     ):
+        cause = "a site that has left may read only its own row"
+    elif proof and (result := _read(read, proof, reader_key, store, roster, cache)):
         return structs.replace(result, handovers=handovers)
     else:
         cause = f"this validator does not hold the data of height {height}"

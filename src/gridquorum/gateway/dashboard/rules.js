@@ -1,8 +1,6 @@
 // What each flag's rule means. `describe` gets the flag's `numbers`.
 
-import { MARKETS, formatCount, formatEnergy, formatNumber } from "./format.js";
-
-const formatRegister = (energyWh) => `${formatNumber(energyWh / 1000, 3)} kWh`;
+import { MARKETS, formatCount, formatEnergy } from "./format.js";
 
 function describeGap({ market, residual_wh: gapWh }, meter, others) {
   const amount = `${formatEnergy(Math.abs(gapWh) / 1000)} ${gapWh < 0 ? "less" : "more"} ${MARKETS[market]}`;
@@ -12,8 +10,7 @@ function describeGap({ market, residual_wh: gapWh }, meter, others) {
 export const RULES = {
   meter_rollback: {
     name: "Meter reading jumped",
-    describe: ({ base_wh: baseWh, refused_wh: refusedWh }) =>
-      `A register went from ${formatRegister(baseWh)} to ${formatRegister(refusedWh)}, which a working meter cannot do.`,
+    describe: () => "A register fell or jumped for good, which a working meter cannot do.",
   },
   meter_equivocation: {
     name: "Conflicting meter readings",

@@ -20,7 +20,6 @@ from gridquorum.market.metering.meter_table import (
     IS_REFUSED,
     IS_SERVICED,
     IS_SUSPENDED,
-    JUMP_VALUE_WH,
     LAST_SPAN,
     LAST_TIME_MS,
     LINK_COUNT,
@@ -30,11 +29,9 @@ from gridquorum.market.metering.meter_table import (
     METERING_START_MS,
     NEXT_SEQUENCE,
     ORIGIN_HEIGHT,
-    ORIGIN_WH,
     POWER_BOUNDS_W,
     REBASE_MS,
     RECENT_READING_COUNT,
-    REGISTERS_WH,
     SAMPLE_SIZE,
     SEQUENCE,
     TIME_MS,
@@ -71,9 +68,8 @@ _LINK, _PREVIOUS_DIGEST = SAMPLE_SIZE, SAMPLE_SIZE + LINK_SIZE
 _POWER_BOUNDS_W: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
 _READING_SIZE: Final = _POWER_BOUNDS_W + len(NO_POWER_BOUNDS)
 # The columns of a verdict: a span, the reason, and a violation.
-_REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(SPAN_COLUMN_COUNT, SPAN_COLUMN_COUNT + 4)
-_ROLLBACK_NUMBERS: Final = ("register", "base_wh", "refused_wh", "next_wh")
-_VERDICT_SIZE: Final = _NUMBERS + len(_ROLLBACK_NUMBERS)
+_REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBER = range(SPAN_COLUMN_COUNT, SPAN_COLUMN_COUNT + 4)
+_VERDICT_SIZE: Final = _NUMBER + 1
 ACCEPTED: Final = -1
 _NO_VERDICT: Final = -2
 # The part of a remembered verdict that is not from the digest.
@@ -168,11 +164,10 @@ def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
 
 
 def _read_violation(verdict: list[int]) -> tuple[int, Violation]:
-    if verdict[_REASON] == Reason.EQUIVOCATION:
-        rule, numbers = RULE_EQUIVOCATION, [("sequence", verdict[_NUMBERS])]
-    else:
-        rule, numbers = RULE_ROLLBACK, list(zip(_ROLLBACK_NUMBERS, verdict[_NUMBERS:], strict=True))
-    return verdict[METER], Violation(rule, verdict[_FIRST_HEIGHT], tuple(numbers))
+    """A flag is public, so it has no register's value. Its heights lead to the readings."""
+    is_equivocation = verdict[_REASON] == Reason.EQUIVOCATION
+    rule, name = (RULE_EQUIVOCATION, "sequence") if is_equivocation else (RULE_ROLLBACK, "register")
+    return verdict[METER], Violation(rule, verdict[_FIRST_HEIGHT], ((name, verdict[_NUMBER]),))
 
 
 @kernel
@@ -259,7 +254,7 @@ def _judge_new_reading(
         for link in range(LINKS, links_end, LINK_SIZE):
             if _conflicts_with_link(reading, meter[link:]):
                 verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
-                verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
+                verdict[_FIRST_HEIGHT], verdict[_NUMBER] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
                 return Reason.EQUIVOCATION.value
     # Before the first reading, LAST_TIME_MS is the time at which the meter has joined, or 0.
     is_new = not (meter[LINK_COUNT] or meter[IS_SERVICED])
@@ -302,8 +297,7 @@ def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
 def _suspend_meter(meter: Int64Array, sample: Int64Array, register: int, verdict: Int64Array) -> None:
     history = meter[locate_history(register) :]
     meter[IS_SUSPENDED], verdict[_HAS_VIOLATION], verdict[_FIRST_HEIGHT] = 1, 1, history[ORIGIN_HEIGHT]
-    verdict[_NUMBERS], verdict[_NUMBERS + 1] = register, history[ORIGIN_WH]
-    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = history[JUMP_VALUE_WH], sample[REGISTERS_WH + register]
+    verdict[_NUMBER] = register
 
 
 def _are_digests_equal(first: Int64Array, second: Int64Array) -> bool:

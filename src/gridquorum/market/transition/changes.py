@@ -154,7 +154,10 @@ def _has_signed_reading(metering: Metering, key: PublicKey) -> bool:
 
 def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
     previous = state.roster
-    state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), [change], block)
+    released_keys = previous.members.exchanged_keys.intersection(list_new_keys(change))
+    if isinstance(change, KeyReplacement):
+        released_keys |= previous.members.former_meter_keys & {change.revoked_key}
+    state = _extend_roster(_release_meter_keys(state, released_keys), [change], block)
     match change:
         case SiteJoin():
             state = add_site(state, change, block.height)
@@ -204,9 +207,9 @@ def _update_shared_limit(state: State) -> State:
     return replace(state, settlement=replace(settlement, tariffs=tariffs), is_solve_requested=True)
 
 
-def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
-    """A meter that only claimed one of `keys` stays silent until its next exchange."""
-    if not (released_keys := state.roster.members.exchanged_keys.intersection(keys)):
+def _release_meter_keys(state: State, released_keys: set[PublicKey]) -> State:
+    """A meter that has one of `released_keys` stays silent until its next exchange."""
+    if not released_keys:
         return state
     meters = tuple(
         replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))
