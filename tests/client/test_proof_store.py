@@ -7,12 +7,18 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.client import Client, Reader, ReadError, SiteClient, Verifier
+from gridquorum.client import Client, Observer, Reader, ReadError, SiteClient, Verifier
 from gridquorum.client.readings import SignedReading
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import SLOT_NAMES, ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
-from gridquorum.protocol.client_messages import ClientMessage, WitnessAnswer, WitnessRequest
+from gridquorum.protocol.client_messages import (
+    BranchCheck,
+    ClientMessage,
+    Update,
+    WitnessAnswer,
+    WitnessRequest,
+)
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode_union, encode
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.errors import DecodeError, SafetyError, VerificationError
@@ -82,6 +88,39 @@ def test_restarted_client_detects_a_fork(tmp_path):
         verifier.verify_proof(create_proof(400, 2000))
 
 
+@pytest.mark.parametrize(
+    "create_client",
+    [
+        lambda verifier: Client(verifier, create_key("meter")),
+        lambda verifier: SiteClient(verifier, create_key("site"), 0, lambda: None),
+        lambda verifier: Observer(verifier, create_key("site"), print),
+    ],
+    ids=["meter", "site", "observer"],
+)
+def test_restarted_client_checks_its_stored_proof_before_it_subscribes(tmp_path, create_client):
+    async def connect_client(verifier):
+        with closing(create_client(verifier)) as client:
+            connection = mock.Mock(round_trip_s=0)
+            client.links.add_connection(client.links.order[0], connection)
+            frames = [call.args[0] for call in connection.send.call_args_list]
+            assert frames[0] == encode(BranchCheck(500)) and frames[0] not in frames[1:]
+            with pytest.raises(SafetyError):
+                client.handle_message(0, Update(create_proof(500, 1500), None, None, ()))
+
+    save_proofs(tmp_path, create_proof(400, 900), create_proof(500, 1000))
+    with open_store(tmp_path) as (_, verifier):
+        # As a reader does that shares `verifier`.
+        verifier.verify_proof(create_proof(600, 2000))
+        asyncio.run(connect_client(verifier))
+
+
+def test_only_a_verifier_with_a_store_answers_as_a_witness(tmp_path):
+    request = WitnessRequest(ZERO_DIGEST, 0, 0)
+    assert not Verifier(GENESIS).answer_witness_request(request).has_stored_proofs
+    with open_store(tmp_path) as (_, verifier):
+        assert verifier.answer_witness_request(request).has_stored_proofs
+
+
 @run_in_loop
 async def test_row_needs_valid_signatures_although_its_tags_are_valid():
     ledger, verifier = FakeLedger(GENESIS), Verifier(GENESIS)
@@ -104,7 +143,7 @@ async def test_row_needs_valid_signatures_although_its_tags_are_valid():
 
 
 @run_in_loop
-async def test_client_answers_one_request_per_connection():
+async def test_client_refuses_a_request_that_follows_another_at_once():
     with closing(Client(Verifier(GENESIS), create_key("meter"))) as client:
         client.links.connections[0] = connection = mock.Mock()
         for count in (1, 2):

@@ -45,6 +45,13 @@ def test_client_follows_a_recovery_whatever_it_knew(known_handovers, height):
             verifier.verify_header(discarded)
 
 
+def test_discarded_block_at_the_recoverys_height_has_no_committee():
+    epochs = Epochs.from_genesis(GENESIS).follow_handovers([create_recovery(20)])
+    epochs.verify_proof(create_proof(19, 19))
+    with pytest.raises(VerificationError):
+        epochs.verify_proof(create_proof(20, 20))
+
+
 def test_recovery_needs_the_latest_committee():
     with pytest.raises(VerificationError):
         Epochs.from_genesis(GENESIS).verify_proof(create_recovery(20, [LOST_HANDOVER], first_signer=0))

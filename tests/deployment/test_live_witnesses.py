@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from gridquorum.protocol.errors import ServiceError
 from tests.deployment import founders
 from tests.deployment.processes import Service, is_listening, wait_until
 from tests.deployment.test_live_membership import apply_change, read
@@ -82,6 +83,32 @@ def roll_back(validator):
     (directory / "snapshot").rename(directory / "data")
 
 
+def check_rollback_is_shown(validators):
+    """One that has not signed the witness's certificate cannot tell its rollback from a lag."""
+
+    def is_shown(problems):
+        has_lost_votes = problems.keys() & {"loss_possible", "all_validators_needed"}
+        return has_lost_votes or "has proved height" in problems.get("awaiting_witnesses", "")
+
+    for validator in validators:
+        wait_until(lambda validator=validator: is_shown(get_problems(validator)))
+    assert not any(get_health(validator).is_voting for validator in validators)
+
+
+def resume_ledger(validators):
+    """Return the height from which it goes on. That needs consent only if a quorum knows of its loss."""
+
+    def are_voting():
+        with suppress(ServiceError):
+            return all(get_health(item).is_voting for item in validators)
+
+    def need_consent():
+        return all("not accepted" in get_problems(item).get("loss_possible", "") for item in validators)
+
+    wait_until(lambda: need_consent() or are_voting())
+    return accept_loss(validators) if need_consent() else min(get_health(item).height for item in validators)
+
+
 @pytest.mark.district
 @pytest.mark.parametrize("witness_kind", ["agent", "meter"])
 def test_rollback_of_a_quorum_loses_nothing_beside_a_restarted_witness(tmp_path, witness_kind):
@@ -112,13 +139,11 @@ def test_rollback_of_a_quorum_loses_nothing_beside_a_restarted_witness(tmp_path,
             wait_until(lambda validator=validator: "awaiting_witnesses" in get_problems(validator))
         witness, other = (grid, meter) if witness_kind == "agent" else (meter, grid)
         witness.start()
-        for validator in restored:
-            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
-        assert not any(get_health(validator).is_voting for validator in restored)
+        check_rollback_is_shown(restored)
 
         other.start()
         intact.start()
-        accept_loss(validators)
+        resume_ledger(validators)
         wait_until(lambda: meter.get_status()["saved_height"] > height)
         old_solve = read(root, "read_schedule").summary.solve
         open_solve(root, 2900)
@@ -149,12 +174,10 @@ def test_quorum_from_file_copies_loses_nothing_beside_running_witnesses(tmp_path
         saved_height = meter.get_status()["saved_height"]
         for validator in restored:
             validator.start()
-        for validator in restored:
-            wait_until(lambda validator=validator: "loss_possible" in get_problems(validator))
-        assert not any(get_health(validator).is_voting for validator in restored)
+        check_rollback_is_shown(restored)
 
         intact.start()
-        assert accept_loss(validators) >= saved_height
+        assert resume_ledger(validators) >= saved_height
         wait_until(lambda: meter.get_status()["saved_height"] > saved_height + 1)
         readings = asyncio.run(read_saved_readings(root, meter.get_status()["saved_height"]))
         sequences = sorted(reading.sequence for reading in readings)

@@ -19,6 +19,7 @@ from gridquorum.protocol.client_messages import (
     Submit,
     Subscribe,
     Update,
+    WitnessRequest,
 )
 from gridquorum.protocol.encoding import (
     ZERO_DIGEST,
@@ -102,6 +103,7 @@ class Site:
         self.sessions = []
         self.epochs = Epochs.from_genesis(cluster.genesis)
         self.witness = Verifier(cluster.genesis)
+        self.witness.is_persistent = True
         self._cluster = cluster
         self._next_host_index = index
         self._draw_w = 10_000 * index - 20_000
@@ -119,6 +121,8 @@ class Site:
         message = decode_union(frame, ServerMessage)
         if isinstance(message, EarlyRequest):
             self._receive_early_request(session, message)
+        if isinstance(message, WitnessRequest) and (answer := self.answer_witness_request(message)):
+            session.send_to_validator(answer)
         if isinstance(message, Discard):
             self._request_resend(session, message)
         if not isinstance(message, Update | ReadResult):

@@ -11,6 +11,7 @@ from gridquorum.protocol.client_messages import WitnessAnswer
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Statement, VoteKind
+from gridquorum.validator.messages import SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
@@ -18,9 +19,11 @@ from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.district import get_key
 from tests.simulator.handover import Replacement
 from tests.simulator.losses import accept_loss, list_causes, lose_disks
-from tests.simulator.scripting import FOREVER_MS, drop_messages, heal_network, run_to_height
+from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
 from tests.simulator.sites import Site
 from tests.simulator.witnesses import RESUME_TIMEOUT_MS, run_witness_seed
+
+HALTING_CODES = {"loss_possible", "all_validators_needed", "rejoining", "awaiting_witnesses"}
 
 
 def silence_witnesses(sites):
@@ -67,17 +70,142 @@ def test_rolled_back_quorum_loses_nothing_beside_one_witness(seed, validator_cou
         header = roll_back(cluster, restored)
         cluster.start_next_interval()
         cluster.scheduler.run_for(20_000)
-        assert all("loss_possible" in list_causes(host) for host in restored)
+        # One that has not signed the witness's certificate cannot tell its rollback from a lag.
+        assert all(list_causes(host).keys() & HALTING_CODES for host in restored)
+        assert not any(host.node.simplex.is_voting for host in restored)
+        assert all(host.node.witnesses.witnessed_height > header.context.height for host in restored)
         heal_network(cluster)
         accept_loss(cluster)
         check_progress(cluster)
         assert all(host.node.store.read_header(15) == header for host in cluster.hosts)
 
 
+def restart_before_next_block(host):
+    """A restarted validator's tally lacks the certificate of its tip."""
+    host.node.store.sync()
+    host.crash(restart_delay_ms=FOREVER_MS)
+    host.boot()
+
+
+@pytest.mark.parametrize("has_handover", [False, True])
+def test_restarted_peers_greeting_shows_the_rollback(create_cluster, has_handover):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    intact, restored = cluster.hosts[0], cluster.hosts[1:]
+    backups = {host: host.disk.device.copy() for host in restored}
+    if has_handover:
+        replacement = Replacement(cluster, 3)
+        wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
+    run_to_height(cluster, cluster.ledger.height + 15)
+    cluster.scheduler.run_for(1000)
+    height = intact.node.chain.height
+    silence_witnesses(cluster.sites)
+    drop_messages(cluster, lambda _sender, _receiver, message: isinstance(message, SyncResponse))
+    lose_disks(cluster, restored, backups)
+    restart_before_next_block(intact)
+    cluster.scheduler.run_for(1500)
+    assert all(host.node.witnesses.witnessed_height >= height for host in restored[:2])
+    # The ledger's checker finds any height that is finalized twice.
+    for site in cluster.sites:
+        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None, True)
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+
+
+def test_client_without_stored_proofs_does_not_end_the_wait(create_cluster):
+    cluster = create_cluster()
+    started = restart_quorum(cluster)
+    for site in cluster.sites:
+        site.witness.is_persistent = False
+    cluster.scheduler.run_for(2 * WITNESS_TIMEOUT_MS)
+    assert not any(host.node.witnesses.has_answer or host.node.simplex.is_voting for host in started)
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["starting", "running"])
+@pytest.mark.parametrize("validator_count", [4, 7])
+def test_witness_that_reaches_one_validator_resumes_the_quorum(validator_count, is_running):
+    with start_cluster(Settings(validator_count=validator_count), Random(0)) as cluster:
+        run_to_height(cluster, 5)
+        cluster.scheduler.run_for(WITNESS_TIMEOUT_MS)
+        site = cluster.sites[0]
+        reached = site.sessions[0].host
+        silence_witnesses(cluster.sites[1:])
+        site.answer_witness_request = lambda request: (
+            site.witness.answer_witness_request(request)
+            if reached.node and request.nonce == reached.node.witnesses.create_request().nonce
+            else None
+        )
+        others = [host for host in cluster.hosts if host is not reached]
+        for host in others if is_running else cluster.hosts:
+            host.crash(restart_delay_ms=FOREVER_MS)
+        for host in [reached] * (not is_running) + others[: cluster.committee.quorum - 1]:
+            host.boot()
+        height = cluster.ledger.height
+        cluster.start_next_interval()
+        wait_until(cluster, "a new block", RESUME_TIMEOUT_MS, lambda: cluster.ledger.height > height)
+
+
+@pytest.mark.parametrize("delay_ms", [0, 5000])
+@pytest.mark.parametrize("validator_count", [4, 7])
+def test_lagging_validators_do_not_complete_a_quorum_of_lost_disks(validator_count, delay_ms):
+    with start_cluster(Settings(validator_count=validator_count), Random(0)) as cluster:
+        count = cluster.committee.max_faulty
+        lagging, wiped = cluster.hosts[:count], cluster.hosts[count : 2 * count + 1]
+        run_to_height(cluster, 5)
+        for host in lagging:
+            host.crash(restart_delay_ms=FOREVER_MS)
+        run_to_height(cluster, 25)
+        cluster.scheduler.run_for(1000)
+        lose_disks(cluster, wiped)
+        cluster.scheduler.run_for(delay_ms)
+        # The witnesses' proofs arrive before the blocks.
+        drop_messages(
+            cluster, lambda _, receiver, item: receiver in lagging and isinstance(item, SyncResponse)
+        )
+        for host in lagging:
+            host.boot()
+        cluster.scheduler.run_for(3000)
+        heal_network(cluster)
+        check_progress(cluster)
+        assert not cluster.ledger.recoveries
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_recovery_keeps_a_notarized_block_below_a_witnesses_proof(create_cluster, is_restarted):
+    cluster = create_cluster()
+    holder, wiped = cluster.hosts[0], cluster.hosts[1:]
+    run_to_height(cluster, 5)
+    # It logs the next block, its notarization and its own finalize vote, but never commits it.
+    drop_messages(
+        cluster,
+        lambda _, receiver, item: receiver is holder and get_kind(item) in (VoteKind.FINALIZE, SyncResponse),
+    )
+    cluster.scheduler.run_for(100)
+    cluster.start_next_interval()
+    wait_until(cluster, "a finalize vote", 30_000, lambda: holder.node.simplex.notarizations)
+    cluster.scheduler.run_for(50)
+    digest = max(holder.node.simplex.notarizations.items())[1].statement.block_digest
+    header = holder.node.chain.resolve(digest).header
+    holder.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, header.context.height + 10)
+    cluster.scheduler.run_for(1000)
+    heal_network(cluster)
+    lose_disks(cluster, wiped)
+    holder.boot()
+    cluster.scheduler.run_for(3000)
+    assert holder.node.witnesses.witnessed_height > header.context.height > holder.node.chain.height
+    if is_restarted:
+        restart_before_next_block(holder)
+    accept_loss(cluster)
+    wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
+    check_progress(cluster)
+    assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
 def test_rolled_back_quorum_forks_if_the_witnesses_have_no_proof(create_cluster):
     cluster = create_cluster()
     for site in cluster.sites:
-        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None)
+        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None, True)
     roll_back(cluster, cluster.hosts[1:])
     cluster.start_next_interval()
     with pytest.raises(CheckError):
@@ -96,7 +224,7 @@ def test_validators_that_are_all_rolled_back_do_not_vote(create_cluster):
 def test_proof_that_one_validator_gets_stops_all(create_cluster):
     cluster = create_cluster()
     for site in cluster.sites:
-        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None)
+        site.answer_witness_request = lambda request: WitnessAnswer(request.nonce, request.epoch, None, True)
     silence_witnesses(cluster.sites[1:])
     roll_back(cluster, restored := cluster.hosts[1:])
     cluster.scheduler.run_for(WITNESS_TIMEOUT_MS / 2)
@@ -146,7 +274,7 @@ def test_bare_quorum_without_a_witness_says_what_it_waits_for(create_cluster):
         # An owner's command holds no proof.
         gate = host.node.witnesses
         gate.receive_answer(
-            get_key("operator", 0).public_key, WitnessAnswer(gate.create_request().nonce, 0, None), 0
+            get_key("operator", 0).public_key, WitnessAnswer(gate.create_request().nonce, 0, None, True), 0
         )
         assert not gate.has_answer
     del cluster.sites[0].answer_witness_request
@@ -195,7 +323,7 @@ def test_proof_that_is_invalid_or_of_another_branch_changes_nothing(
         gate = host.node.witnesses
         with pytest.raises(VerificationError) if is_refused else nullcontext():
             gate.receive_answer(
-                cluster.sites[0].key.public_key, WitnessAnswer(gate.create_request().nonce, 0, proof), 0
+                cluster.sites[0].key.public_key, WitnessAnswer(gate.create_request().nonce, 0, proof, True), 0
             )
         assert gate.witnessed_height == host.node.chain.height
     check_resumption(cluster)
@@ -223,7 +351,7 @@ def test_seed_with_a_rollback_beside_a_byzantine_validator_passes(seed):
 
 def test_seeds_catch_witnesses_that_show_no_proof():
     def answer_request(_, request):
-        return WitnessAnswer(request.nonce, request.epoch, None)
+        return WitnessAnswer(request.nonce, request.epoch, None, True)
 
     with (
         mock.patch.object(Site, "answer_witness_request", answer_request),

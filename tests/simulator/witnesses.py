@@ -56,7 +56,7 @@ def make_witness_hostile(cluster, site):
             context = structs.replace(header.context, epoch=request.epoch, **later)
             proof = Proof((structs.replace(header, context=context),), proof.certificate)
         cluster.coverage["hostile_answers"] += 1
-        return WitnessAnswer(request.nonce, request.epoch + random.randrange(2), proof)
+        return WitnessAnswer(request.nonce, request.epoch + random.randrange(2), proof, True)
 
     site.receive, site.answer_witness_request = record_proof, answer_request
 

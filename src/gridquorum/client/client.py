@@ -11,6 +11,7 @@ from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import (
+    WITNESS_REQUEST_INTERVAL_MS,
     BranchCheck,
     Discard,
     Refusal,
@@ -51,8 +52,10 @@ class Client:
         # The verifier's height at the latest update, and at the last one before the latest disconnect.
         # A reader that shares the verifier may follow a new branch before this client has reconnected.
         self._update_height = self._disconnect_height = 0
-        # One answer for each connection, since an answer is a hundred times larger than its request.
-        self._answered_validators: set[int] = set()
+        # Those whose connection has had its branch check.
+        self._checked_validators: set[int] = set()
+        # By validator. An answer is a hundred times larger than its witness request; this limits the rate.
+        self._next_answer_times_s: dict[int, float] = {}
         self._poller: LinkPoller | None = None
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
@@ -84,12 +87,12 @@ class Client:
         self.links.set_width(0)
 
     def handle_connect(self, validator: int) -> None:
-        if self._disconnect_height:
-            self.links.connections[validator].send(encode(BranchCheck(self._disconnect_height)))
+        self._check_branch(validator)
         self.outbox.resend_entries()
 
     def handle_disconnect(self, validator: int) -> None:
-        self._answered_validators.discard(validator)
+        self._next_answer_times_s.pop(validator, None)
+        self._checked_validators.discard(validator)
         self._disconnect_height = self._update_height
         if self._poller is not None:
             self._poller.handle_disconnect(validator)
@@ -131,8 +134,10 @@ class Client:
             _logger.debug("validator %d refused an entry: %r", validator, message.cause)
         elif isinstance(message, StatusReport) and self._poller is not None:
             self._poller.handle_report(validator, message)
-        elif isinstance(message, WitnessRequest) and validator not in self._answered_validators:
-            self._answered_validators.add(validator)
+        elif isinstance(message, WitnessRequest):
+            if (now_s := self._loop.time()) < self._next_answer_times_s.get(validator, now_s):
+                raise DecodeError("a WitnessRequest has followed the previous one too soon")
+            self._next_answer_times_s[validator] = now_s + WITNESS_REQUEST_INTERVAL_MS / 2000
             self.links.connections[validator].send(encode(self.verifier.answer_witness_request(message)))
         else:
             raise DecodeError(f"unrequested {type(message).__name__}")
@@ -140,6 +145,13 @@ class Client:
     def handle_update(self, validator: int, update: Update) -> None:
         if self.outbox.awaits_any(update.receipts):
             self.outbox.handle_receipts(update.receipts, self.verifier.verify_header(update.proof))
+
+    def _check_branch(self, validator: int) -> None:
+        """Call before subscribing, so that a fork shows before a later proof replaces the stored one."""
+        height = self._disconnect_height or self.verifier.stored_height
+        if height and validator not in self._checked_validators:
+            self._checked_validators.add(validator)
+            self.links.connections[validator].send(encode(BranchCheck(height)))
 
     def _list_entry_connections(self) -> list[Connection]:
         links, late = self.links, self._late_validators

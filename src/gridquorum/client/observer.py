@@ -7,13 +7,14 @@ from typing import Final
 
 from gridquorum.client.client import Client
 from gridquorum.client.reader import Reader
-from gridquorum.client.verifier import Verifier, are_conflicting
+from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Subscribe, Update
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.proofs import are_conflicting
 
 MAX_BUFFERED_HEADER_COUNT: Final = 1024
 # While a gap lasts, one more validator is asked after each such delay.
@@ -54,6 +55,7 @@ class Observer(Client):
             self._gap_task.cancel()
 
     def handle_connect(self, validator: int) -> None:
+        self._check_branch(validator)
         self.links.connections[validator].send(encode(Subscribe(None, is_relay=True)))
         super().handle_connect(validator)
 

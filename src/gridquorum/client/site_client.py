@@ -348,6 +348,7 @@ class SiteClient(Client):
                 self._signed_voters,
             )
             if validator in links.connections and self._subscriptions.get(validator) != subscription:
+                self._check_branch(validator)
                 self._subscriptions[validator] = subscription
                 links.connections[validator].send(encode(subscription))
 

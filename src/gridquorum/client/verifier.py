@@ -11,20 +11,10 @@ from gridquorum.protocol.client_messages import WitnessAnswer, WitnessRequest
 from gridquorum.protocol.epochs import Epochs, Handovers
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.proofs import Proof, are_conflicting
 from gridquorum.protocol.votes import Committee
 
 MAX_CACHED_HEADER_COUNT: Final = 256
-
-
-def are_conflicting(first: Header, second: Header) -> bool:
-    """Time increases along a chain, so a branch that begins after a loss shows at its first block."""
-    lower, upper = (first, second) if first.context.height <= second.context.height else (second, first)
-    if upper.context.height == lower.context.height:
-        return upper != lower
-    if upper.context.height == lower.context.height + 1:
-        return upper.context.parent_digest != lower.digest
-    return upper.context.time_ms < lower.context.time_ms
 
 
 class Verifier:
@@ -48,8 +38,10 @@ class Verifier:
         self._attested_proof: Proof | None = None
         # The lowest height from which a recovery has discarded a verified header.
         self.discarded_height: int | None = None
-        # Whether a `ProofStore` keeps these two across restarts.
+        # Whether a `ProofStore` keeps these two across restarts. Only then are its clients witnesses.
         self.is_persistent = False
+        # Of the proof that the store has loaded; 0 without one.
+        self.stored_height = 0
         self.follow_handovers(handovers)
 
     @property
@@ -131,14 +123,16 @@ class Verifier:
     def answer_witness_request(self, request: WitnessRequest) -> WitnessAnswer:
         """An epoch's handover is its last block, and the validator can verify no later proof."""
         if request.epoch < len(self.handovers):
-            return WitnessAnswer(request.nonce, request.epoch, self.handovers[request.epoch])
+            return WitnessAnswer(
+                request.nonce, request.epoch, self.handovers[request.epoch], self.is_persistent
+            )
         attested, self._attested_proof = self._attested_proof, None
         with suppress(VerificationError):
             if attested is not None:
                 self.keep_proof(attested)
         context = (proof := self.highest_proof) and proof.header.context
         is_news = context and context.epoch == request.epoch and context.height > request.height
-        return WitnessAnswer(request.nonce, request.epoch, proof if is_news else None)
+        return WitnessAnswer(request.nonce, request.epoch, proof if is_news else None, self.is_persistent)
 
     def _verify_certificate(self, proof: Proof, attesters: Container[int]) -> Header:
         header = self._cache_header(self._epochs.verify_proof(proof, attesters))

@@ -68,6 +68,9 @@ class Simplex:
         # Those before `finalization`, latest first. A caller that is behind commits its blocks one by one.
         self.earlier_finalizations: deque[Certificate] = deque(maxlen=MAX_EARLIER_FINALIZATION_COUNT)
         self.notarizations: dict[int, Certificate] = {}
+        # Those at or below `finalized`, until the caller removes them. No voting rule uses them, but a
+        # recovery builds on one if the finalized block is lost.
+        self.superseded_notarizations: dict[int, Certificate] = {}
         # By term; the one with the lowest view, which covers the most.
         self.nullifications: dict[int, Certificate] = {}
         self.tally = Tally(committee)
@@ -103,7 +106,7 @@ class Simplex:
             raise SafetyError(f"epoch {committee.epoch} cannot follow epoch {self.committee.epoch}")
         self.committee, self.finalized, self.finalization = committee, finalized, None
         self.view = max(finalized.view + 1, committee.first_view)
-        self.notarizations, self.nullifications = {}, {}
+        self.notarizations, self.superseded_notarizations, self.nullifications = {}, {}, {}
         self.earlier_finalizations.clear()
         previous, self.tally = self.tally, Tally(committee)
         # A peer whose disk was rolled back learns that from these.
@@ -161,6 +164,14 @@ class Simplex:
             self.tally.note_latest(vote)
         if self.is_statement_needed(certificate.statement):
             self._accept_certificate(certificate)
+
+    def add_notarization(self, certificate: Certificate) -> None:
+        """Like `add_certificate`, but also keeps a notarization that `finalized` has superseded."""
+        statement, superseded = certificate.statement, self.superseded_notarizations
+        if statement.kind != VoteKind.NOTARIZE or statement.view > self.finalized.view:
+            self.add_certificate(certificate)
+        elif statement.view not in superseded and self.committee.is_certificate_valid(certificate):
+            superseded[statement.view] = certificate
 
     def set_complaint(self, validator: int, terms: range) -> None:
         """A complaint about later terms too lets each of them end one message delay after it begins."""
@@ -270,7 +281,9 @@ class Simplex:
             self._prune(statement.view)
 
     def _prune(self, finalized_view: int) -> None:
-        for certificates in (self.notarizations, self.nullifications):
-            for key in [key for key, value in certificates.items() if value.statement.view <= finalized_view]:
-                del certificates[key]
+        for view in [view for view in self.notarizations if view <= finalized_view]:
+            self.superseded_notarizations[view] = self.notarizations.pop(view)
+        nullifications = self.nullifications
+        for term in [term for term, item in nullifications.items() if item.statement.view <= finalized_view]:
+            del nullifications[term]
         self.tally.prune(finalized_view)

@@ -33,7 +33,7 @@ class ProofStore:
         # The first is written next.
         self._slot_paths = sorted(positions, key=positions.__getitem__)
         self._saved_position = max(positions.values())
-        verifier.is_persistent = True
+        verifier.is_persistent, verifier.stored_height = True, self._saved_position[1]
 
     def save_proof(self) -> None:
         """Start the write, if the proof has changed. It is durable before any later operation of `disk`."""

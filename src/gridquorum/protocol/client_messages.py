@@ -23,6 +23,8 @@ MAX_STAGE_COUNT: Final = 16
 MAX_PROBLEM_COUNT: Final = 32
 # A decoded item takes up to 20 times its encoded size, so a frame's size alone does not bound the memory.
 MAX_RECEIPT_COUNT: Final = 4096
+# Between two witness requests on one connection. A client refuses them at over twice that rate.
+WITNESS_REQUEST_INTERVAL_MS: Final = 2000.0
 MAX_INCLUSION_COUNT: Final = MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT
 MAX_LEAF_COUNT: Final = 10 * MAX_SITE_COUNT
 
@@ -110,6 +112,8 @@ class WitnessAnswer(Record, frozen=True, tag=7):
     epoch: Counter
     # The client's highest proof of the requested epoch, if that is above the requested height.
     proof: Proof | None
+    # Whether the client has loaded its party's stored proofs. If not, a later one may exist.
+    has_stored_proofs: bool
 
 
 ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest | BranchCheck | WitnessAnswer

@@ -85,6 +85,9 @@ class Epochs:
         # Several epochs end at the height of a recovery, which is of the last of them.
         heights = self.handover_heights
         if epoch == max(bisect_left(heights, height), bisect_right(heights, height) - 1):
+            # A recovery has discarded any other block of its height.
+            if epoch < len(heights) and height == heights[epoch] and not header.is_handover:
+                raise VerificationError(f"the block at height {height} does not end epoch {epoch}")
             return self.committees[epoch]
         if epoch >= self.committee.epoch and (recovery := header.recovery):
             return self.follow_handovers(list_lost_handovers(recovery)).committee

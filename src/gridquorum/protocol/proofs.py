@@ -44,3 +44,13 @@ def is_finalization_of(
     view = max(certificate.statement.view, header.context.view)
     expected = Statement(VoteKind.FINALIZE, header.context.epoch, view, header.digest)
     return certificate.statement == expected and committee.is_certificate_valid(certificate, attesters)
+
+
+def are_conflicting(first: Header, second: Header) -> bool:
+    """Time increases along a chain, so a branch that begins after a loss shows at its first block."""
+    lower, upper = (first, second) if first.context.height <= second.context.height else (second, first)
+    if upper.context.height == lower.context.height:
+        return upper != lower
+    if upper.context.height == lower.context.height + 1:
+        return upper.context.parent_digest != lower.digest
+    return upper.context.time_ms < lower.context.time_ms

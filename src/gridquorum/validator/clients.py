@@ -15,6 +15,7 @@ from gridquorum.protocol.client_messages import (
     Refusal,
     RowRequest,
     Subscribe,
+    WitnessRequest,
 )
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError
@@ -94,6 +95,7 @@ class ClientService:
     def receive(self, client: Client, message: ClientMessage) -> None:
         """Raises DecodeError for a message that no correct client sends."""
         state, session = self._chain.tip.state, self._sessions[client]
+        session.has_only_read &= isinstance(message, Read)
         match message:
             case Subscribe():
                 # Not the site's meter: a request reveals the site's previous bid.
@@ -117,6 +119,11 @@ class ClientService:
                     client,
                     answer_read(message, client.remote_key, self._store, state.roster, self._documents),
                 )
+
+    def ask_witnesses(self, request: WitnessRequest) -> None:
+        for client, session in self._sessions.items():
+            if not session.has_only_read:
+                self._outbox.send_to_client(client, request)
 
     def refuse_entry(self, client: Client, digest: Digest) -> None:
         self._outbox.send_to_client(client, Refusal(digest, "this key has submitted too many entries; retry"))

@@ -21,7 +21,7 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.effects import Outbox
-from gridquorum.validator.messages import Greeting, Status
+from gridquorum.validator.messages import Greeting, Status, WitnessProof
 from gridquorum.validator.peers import IDLE_STATUS_INTERVAL_MS, STATUS_INTERVAL_MS, Peer, Peers
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.joint_recovery import JointRecovery, is_non_voting
@@ -81,6 +81,9 @@ class Heartbeat:
         self._latest_sends: dict[int, tuple[float, tuple[bool, ...]]] = {}
 
     def greet(self, peer: int, now_ms: float) -> None:
+        # First, since the greeting may complete the peer's quorum.
+        for proof in self._witnesses.list_greeting_proofs(self._store):
+            self._outbox.send(peer, WitnessProof(proof))
         self._outbox.send(peer, Greeting(self._simplex.tally.get_latest_votes(peer)))
         self._send_statuses(self._create_status(), [peer], now_ms)
         for vote in self._list_unsettled_votes():
@@ -200,6 +203,7 @@ class Heartbeat:
             is_loss_suspected=self._joint_recovery.is_loss_suspected,
             is_voting=self._simplex.is_voting,
             has_heard_witnesses=witnesses.has_heard,
+            has_recent_witness=witnesses.has_recent_answer,
             known_epoch=witnesses.known_epoch,
             proof_height=witnesses.proof.header.context.height if witnesses.proof else 0,
             accepted_height=self._loss_recovery.accepted_height,

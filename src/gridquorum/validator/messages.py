@@ -82,6 +82,8 @@ class Status(Record, frozen=True, tag=11):
     recovery_signature: Signature | None = None
     # Whether the sender asks for frequent statuses; see heartbeat.py.
     is_watching: bool = False
+    # Whether a witness has just answered the sender; see voting/witnesses.py.
+    has_recent_witness: bool = False
 
     @property
     def complaint_terms(self) -> range:
@@ -183,7 +185,7 @@ class HistoryResponse(Record, frozen=True, tag=20):
 
 
 class WitnessProof(Record, frozen=True, tag=22):
-    """The next handover that the receiver lacks, or else the highest proof that the sender was shown."""
+    """The next handover that the receiver lacks, or else the highest proof that the sender holds."""
 
     proof: Proof
 

@@ -194,7 +194,7 @@ class Node:
             case messages.BatchMessage():
                 self._intake.receive_batch(peer, message)
             case Certificate() if self.loss_recovery.parent:
-                self.simplex.add_certificate(message)
+                self.simplex.add_notarization(message)
             case Certificate():
                 self.catch_up.receive_certificate(peer, message)
             case messages.Acknowledgement():
@@ -325,6 +325,8 @@ class Node:
         self._follow_roster()
         self._follow_recovery(timer)
         self.witnesses.step(timer)
+        if request := self.witnesses.take_request_for_peers(timer):
+            self.clients.ask_witnesses(request)
         self.pacemaker.max_wait_ms = self.limits.max_wait_ms
         self.leader_monitor.detect_down_peers(timer)
         self._advance_block(timer)
@@ -434,7 +436,7 @@ class Node:
         self.dissemination.start_term()
         self.voter.start_term()
         self.proposer.term_start_ms = timer.now_ms
-        self.chain.discard_abandoned(self.simplex.notarizations)
+        self.chain.discard_abandoned(self.loss_recovery.get_notarizations())
 
     def _lead(self, timer: Timer) -> None:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)

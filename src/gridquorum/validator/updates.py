@@ -30,6 +30,8 @@ class Session:
     binding_schedule_height: int = 0
     # Of this client's latest RowRequest.
     requested_solve: int | None = None
+    # A reader would close its connection on a witness request.
+    has_only_read: bool = True
     # Of this client's unanswered BranchCheck.
     unchecked_height: int | None = None
     # The epoch up to which this client was sent the handovers.

@@ -77,6 +77,8 @@ class SiteHost(ControlledProcess):
         super().__init__(control.ProcessHello(control.Role.SITES, start.index, 0))
         self._setup = setup = decode(start.setup, SiteHostSetup)
         self._verifier = Verifier(setup.genesis)
+        # It lasts for the whole simulation, as an agent's stored proofs do.
+        self._verifier.is_persistent = True
         self._sites: list[SimulatedSite] = []
         self._held_rows: defaultdict[int, dict[int, float]] = defaultdict(dict)
         self._fallback_time_s = 0.0

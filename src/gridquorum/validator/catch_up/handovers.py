@@ -36,9 +36,10 @@ class KnownHandovers:
         epochs, header, tip = self.epochs, proof.header, self._chain.tip.context
         epoch, height = header.context.epoch, header.context.height
         if epoch < self._chain_epoch and epoch not in self._proofs:
-            # A snapshot may have skipped that block.
-            if height == epochs.handover_heights[epoch] and epochs.verify_proof(proof).is_handover:
-                self._proofs[epoch] = proof
+            # A snapshot may have skipped that block. A lost handover comes only with its recovery's block.
+            with suppress(VerificationError):
+                if height == epochs.handover_heights[epoch] and epochs.verify_proof(proof).is_handover:
+                    self._proofs[epoch] = proof
             return False
         if epoch >= self._chain_epoch and (known := self._proofs.get(epoch)):
             # A recovery's block has the lost proofs, so all validators keep the least of a header's.

@@ -288,5 +288,10 @@ class CatchUp:
         targets = [simplex.finalized.digest] if simplex.finalized.view > self._chain.tip.context.view else []
         for view in sorted(simplex.notarizations, reverse=True):
             targets.append(simplex.notarizations[view].statement.block_digest)
+        # The candidates for a recovery's parent.
+        superseded = sorted(simplex.superseded_notarizations.items(), reverse=True)
+        targets += (
+            item.statement.block_digest for view, item in superseded if view > self._chain.tip.context.view
+        )
         missing_digests = dict.fromkeys(filter(None, map(self._chain.find_missing_digest, targets)))
         return tuple(missing_digests)[:MAX_SYNC_DIGEST_COUNT]

@@ -259,7 +259,7 @@ class HealthTracker:
         gate = self._node.witnesses
         if gate.has_heard:
             return (
-                f"an agent or a meter has proved height {gate.witnessed_height:,}, and this validator "
+                f"a peer or a witness has proved height {gate.witnessed_height:,}, and this validator "
                 "does not vote until it has fetched that block"
             )
         if not gate.has_answer:

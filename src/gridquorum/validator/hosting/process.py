@@ -23,7 +23,6 @@ from gridquorum.protocol.client_messages import (
     ServerMessage,
     StatusReport,
     StatusRequest,
-    WitnessAnswer,
 )
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
 from gridquorum.protocol.epochs import Epochs
@@ -200,8 +199,6 @@ class ValidatorProcess:
         message = _decode_client_message(frame)
         if isinstance(message, StatusRequest):
             self.send_to_client(connection, self._create_status_report(message.request_id, message.is_brief))
-        elif isinstance(message, WitnessAnswer):
-            raise DecodeError("unrequested WitnessAnswer")
         else:
             self.node.receive_from_client(connection, message)
             self._perform_input_effects()

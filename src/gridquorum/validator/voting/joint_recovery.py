@@ -38,7 +38,7 @@ class JointRecovery:
         # Set from the first sign of a quorum's lost votes until this validator votes again.
         self.is_loss_suspected = False
         self._simplex, self._chain, self._peers, self._recovery = simplex, chain, peers, recovery
-        self._witnesses = witnesses
+        self.witnesses = witnesses
 
     @property
     def is_needed(self) -> bool:
@@ -55,14 +55,14 @@ class JointRecovery:
         """Whether only a `Recovery` block, or a disk that returns, can resume the ledger."""
         if self._count_voters() < self._simplex.committee.quorum and self._is_quorum_lost():
             return True
-        return self._witnesses.witnessed_height > self._chain.height and self.has_all_blocks
+        return self.witnesses.witnessed_height > self._chain.height and self.has_all_blocks
 
     @property
     def has_all_blocks(self) -> bool:
         """Whether all validators are connected, and none has a finalized block or a handover to add."""
         chain, statuses = self._chain, (peer.status for peer in self._peers.by_index.values())
         return (
-            self._witnesses.has_heard
+            self.witnesses.has_heard
             and chain.is_extendable
             and not chain.is_replay_deferred
             and not self.list_absent_peers()
@@ -70,7 +70,7 @@ class JointRecovery:
                 item
                 and item.height <= chain.height
                 and not item.is_replay_deferred
-                and item.known_epoch <= self._witnesses.known_epoch
+                and item.known_epoch <= self.witnesses.known_epoch
                 for item in statuses
             )
         )

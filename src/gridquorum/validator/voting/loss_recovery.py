@@ -1,7 +1,8 @@
 """Resumes the ledger by a `Recovery` block, after finalized blocks may have been lost.
 
 That block is a function of its parent and of the handovers that were lost with the later blocks. The parent
-is the highest notarized block that any validator holds, since its finalization may have been lost alone.
+is the highest notarized block that any validator holds, since its finalization may have been lost alone. A
+witness's proof of a later block, which nobody holds, excludes only the blocks that conflict with it.
 
 The latest committee that the handovers show signs the block, because the keys of earlier ones may be
 destroyed, and clients trust them no more. It ends that committee's epoch, in whose last view it is. So no
@@ -23,7 +24,7 @@ from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.changes import Recovery
 from gridquorum.protocol.encoding import Digest, encode, hash_record
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.proofs import Proof, are_conflicting
 from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
 from gridquorum.validator.catch_up.handovers import KnownHandovers
 from gridquorum.validator.chain import Chain
@@ -78,6 +79,10 @@ class LossRecovery:
     def is_accepted(self) -> bool:
         return self.accepted_height == self.surviving_context.height
 
+    def get_notarizations(self) -> dict[int, Certificate]:
+        """Return those of the candidates for the parent, by view."""
+        return self._simplex.superseded_notarizations | self._simplex.notarizations
+
     def list_peers_without_consent(self) -> list[int]:
         """Return those whose consent is needed. If they are too few for a quorum, any other's will do."""
         committee, cards = self._handovers.epochs.committee, self._simplex.committee.cards
@@ -95,7 +100,7 @@ class LossRecovery:
         messages: list[PeerMessage] = []
         if self.parent is None:
             return messages
-        notarization = self._simplex.notarizations.get(self.parent.context.view)
+        notarization = self.get_notarizations().get(self.parent.context.view)
         if notarization and status.surviving_view < self.parent.context.view:
             messages.append(notarization)
         if status.lost_handovers_digest not in (None, self.lost_handovers_digest):
@@ -104,7 +109,9 @@ class LossRecovery:
 
     def step(self) -> Proof | None:
         """Return the proof of the recovery's block, once a quorum has signed it."""
-        self.parent = self._find_parent() if self._joint_recovery.is_loss_possible else None
+        is_loss_possible = self._joint_recovery.is_loss_possible
+        self._prune_notarizations(is_loss_possible)
+        self.parent = self._find_parent() if is_loss_possible else None
         lost = self._handovers.list_later_proofs() if self.parent else None
         self.lost_handovers_digest = hash_record(b"lost handovers", lost) if lost else None
         committee, height = self._handovers.epochs.committee, self._chain.height
@@ -124,11 +131,22 @@ class LossRecovery:
         signers, signatures = zip(*sorted(self._signatures.items())[: committee.quorum], strict=True)
         return Proof((self._header,), Certificate(statement, signers, signatures))
 
+    def _prune_notarizations(self, is_loss_possible: bool) -> None:
+        """Keep the superseded ones of held blocks, and during a loss those whose blocks are being fetched."""
+        notarizations, chain = self._simplex.superseded_notarizations, self._chain
+        for view, notarization in list(notarizations.items()):
+            is_held = chain.get_unfinalized_block(notarization.statement.block_digest) is not None
+            if view <= chain.tip.context.view or not (is_held or is_loss_possible):
+                del notarizations[view]
+
     def _find_parent(self) -> ExecutedBlock:
         """No block may follow a handover in its epoch."""
-        for view in sorted(self._simplex.notarizations, reverse=True):
-            executed = self._chain.resolve(self._simplex.notarizations[view].statement.block_digest)
-            if executed and not executed.header.is_handover:
+        proof = self._joint_recovery.witnesses.proof
+        for _, notarization in sorted(self.get_notarizations().items(), reverse=True):
+            executed = self._chain.resolve(notarization.statement.block_digest)
+            if executed and not (
+                executed.header.is_handover or (proof and are_conflicting(executed.header, proof.header))
+            ):
                 return executed
         return self._chain.tip
 

@@ -2,33 +2,36 @@
 
 A disk that was restored from a snapshot looks like one after a power loss, and so does a quorum of them. But
 agents and meters, the *witnesses*, keep the highest proof that they have verified. A starting validator asks
-each client that connects, and passes a proof above its tip on to its peers. It *has heard* the witnesses once
+each client that connects, and passes a proof above its tip on to its peers. A peer's tip is such a proof too,
+and precedes that peer's greeting. The validator *has heard* the witnesses once
 
 - f + 1 peers have, and their proofs have arrived;
 - an agent or a meter of over half of the sites has answered;
-- `WITNESS_TIMEOUT_MS` has passed since the first answer of one, as a solve needs no majority of sites; or
+- `WITNESS_TIMEOUT_MS` has passed since the first answer of one, as a solve needs no majority of sites. A
+  witness dials only f + 1 validators, so its answer to a peer counts, with that peer's proofs; or
 - all validators have greeted it, and running witnesses have had the time to redial.
 
 Its gate opens when it also holds the block of the highest proof that it had by then.
 
 Safety. Simplex takes the proof's certificate as a finalization, and then votes only for descendants of that
 block. So no height at or below a proof that arrived before the gate opened is finalized twice. A signer whose
-log lacks its vote in the certificate has lost votes (`recovery.py`).
+log lacks its vote in the certificate has lost votes (`recovery.py`). Any other validator may only lag, and
+keeps its voting floor.
 
 Liveness. A vote is durable before it is sent, and follows its block in the log. So after mere crashes every
 signer has its vote, and f + 1 honest validators can supply the block. A member can only withhold a proof, or
 show one of a block that is final. Without any witness no solve could finish.
 """
 
-import logging
 from math import inf
 from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.client_messages import WitnessAnswer, WitnessRequest
+from gridquorum.protocol.client_messages import WITNESS_REQUEST_INTERVAL_MS, WitnessAnswer, WitnessRequest
 from gridquorum.protocol.encoding import Digest, PublicKey, hash_record
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.proofs import Proof
+from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up.handovers import KnownHandovers
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
@@ -40,8 +43,8 @@ from gridquorum.validator.voting.recovery import VoteRecovery
 WITNESS_TIMEOUT_MS: Final = 8000.0
 # From the start. A running client dials twice in this time.
 REDIAL_TIMEOUT_MS: Final = 2000.0
-
-_logger = logging.getLogger(__name__)
+# Any earlier ones are sent when a status shows the need.
+MAX_GREETING_HANDOVER_COUNT: Final = 16
 
 
 class WitnessGate:
@@ -64,10 +67,12 @@ class WitnessGate:
         self._nonce = hash_record(b"witness", nonce)
         self._gate_height = 0
         self._first_answer_ms = inf
+        # Of the latest answer that this validator got itself, and whether that is recent enough for peers.
+        self._latest_answer_ms = -inf
+        self.has_recent_answer = False
+        self._next_request_ms = -inf
         # None until the next step. At a founding there is nothing that a witness could show.
         self._redial_deadline_ms = None if chain.height or simplex.own_votes else -inf
-        # Whether a proof has shown a view that this validator's log has not reached.
-        self._is_log_outdated = False
 
     @property
     def witnessed_height(self) -> int:
@@ -90,14 +95,25 @@ class WitnessGate:
     def create_request(self) -> WitnessRequest:
         return WitnessRequest(self._nonce, self.known_epoch, self.witnessed_height)
 
+    def take_request_for_peers(self, timer: Timer) -> WitnessRequest | None:
+        """Return one for the connected clients, while peers wait and too few validators can end that wait."""
+        if not self._recovery.is_ready or timer.now_ms < self._next_request_ms:
+            return None
+        peers = self._peers.by_index.values()
+        flags = [peer.status.has_heard_witnesses for peer in peers if peer.is_connected and peer.status]
+        if all(flags) or 1 + sum(flags) > self._simplex.committee.max_faulty:
+            return None
+        self._next_request_ms = timer.now_ms + WITNESS_REQUEST_INTERVAL_MS
+        return self.create_request()
+
     def receive_answer(self, key: PublicKey, answer: WitnessAnswer, now_ms: float) -> None:
         """Raises VerificationError. Any member's proof is taken, but only a witness's answer counts."""
         if answer.nonce != self._nonce:
             raise VerificationError("the witness's answer has the nonce of another request")
         if answer.proof is not None:
             self.receive_proof(answer.proof)
-        # The witness has only shown the end of the requested epoch, and is asked again when it redials.
-        if answer.epoch < self.known_epoch:
+        # A witness that has only shown the end of the requested epoch is asked again when it redials.
+        if answer.epoch < self.known_epoch or not answer.has_stored_proofs:
             return
         roster = self._chain.tip.state.roster
         if (site := roster.get_site(key)) is None:
@@ -105,7 +121,7 @@ class WitnessGate:
         else:
             is_witness = key != roster.sites[site].owner_key
         if is_witness:
-            self._first_answer_ms = min(self._first_answer_ms, now_ms)
+            self._first_answer_ms, self._latest_answer_ms = min(self._first_answer_ms, now_ms), now_ms
         if is_witness and site is not None and site not in roster.members.final_intervals:
             self.answered_sites.add(site)
 
@@ -114,6 +130,7 @@ class WitnessGate:
         proof = Proof(proof.headers[-1:], proof.certificate)
         context, tip = proof.header.context, self._chain.tip.context
         if self._handovers.add_proof(proof):
+            self._latest_answer_ms = -inf
             if not self.has_heard:
                 self.answered_sites.clear()
                 self._first_answer_ms, self._redial_deadline_ms = inf, None
@@ -128,9 +145,6 @@ class WitnessGate:
             return
         self.proof = proof
         self._gate_height = min(self._gate_height, context.height) if self.has_heard else context.height
-        if not self.has_heard and self._recovery.has_seat:
-            own_views = (vote.statement.view for vote in self._simplex.own_votes.values())
-            self._is_log_outdated = max(own_views, default=-1) < context.view
         # A recovery's signatures are in no log, and must not be resent as votes.
         for vote in () if proof.header.recovery else proof.certificate.get_votes():
             self._simplex.tally.note_latest(vote)
@@ -138,6 +152,14 @@ class WitnessGate:
         self._recovery.check_votes()
         for peer in self._peers.list_connected():
             self.inform_peer(peer)
+
+    def list_greeting_proofs(self, store: Store) -> list[Proof]:
+        """Return the latest handovers and the highest proof, in the order in which a peer can verify them."""
+        epochs = range(self.known_epoch)[-MAX_GREETING_HANDOVER_COUNT:]
+        tip = store.read_proof(store.height)
+        is_tip_highest = self.proof is None or self.proof.header.context.height < store.height
+        proofs = (*map(self._handovers.get_proof, epochs), tip if is_tip_highest else self.proof)
+        return [Proof(proof.headers[-1:], proof.certificate) for proof in proofs if proof]
 
     def inform_peer(self, peer: int) -> None:
         """Send the next proof that the peer's latest status shows it to lack."""
@@ -157,8 +179,7 @@ class WitnessGate:
             self.proof, self._gate_height = None, min(self._gate_height, self._chain.height)
         if self.witnessed_height > self._chain.height:
             self._adopt_certificate()
-        if self._is_log_outdated:
-            self._check_peers_for_rollback()
+        self.has_recent_answer = timer.now_ms < self._latest_answer_ms + REDIAL_TIMEOUT_MS
         if not self._recovery.is_gate_open:
             self.has_heard = self.has_heard or self._has_heard_witnesses(timer)
             if self.has_heard and self._chain.height >= self._gate_height:
@@ -186,19 +207,17 @@ class WitnessGate:
             and status.known_epoch <= self.known_epoch
             and status.proof_height <= self.witnessed_height
         ]
+        # The witness has shown that peer only a proof above the peer's tip.
+        if any(
+            status.has_recent_witness
+            and status.known_epoch == self.known_epoch
+            and status.height <= self.witnessed_height
+            for status in informed
+        ):
+            self._first_answer_ms = min(self._first_answer_ms, timer.now_ms)
         return (
             sum(status.has_heard_witnesses for status in informed) > self._simplex.committee.max_faulty
             or len(self.answered_sites) >= self.required_site_count
             or timer.has_passed(self._first_answer_ms + WITNESS_TIMEOUT_MS)
             or (len(informed) == len(statuses) and timer.has_passed(self._redial_deadline_ms))
         )
-
-    def _check_peers_for_rollback(self) -> None:
-        """Only its signers can tell a rollback from a certificate. If f + 1 do, so must the others."""
-        statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
-        is_non_voting = (floor := self._recovery.voting_floor) is None or floor > self._simplex.view
-        if is_non_voting or self._chain.height > self._gate_height:
-            self._is_log_outdated = False
-        elif sum(status.voting_floor is None for status in statuses) > self._simplex.committee.max_faulty:
-            _logger.warning("the log ends below a witness's proof, and peers have lost votes; rejoining")
-            self._recovery.set_voting_floor(None)

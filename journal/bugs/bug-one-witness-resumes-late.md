@@ -1,0 +1,13 @@
+# With one running agent, a quorum resumed after 13 to 23 s
+
+**Found by** the tester of the ledger's core, a model, on real processes.
+
+**Cause.** An agent dials `f + 1` validators, of which only one may be up. The others began their 8 s only when the agent's poll reached them. A validator that had kept running asked no witness at all.
+
+**Fix.** A status says that a witness has answered in the last 2 s, and a peer that has the sender's proofs starts its 8 s from that. A serving validator asks its connected clients every 2 s while a peer waits and at most `f` validators are past the wait.
+
+**Options.** Having each witness dial all validators would keep every answer direct, but triples the handshakes after each outage of a large district.
+
+**Cost.** A dishonest validator can start the 8 s, as any member could already with its site's key. From 1,000 sites on, an agent redials less often, so a lone one may still answer late.
+
+**Test.** `test_witness_that_reaches_one_validator_resumes_the_quorum` in `tests/simulator/test_witnesses.py`.

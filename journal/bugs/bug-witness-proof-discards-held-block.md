@@ -1,0 +1,16 @@
+# A witness's proof made a recovery discard a held block
+
+**Found by** the tester of the ledger's core, a model, on real processes.
+
+**How it showed.** One validator lost power with block 15 notarized in its log. The others went on, and lost their disks. The recovery built on height 14, and a saved reading was lost.
+
+**Cause.** Simplex took the witness's finalization of a lost block, and pruned every notarization below it. The recovery's parent is the highest notarized block.
+
+**Fix.** Simplex moves such notarizations to `superseded_notarizations`, which no voting rule reads. They stay while their block is held, and during a loss they are passed on and their blocks fetched. A block that conflicts with the witness's proof is no candidate.
+In the same change, a block at a recovery's height has no committee unless it is a handover, so no peer can pass the discarded one off to a backfill.
+
+**Still open.** A handover that is held only as a notarized block is discarded, since clients could not follow it without its finalization.
+
+**Cost.** None measured; a round moves one more dictionary entry.
+
+**Tests.** `test_recovery_keeps_a_notarized_block_below_a_witnesses_proof` in `tests/simulator/test_witnesses.py`, and `test_discarded_block_at_the_recoverys_height_has_no_committee`.
