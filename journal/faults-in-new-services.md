@@ -13,7 +13,7 @@ Relay processes were forced on, two for each validator, by making `choose_worker
 | A new replica logged a damaged manifest | It opened its empty directory as a lost disk | It creates the store | The same |
 | An agent without its deltas silently started from `devices.json`, here from height 69 instead of 226, and so would lack the later overrides | A damaged slot looked like one of an earlier base | A slot's checksum is independent of the base, and both slots always exist | `site/test_delta_files.py` |
 
-Damage to only the later slot still loses one write silently, since it looks like a torn write.
+Damage to only the later slot still lost one write silently, since it looked like a torn write ([fixed since](bugs/bug-damaged-delta-returns-previous-save.md)).
 
 ## What held
 

@@ -1,6 +1,7 @@
 """A delta file always reads as its latest completed write, or as the write that a power loss interrupted."""
 
 import random
+from contextlib import nullcontext
 
 import msgspec
 import pytest
@@ -37,24 +38,51 @@ def test_torn_write_leaves_the_previous_content(tmp_path, changed_count):
     for content in contents:
         before = read_files(tmp_path)
         writer.write_content(content)
-        ((written_path, new),) = read_files(tmp_path).items() - before.items()
-        base_count += written_path == path
-        for size in range(0, len(new), 509) if written_path != path else ():
-            old = before.get(written_path, b"")
-            for torn in (new[:size] + old[size:], old[:size].ljust(size, b"\0") + new[size:]):
-                written_path.write_bytes(torn)
-                assert read_content(path) in (previous_content, content)
-        written_path.write_bytes(new)
+        written = dict(sorted(read_files(tmp_path).items() - before.items()))
+        base_count += path in written
+        for written_path in written:
+            written_path.write_bytes(before[written_path])
+        for written_path, new in written.items():
+            old = before[written_path]
+            for size in range(0, len(new), 509) if written_path != path else ():
+                for torn in (new[:size] + old[size:], old[:size].ljust(size, b"\0") + new[size:]):
+                    written_path.write_bytes(torn)
+                    assert read_content(path) in (previous_content, content)
+            written_path.write_bytes(new)
         assert read_content(path) == (previous_content := content)
     assert (base_count == 1) == (changed_count == 10)
 
 
-def test_small_change_writes_one_page_and_no_change_writes_nothing(tmp_path):
+def test_small_change_writes_one_page_per_slot_and_no_change_writes_nothing(tmp_path):
     writer, (first, second) = DeltaFileWriter(tmp_path / "state.json", KIND), list_contents(2, 200)
-    for content in (first, second, second):
+    for content in (first, second):
         writer.write_content(content)
-    unused_size, size = sorted(path.stat().st_size for path in tmp_path.glob("*.delta.*"))
-    assert unused_size < 32 < size < PAGE_SIZE < len(second) / 5
+    files = read_files(tmp_path)
+    writer.write_content(second)
+    assert read_files(tmp_path) == files
+    assert all(32 < path.stat().st_size < PAGE_SIZE < len(second) / 5 for path in tmp_path.glob("*.delta.*"))
+
+
+@pytest.mark.parametrize("write_count", [1, 2, 3, 4])
+def test_one_flipped_bit_never_gives_another_content(tmp_path, write_count):
+    writer = DeltaFileWriter(path := tmp_path / "state.json", KIND)
+    for content in list_contents(write_count, 10):
+        writer.write_content(content)
+    for damaged_path, data in read_files(tmp_path).items():
+        for offset in range(0, len(data), 1 + len(data) // 50):
+            damaged_path.write_bytes(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :])
+            with pytest.raises(InputError) if damaged_path == path else nullcontext():
+                assert read_content(path) == content
+        damaged_path.write_bytes(data)
+
+
+def test_base_of_release_0_4_0_has_no_checksum(tmp_path, monkeypatch):
+    writer = DeltaFileWriter(path := tmp_path / "state.json", KIND)
+    with monkeypatch.context() as patch:
+        patch.setattr("gridquorum.config.delta_files._append_checksum", lambda random_bytes, _: random_bytes)
+        for content in list_contents(3, 10):
+            writer.write_content(content)
+    assert read_content(path) == content
 
 
 def test_deltas_of_an_earlier_base_with_the_same_content_are_ignored(tmp_path):
@@ -88,7 +116,7 @@ def test_torn_writes_in_consecutive_runs_are_no_damage(tmp_path):
         for content in contents[:write_count]:
             writer.write_content(content)
         path.with_suffix(f".delta.{write_count % 2}").write_bytes(b"torn")
-        assert read_content(path) == contents[write_count - 2]
+        assert read_content(path) == contents[write_count - 1]
 
 
 def test_file_of_an_earlier_release_has_no_nonce_and_no_slots(tmp_path):

@@ -1,9 +1,10 @@
 """A versioned file that changes often, stored so that it wears a flash card little.
 
 The file itself is the *base*. A later content is compressed with the base as its dictionary, and overwrites
-the older of two slots. A slot has a checksum, and a digest of its base and that one's nonce. A reader takes
-the later intact slot of the current base, or else the base. Both slots are intact before a base is written,
-so a power loss tears at most one. Any other damage is an error, since the base may be far older.
+two slots, one after the other. A slot has a checksum, and a digest of its base and that one's nonce. A reader
+takes the later intact slot of the current base, or else the base. Both slots are intact before a base is
+written, so a power loss tears at most one, and a completed write survives the damage of either. Any other
+damage is an error, since the base may be far older.
 """
 
 import secrets
@@ -53,7 +54,7 @@ class DeltaFileWriter:
             for slot_path in _list_slot_paths(self._path):
                 if _read_body(slot_path) is None:
                     replace_file(slot_path, encode_slot(_compute_checksum(b"")), PRIVATE_MODE)
-            nonce = secrets.token_bytes(_NONCE_SIZE)
+            nonce = _append_checksum(secrets.token_bytes(_NONCE_SIZE), content)
             data = encode_versioned_file(self._kind, msgspec.Raw(content), nonce)
             replace_file(self._path, data, PRIVATE_MODE)
             self._base, self._excess_size = _Base(nonce, content), 0
@@ -64,10 +65,11 @@ class DeltaFileWriter:
     def _write_delta(self, base: _Base, content: bytes) -> None:
         delta = zstandard.ZstdCompressor(COMPRESSION_LEVEL, base.dictionary).compress(content)
         body = base.digest + self._delta_count.to_bytes(_NUMBER_SIZE) + delta
-        path = _list_slot_paths(self._path)[self._delta_count % 2]
-        write_slot(path, data := _compute_checksum(body) + body)
+        data = _compute_checksum(body) + body
+        for slot_path in _list_slot_paths(self._path):
+            write_slot(slot_path, data)
+            self._excess_size += len(data) // PAGE_SIZE * PAGE_SIZE
         self._delta_count += 1
-        self._excess_size += len(data) // PAGE_SIZE * PAGE_SIZE
 
 
 def read_delta_file(path: Path, kind: str) -> VersionedFile:
@@ -77,6 +79,10 @@ def read_delta_file(path: Path, kind: str) -> VersionedFile:
         return file
     base, slot_paths = _Base(file.nonce, bytes(file.content)), _list_slot_paths(path)
     remedy = f"restore a copy of the whole directory, since {path.name} alone is outdated"
+    # No slot would match a damaged base. Release 0.4.0 wrote no checksum after the random bytes.
+    prefix = file.nonce[:_NONCE_SIZE]
+    if file.nonce not in (prefix, _append_checksum(prefix, bytes(file.content))):
+        raise InputError(f"{path}: the file is damaged; restore a copy of the whole directory")
     if missing_paths := [slot_path for slot_path in slot_paths if not slot_path.exists()]:
         raise InputError(f"{missing_paths[0]}: the file is missing; {remedy}")
     if not (bodies := [body for body in map(_read_body, slot_paths) if body is not None]):
@@ -94,6 +100,10 @@ def _read_body(slot_path: Path) -> bytes | None:
         if data[:_CHECKSUM_SIZE] == _compute_checksum(body := data[_CHECKSUM_SIZE:]):
             return body
     return None
+
+
+def _append_checksum(random_bytes: bytes, content: bytes) -> bytes:
+    return random_bytes + _compute_checksum(random_bytes + content)
 
 
 def _compute_checksum(data: bytes) -> bytes:
