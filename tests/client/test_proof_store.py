@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gridquorum.client import Client, Observer, Reader, ReadError, SiteClient, Verifier
 from gridquorum.client.readings import SignedReading
+from gridquorum.config.durable_files import encode_slot
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import SLOT_NAMES, ProofStore
 from gridquorum.local_io.reading_queue import ReadingQueue
@@ -63,7 +64,7 @@ def test_write_that_is_torn_at_any_byte_leaves_the_previous_proof(tmp_path, save
     save_proofs(tmp_path, proofs[-1])
     (name,) = (name for name in SLOT_NAMES if (tmp_path / name).read_bytes() != before[name])
     after = (tmp_path / name).read_bytes()
-    for size in range(0, len(after), 37):
+    for size in range(0, len(encode_slot(encode(proofs[-1]))), 37):
         (tmp_path / name).write_bytes(after[:size] + before[name][size:])
         assert read_answer(tmp_path) == proofs[-2]
 

@@ -14,6 +14,7 @@ from gridquorum.client.link_poller import LinkPoller
 from gridquorum.client.reader import KeyRefusedError, Reader, ReadTimeoutError
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
+from gridquorum.config.durable_files import ignore_full_disk
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
 from gridquorum.health.ledger import diagnose_district, list_ledger_codes
 from gridquorum.health.problems import Problem, ProblemLog
@@ -129,7 +130,9 @@ class DistrictMonitor:
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])
             if write_state := self._local.prepare_write():
-                await asyncio.to_thread(write_state)
+                # The service must go on to deliver its queue, which frees space.
+                with ignore_full_disk():
+                    await asyncio.to_thread(write_state)
             log.log_changes(self.list_problems())
             await asyncio.sleep(TICK_S)
 

@@ -1,5 +1,6 @@
 """Writes a whole file atomically and durably, and locks a directory against other processes."""
 
+import errno
 import fcntl
 import os
 import tempfile
@@ -38,6 +39,19 @@ def read_slot(path: Path) -> bytes:
     """The caller must check the result, since a power loss may have torn the write."""
     data = path.read_bytes()
     return data[_SLOT_LENGTH_SIZE:][: int.from_bytes(data[:_SLOT_LENGTH_SIZE])]
+
+
+def is_full_disk_error(error: BaseException) -> bool:
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+@contextmanager
+def ignore_full_disk() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not is_full_disk_error(error):
+            raise
 
 
 def check_directory_owner(directory: Path) -> None:

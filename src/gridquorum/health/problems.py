@@ -238,7 +238,7 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.DISK_SPACE: (
         "its disk is almost full",
-        "enlarge it, or run "
+        "enlarge it, free space or, for a validator, run "
         "`gridquorum validator move-segments validator.toml DIRECTORY --below-height HEIGHT`",
     ),
     ProblemCode.UPGRADE_NEEDED: (

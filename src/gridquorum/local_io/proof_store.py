@@ -9,7 +9,14 @@ from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Verifier
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file, read_slot, replace_file, write_slot
+from gridquorum.config.durable_files import (
+    PRIVATE_MODE,
+    create_file,
+    ignore_full_disk,
+    read_slot,
+    replace_file,
+    write_slot,
+)
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.epochs import Handovers
@@ -18,6 +25,8 @@ from gridquorum.protocol.proofs import Proof
 
 SLOT_NAMES: Final = ("proof.0", "proof.1")
 HANDOVERS_NAME: Final = "proof.handovers"
+# Allocated in advance, so that a full disk still takes the proof that precedes a reading's removal.
+SLOT_SIZE: Final = 8192
 
 
 class ProofStore:
@@ -50,6 +59,9 @@ class ProofStore:
         """Return the position of its proof; zeros without a valid one."""
         if not path.exists():
             create_file(path, b"", PRIVATE_MODE)
+        if (size := path.stat().st_size) < SLOT_SIZE:
+            with ignore_full_disk(), path.open("ab") as file:
+                file.write(bytes(SLOT_SIZE - size))
         data = read_slot(path)
         with suppress(DecodeError, VerificationError):
             proof = decode(data, Proof)

@@ -3,6 +3,7 @@
 import asyncio
 import bisect
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
@@ -24,6 +25,8 @@ from gridquorum.protocol.payloads import Reading
 # Two months of one reading a minute.
 MAX_QUEUED_READING_COUNT: Final = 100_000
 MAX_IN_FLIGHT_READING_COUNT: Final = 64
+# The queue leaves this many blocks and inodes to the service's other files.
+RESERVED_BLOCK_COUNT: Final = 8
 # Longer than a change of relay takes.
 MAX_RECEIPT_WAIT_S: Final = 30.0
 
@@ -99,8 +102,22 @@ class ReadingQueue:
             raise InputError(
                 f"{source}: {len(self):,} readings are queued; restore the link to the validators"
             )
+        if self._count_spare_files() < reading_count:
+            raise InputError(
+                f"{source}: the disk of {self._directory} is full, with {len(self):,} queued readings; "
+                "free space, or restore the link to the validators"
+            )
 
     def list_problems(self) -> list[Problem]:
+        full_disk = Problem(ProblemCode.DISK_SPACE, "its disk is full, so it takes no further readings")
+        return [full_disk] * (self._count_spare_files() < 1) + self._list_delivery_problems()
+
+    def _count_spare_files(self) -> int:
+        """A reading takes one block and one inode. Some file systems have no fixed number of inodes."""
+        usage = os.statvfs(self._directory)
+        return min(usage.f_bavail, usage.f_favail if usage.f_files else usage.f_bavail) - RESERVED_BLOCK_COUNT
+
+    def _list_delivery_problems(self) -> list[Problem]:
         if self.rejection is not None:
             cause = f"the latest reading was rejected: {self.rejection}"
         elif self._names and (wait_s := time.monotonic() - self._progress_s) > MAX_RECEIPT_WAIT_S:

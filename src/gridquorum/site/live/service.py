@@ -12,6 +12,7 @@ from gridquorum.health.clock import CLOCK_FILE_NAME
 from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.kernels import load_kernels
+from gridquorum.local_io.full_disk import deliver_readings_on_full_disk
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.proof_store import remove_stored_proofs
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
@@ -69,15 +70,16 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         _follow_recovery(setup),
         closing(FileSolveStore(solve_path)) as store,
     ):
-        load_kernels(directory, "gridquorum.site")
-        if uses_scipy_regularly(setup.specification):
-            load_scipy()
         verifier = Verifier(setup.genesis, setup.handovers)
-        monitor = DistrictMonitor(verifier, setup.key, clock, directory / CLOCK_FILE_NAME)
-        await monitor.poll_validators()
-        with closing(LiveSite(setup, store, monitor, monitor)) as site:
-            tune_runtime()
-            await _run_tasks(site, monitor)
+        async with deliver_readings_on_full_disk(directory, verifier, setup.key):
+            load_kernels(directory, "gridquorum.site")
+            if uses_scipy_regularly(setup.specification):
+                load_scipy()
+            monitor = DistrictMonitor(verifier, setup.key, clock, directory / CLOCK_FILE_NAME)
+            await monitor.poll_validators()
+            with closing(LiveSite(setup, store, monitor, monitor)) as site:
+                tune_runtime()
+                await _run_tasks(site, monitor)
 
 
 async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
