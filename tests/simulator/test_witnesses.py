@@ -339,7 +339,7 @@ def test_answer_to_an_earlier_boot_is_refused(create_cluster):
         host.node.witnesses.receive_answer(site.key.public_key, answer, 0)
 
 
-@pytest.mark.parametrize(("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104)), (7, 0)])
+@pytest.mark.parametrize(("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104, 2003)), (7, 0)])
 def test_seed_passes(validator_count, seed):
     assert run_witness_seed(seed, validator_count).coverage["bare_quorum_starts"] == 1
 

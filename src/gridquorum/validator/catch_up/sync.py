@@ -137,7 +137,8 @@ class CatchUp:
         if is_far_behind:
             delay_ms = min(delay_ms, MAX_FAR_BEHIND_DELAY_MS)
         candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]
-        if is_certain and len(candidates) <= simplex.committee.max_faulty:
+        # After a loss of blocks, the peers with the latest votes may not be those that hold the most.
+        if is_certain and len(candidates) <= max(simplex.committee.max_faulty, self._failure_count):
             candidates = self._peers.list_connected()
         is_continuing = self._was_useful and is_certain
         if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
