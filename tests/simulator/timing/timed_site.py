@@ -98,6 +98,7 @@ def connect_sites(cluster):
         mock.patch("gridquorum.client.links.Dialer", partial(VirtualDialer, cluster)),
     ):
         verifier = Verifier(cluster.genesis)
+        verifier.is_persistent = True
         for site in cluster.sites:
             site.connect(verifier)
         yield
