@@ -21,7 +21,13 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.effects import Outbox
-from gridquorum.validator.messages import Greeting, Status, WitnessProof
+from gridquorum.validator.messages import (
+    HEARD_WITNESSES_FLAG,
+    RECENT_WITNESS_FLAG,
+    Greeting,
+    Status,
+    WitnessProof,
+)
 from gridquorum.validator.peers import IDLE_STATUS_INTERVAL_MS, STATUS_INTERVAL_MS, Peer, Peers
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.joint_recovery import JointRecovery, is_non_voting
@@ -202,8 +208,8 @@ class Heartbeat:
             is_replay_deferred=self._chain.is_replay_pending,
             is_loss_suspected=self._joint_recovery.is_loss_suspected,
             is_voting=self._simplex.is_voting,
-            has_heard_witnesses=witnesses.has_heard,
-            has_recent_witness=witnesses.has_recent_answer,
+            witness_flags=HEARD_WITNESSES_FLAG * witnesses.has_heard
+            | RECENT_WITNESS_FLAG * witnesses.has_recent_answer,
             known_epoch=witnesses.known_epoch,
             proof_height=witnesses.proof.header.context.height if witnesses.proof else 0,
             accepted_height=self._loss_recovery.accepted_height,

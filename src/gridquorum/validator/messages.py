@@ -24,6 +24,9 @@ MAX_SYNC_CERTIFICATE_COUNT: Final = 64
 MAX_SYNC_DIGEST_COUNT: Final = 4
 # In a larger district the tags would cost a validator more time than they save a site.
 MAX_TAGGED_SITE_COUNT: Final = 2000
+# In a status: the sender is past its wait for witnesses; a witness has just answered it.
+HEARD_WITNESSES_FLAG: Final = 1
+RECENT_WITNESS_FLAG: Final = 2
 
 FinalizedBlocks = Annotated[tuple[FinalizedBlock, ...], Meta(max_length=MAX_SYNC_BLOCK_COUNT)]
 
@@ -71,7 +74,7 @@ class Status(Record, frozen=True, tag=11):
     is_loss_suspected: bool = False
     is_voting: bool = False
     # See voting/witnesses.py. The epoch and the height are the latest of which the sender holds a proof.
-    has_heard_witnesses: bool = False
+    witness_flags: Annotated[int, Meta(ge=0, le=HEARD_WITNESSES_FLAG | RECENT_WITNESS_FLAG)] = 0
     known_epoch: Counter = 0
     proof_height: Counter = 0
     # The height from which the sender's owner accepts a recovery; see voting/loss_recovery.py.
@@ -82,8 +85,14 @@ class Status(Record, frozen=True, tag=11):
     recovery_signature: Signature | None = None
     # Whether the sender asks for frequent statuses; see heartbeat.py.
     is_watching: bool = False
-    # Whether a witness has just answered the sender; see voting/witnesses.py.
-    has_recent_witness: bool = False
+
+    @property
+    def has_heard_witnesses(self) -> bool:
+        return bool(self.witness_flags & HEARD_WITNESSES_FLAG)
+
+    @property
+    def has_recent_witness(self) -> bool:
+        return bool(self.witness_flags & RECENT_WITNESS_FLAG)
 
     @property
     def complaint_terms(self) -> range:
