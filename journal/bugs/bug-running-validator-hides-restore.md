@@ -1,4 +1,4 @@
-# A running validator hid the restore of its data directory (open for a restore in place)
+# A running validator hid the restore of its data directory
 
 **Found by** the ledger tester, a model, in the fix of [a fork from backups](bug-backups-fork-beside-slow-peer.md).
 
@@ -6,10 +6,12 @@
 
 **Cause.** The old process renewed `last-run` by its path, and so in the restored directory.
 
-**Fix.** A validator renews the marker only while the data directory has the inode that it had at the start.
+**First fix.** It renewed the marker only while the directory had its inode, which missed files that were overwritten in place. [Witnesses](../witnesses.md) then replaced that marker, and such a restore became an undeclared one.
 
-**What stays open.** Files that are overwritten in the directory of a running validator. If it stopped renewing a changed marker, each `chmod -R` would cost its votes at the next start, and a later power loss of all validators would halt the ledger. The [documented steps](../../docs/validator-guide.md#restoring-a-backup) are safe.
+**Fix.** Every second, a validator reads its log's latest frame back by the file's name. If that differs, it creates `last-run`, so that its next start rejoins. `chmod -R` and the like change no content, and so have no effect.
 
-**Cost.** One `stat` per second.
+**Limit.** A validator that is killed within a second of the restore depends on its peers and the witnesses, like any undeclared restore.
 
-**Test.** `test_restore_beside_a_running_validator_is_detected` in `tests/deployment/test_copied_directory.py`. Its restore in place is expected to fail.
+**Cost.** One small read per second, from the page cache.
+
+**Test.** `test_restore_beside_a_running_validator_counts_as_lost_votes` in `tests/deployment/test_restore_marker.py`.

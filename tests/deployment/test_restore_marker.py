@@ -6,7 +6,9 @@ import time
 
 import pytest
 
-from tests.deployment.test_loss_suspicion import open_service
+from gridquorum.protocol.votes import VoteKind
+from tests.deployment.test_loss_suspicion import open_service, poll_health
+from tests.storage.builders import make_vote
 
 RESTORE_COMMANDS = ["touch data/last-run", "touch data/last-run && chmod -R go-rwx data"]
 VOTE_PRESERVING_COMMANDS = [
@@ -44,3 +46,20 @@ def test_only_a_declared_restore_counts_as_lost_votes(root, command, is_upgraded
             assert service.process.node.recovery.has_lost_votes == is_restored
             assert ("loss_possible" in service.assess_health().problems) == is_restored
         assert not list(directory.glob("data/last-run*"))
+
+
+@pytest.mark.parametrize(
+    "command", ["cp -a backup/. data", "rm -r data && mv backup data", *VOTE_PRESERVING_COMMANDS[3:]]
+)
+def test_restore_beside_a_running_validator_counts_as_lost_votes(root, command):
+    directory = root / "validator-0"
+    with open_service(root, [1, 2, 3]) as service:
+        node = service.process.node
+        node.recovery.set_voting_floor(0)
+        subprocess.run(["cp", "-a", "data", "backup"], cwd=directory, check=True)
+        node.store.append(make_vote(VoteKind.NULLIFY, 1))
+        node.store.sync()
+        subprocess.run(command, shell=True, cwd=directory, check=True)
+        poll_health(service)
+    with open_service(root, [1, 2, 3]) as service:
+        assert service.process.node.recovery.has_lost_votes == (command not in VOTE_PRESERVING_COMMANDS)

@@ -220,19 +220,23 @@ def test_read_with_a_signing_key_asks_for_the_owner_key(root):
     assert "signing.key: only `validator run` uses a signing key; pass --key with owner.key" in output
 
 
-def test_validator_that_saw_a_fork_stays_stopped(config, monkeypatch):
+@pytest.mark.parametrize("is_disk_full", [False, True])
+def test_validator_that_saw_a_fork_stays_stopped(config, monkeypatch, is_disk_full):
     def see_fork(node):
         raise SafetyError("the block finalized in view 7 is on a fork")
 
     run_command("validator", "init", config)
     with monkeypatch.context() as patch:
         patch.setattr(Node, "step", see_fork)
+        if is_disk_full:
+            patch.setattr(service, "create_file", mock.Mock(side_effect=OSError(errno.ENOSPC, "full")))
         with pytest.raises(SafetyError, match="view 7 is on a fork"):
             asyncio.run(service.run_validator(load_validator_setup(config)))
     validator = Service("validator", config.parent)
     validator.start()
     assert validator.process.wait(TIMEOUT_S) == 3
-    assert "view 7 is on a fork" in validator.read_log()[-1]["message"]
+    cause = "a fault that its log names" if is_disk_full else "view 7 is on a fork"
+    assert cause in validator.read_log()[-1]["message"]
     assert "safety-stop" in run_command("validator", "status", config, exit_code=1)
     for unit in (Path(__file__).parents[2] / "deploy/systemd").glob("*.service"):
         assert "RestartPreventExitStatus=2 3\n" in unit.read_text()

@@ -11,6 +11,8 @@ from gridquorum.protocol.client_messages import WitnessAnswer
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Statement, VoteKind
+from gridquorum.storage.offload import restore_segments
+from gridquorum.storage.store import StoreLimits
 from gridquorum.validator.messages import SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
 from tests.simulator.checkers import CheckError
@@ -202,6 +204,21 @@ def test_recovery_keeps_a_notarized_block_below_a_witnesses_proof(create_cluster
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
 
 
+def test_recovery_keeps_the_segments_that_a_running_validator_has_restored():
+    with start_cluster(Settings(store_limits=StoreLimits(archive_block_count=8)), Random(0)) as cluster:
+        run_to_height(cluster, 30)
+        cluster.scheduler.run_for(5000)
+        cold, header = cluster.hosts[0].disk.device.copy(), cluster.ledger.headers[15]
+        lose_disks(cluster, cluster.hosts)
+        cluster.scheduler.run_for(5000)
+        assert restore_segments(cluster.hosts[1].disk.device, cold, cluster.genesis.fingerprint)
+        cluster.scheduler.run_for(5000)
+        accept_loss(cluster)
+        wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
+        check_progress(cluster)
+        assert all(host.node.store.read_header(15) == header for host in cluster.hosts)
+
+
 def test_rolled_back_quorum_forks_if_the_witnesses_have_no_proof(create_cluster):
     cluster = create_cluster()
     for site in cluster.sites:
@@ -339,7 +356,9 @@ def test_answer_to_an_earlier_boot_is_refused(create_cluster):
         host.node.witnesses.receive_answer(site.key.public_key, answer, 0)
 
 
-@pytest.mark.parametrize(("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104, 2003)), (7, 0)])
+@pytest.mark.parametrize(
+    ("validator_count", "seed"), [*((4, seed) for seed in (0, 1, 2, 3, 104, 2003)), (7, 0)]
+)
 def test_seed_passes(validator_count, seed):
     assert run_witness_seed(seed, validator_count).coverage["bare_quorum_starts"] == 1
 

@@ -189,3 +189,59 @@ def test_size_of_the_history_includes_the_heights_that_are_missing():
     assert estimate_history_bytes(create_recovered_ledger()[0], DISTRICT) == pytest.approx(
         expected_bytes, 0.3
     )
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+@pytest.mark.parametrize("height", [0, 2, 4, 9])
+def test_restored_blocks_above_the_tip_are_held(cold, height, is_running):
+    disk, store = create_store()
+    run_rounds(store, height)
+    store.sync()
+    assert restore_segments(disk, cold, DISTRICT)[-1] == MOVABLE[-1]
+    run_maintenance(store) if is_running else (store := open_store(disk))
+    assert_complete(store, 12)
+    run_rounds(store, HEIGHT)
+    store.sync()
+    assert_complete(open_store(disk), HEIGHT)
+
+
+def test_restored_blocks_end_at_the_last_certificate():
+    disk, store = create_store()
+    run_rounds(store, 30)
+    move_segments(disk, cold := create_disk(), DISTRICT, 21)
+    disk, store = create_store()
+    restore_segments(disk, cold, DISTRICT)
+    assert_complete(open_store(disk), 19)
+
+
+def test_restore_refuses_segments_above_the_tip_that_nothing_links_to_it(cold):
+    disk, _ = create_store()
+    cold.remove(get_segment_name(MOVABLE[1]))
+    with pytest.raises(StorageError, match=r"heights 9 to 12: .* lacks height 5"):
+        restore_segments(disk, cold, DISTRICT)
+    assert_complete(open_store(disk), 4)
+
+
+def test_discarded_branch_above_the_tip_is_neither_restored_nor_adopted(monkeypatch):
+    move_segments(create_fork(monkeypatch), cold := create_disk(), DISTRICT, 100)
+    disk, store = create_store()
+    run_rounds(store, 4)
+    store.sync()
+    before = read_files(disk)
+    with pytest.raises(StorageError, match="conflict"):
+        restore_segments(disk, cold, DISTRICT)
+    assert read_files(disk) == before
+    disk.write(name := get_segment_name(MOVABLE[1]), 0, read_file(cold, name))
+    assert_complete(open_store(disk), 4)
+
+
+def test_restore_refuses_a_segment_of_an_epoch_that_has_ended_below_it(cold):
+    disk, store = create_store()
+    block = (finalized := make_finalized(2)).block
+    header = structs.replace(block.header, context=structs.replace(block.header.context, epoch=1))
+    store.install_snapshot([make_finalized(17)], make_state(17))
+    store.fill_gap([structs.replace(finalized, block=structs.replace(block, header=header))])
+    store.sync()
+    with pytest.raises(StorageError, match="conflict with this validator's block at height 2"):
+        restore_segments(disk, cold, DISTRICT)
+    assert not any(disk.has_file(get_segment_name(heights)) for heights in MOVABLE)

@@ -69,3 +69,18 @@ def test_checks_keep_to_their_share_of_the_time(disk):
     scrubber.finish_check(scrubber.take_check(0.0), 10 * TIME_SHARE, 0.0)
     assert scrubber.take_check(9.9) is None
     assert scrubber.take_check(10.1)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_returned_segments_are_no_gap(disk, is_restarted):
+    names = [get_segment_name(heights) for heights in (range(1, 5), range(5, 9))]
+    for name in names:
+        disk.rename(name, f"{name}.away")
+    run_rounds(store := open_store(disk), HEIGHT + 8)
+    store.sync()
+    assert store.gaps.list_runs() == [range(1, 9)]
+    for name in names:
+        disk.rename(f"{name}.away", name)
+    run_pass(Scrubber(store := open_store(disk) if is_restarted else store))
+    assert store.find_stored_height(range(1, 9)) == 8
+    assert_complete(open_store(disk), HEIGHT + 8)

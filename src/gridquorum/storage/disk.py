@@ -6,7 +6,8 @@ import fcntl
 import os
 import shutil
 import sys
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -15,6 +16,9 @@ from gridquorum.storage.errors import StorageError
 # The only subdirectory. It keeps the frequent listings independent of the length of the history.
 ARCHIVE_DIRECTORY: Final = "archive"
 
+# A file system reports a wrong checksum as EBADMSG, and damaged metadata as EUCLEAN, which only Linux has.
+_DAMAGE_ERRNOS: Final = (errno.ENOENT, errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+_PAGE_SIZE: Final = 4096
 _SYNC_FILE_RANGE_WRITE: Final = 2
 _sync_file_range: Final = getattr(ctypes.CDLL(None), "sync_file_range", None)
 
@@ -25,6 +29,21 @@ def _sync_data(descriptor: int) -> None:
         fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
     else:
         os.fdatasync(descriptor)
+
+
+@contextmanager
+def _suppress_damage() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in _DAMAGE_ERRNOS:
+            raise
+
+
+def _read_page(descriptor: int, offset: int) -> bytes:
+    with _suppress_damage():
+        return os.pread(descriptor, _PAGE_SIZE, offset)
+    return bytes(_PAGE_SIZE)
 
 
 class Disk(Protocol):
@@ -42,7 +61,7 @@ class Disk(Protocol):
         """0 if the file is absent."""
 
     def read(self, name: str, offset: int, size: int) -> bytes:
-        """Fewer bytes if the file is shorter, absent or unreadable."""
+        """Fewer bytes if the file is shorter, absent or unreadable. An unreadable page reads as zeros."""
 
     def write(self, name: str, offset: int, data: bytes) -> None:
         """Creates the file if it is absent."""
@@ -91,22 +110,25 @@ class FileDisk:
         return []
 
     def has_file(self, name: str) -> bool:
-        return (self._directory / name).is_file()
+        with _suppress_damage():
+            return (self._directory / name).is_file()
+        return False
 
     def get_size(self, name: str) -> int:
-        with suppress(FileNotFoundError):
+        with _suppress_damage():
             return (self._directory / name).stat().st_size
         return 0
 
     def read(self, name: str, offset: int, size: int) -> bytes:
-        try:
-            with open(self._directory / name, "rb") as file:
+        with _suppress_damage(), open(self._directory / name, "rb") as file:
+            with _suppress_damage():
                 file.seek(offset)
                 return file.read(size)
-        except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
-                return b""
-            raise
+            end = min(offset + size, os.fstat(file.fileno()).st_size)
+            starts = range(offset - offset % _PAGE_SIZE, end, _PAGE_SIZE)
+            data = b"".join(_read_page(file.fileno(), start) for start in starts)
+            return data[offset % _PAGE_SIZE :][: max(end - offset, 0)]
+        return b""
 
     def write(self, name: str, offset: int, data: bytes) -> None:
         descriptor, remainder = self._open_file(name), memoryview(data)

@@ -1,6 +1,7 @@
 """The finalized blocks by height, wherever they are: in the log, in the archive, or missing."""
 
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from typing import NamedTuple, TypeVar
 
 from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
@@ -75,6 +76,26 @@ class History:
             self.height = gap.start - 1
         return gap is not None
 
+    def adopt_later_blocks(self) -> bool:
+        """Raise the height over the intact archived blocks that continue the chain, as far as one of them
+        has a certificate. Return whether that has changed it."""
+        archive, height = self.archive, self.height
+        while archive.has_segment(height + 1) and (run := self._find_intact_run(height + 1)):
+            try:
+                parent_digest = archive.read_header(run.start).header.context.parent_digest
+                if height and self._load_header(height).header.digest != parent_digest:
+                    break
+            except DamageError:
+                break
+            height = run[-1]
+        while height > self.height:
+            with suppress(DamageError):
+                if archive.read_header(height).certificate:
+                    self.height = height
+                    return True
+            height -= 1
+        return False
+
     def is_sealed(self, height: int) -> bool:
         return height <= self.height and height not in self.logged and height not in self.gaps
 
@@ -134,6 +155,16 @@ class History:
 
     def load_logged_batches(self, location: Location) -> tuple[Batch, ...]:
         return self._load_frame(location, tuple[Batch, ...])
+
+    def _find_intact_run(self, first_height: int) -> range:
+        """Return the heights from `first_height` on that its segment holds without damage or a gap."""
+        heights = get_segment_heights(first_height, self.archive.block_count)
+        if first_height not in self.archive.read_height_set(heights):
+            return range(0)
+        damaged_heights = self.archive.list_damaged_heights(heights, lambda: None)
+        return range(
+            first_height, next((item for item in damaged_heights if item >= first_height), heights.stop)
+        )
 
     def _load_header(self, height: int) -> CertifiedHeader:
         if (logged := self.logged.get(height)) is None:

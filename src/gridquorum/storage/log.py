@@ -95,6 +95,11 @@ class Log:
         if position is not None and position > self.synced_position:
             self._record_sync(position)
 
+    def is_overwritten(self) -> bool:
+        """Whether the file of the current segment's name lacks the latest frame, as after a restore."""
+        segment, (position, frame) = self.segments[-1], self._latest_frame
+        return self._disk.read(segment.name, position - segment.start, len(frame)) != frame
+
     def find_segment_start(self, position: int) -> int:
         starts = [segment.start for segment in self.segments]
         return max((start for start in starts if start <= position), default=starts[0])
@@ -130,7 +135,7 @@ class Log:
         segment = self.segments[-1]
         frame = encode_frame(segment, kind, self.synced_position, payload)
         self._disk.write(segment.name, self.position - segment.start, frame)
-        location = Location(self.position, len(frame))
+        location, self._latest_frame = Location(self.position, len(frame)), (self.position, frame)
         self.position += len(frame)
         return location
 
@@ -146,4 +151,5 @@ class Log:
         if self.segments:
             self._write_frame(FrameKind.CONTINUED, b"")
         self.segments.append(segment)
+        self._latest_frame = segment.start, frame
         self.position = self.synced_position = segment.start + len(frame)

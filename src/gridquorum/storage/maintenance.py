@@ -60,15 +60,20 @@ class SegmentCheck:
         self.heights = heights
         self._reader = ArchiveReader(disk, fingerprint, len(heights))
         self._damaged_heights: list[int] = []
+        # Of the heights that were gaps, and that `publish` has found intact.
+        self.returned_count = 0
 
     def run(self, wait_until_idle: Callable[[], None] = lambda: None) -> None:
         """May run on any thread, but not while a maintenance job is unfinished."""
         self._damaged_heights = self._reader.list_damaged_heights(self.heights, wait_until_idle)
 
     def publish(self, history: History) -> int:
-        """Add the damaged heights to the gaps, and return how many are new. On the store's thread."""
+        """Make the gaps match the damaged heights, and return how many are new. On the store's thread."""
         if self._reader.is_moved(self.heights.start):
             return 0
+        for height in set(self.heights).difference(self._damaged_heights):
+            self.returned_count += height in history.gaps
+            history.gaps.discard(height, height + 1)
         heights = list(filter(history.is_sealed, self._damaged_heights))
         for height in heights:
             history.mark_missing(height)

@@ -80,12 +80,25 @@ def restore_segments(
     if not checked.has_file(MANIFEST_NAME):
         raise StorageError("the data directory has no ledger yet; start the validator first")
     history, restored, failures = LedgerReader(checked, fingerprint).history, [], []
-    # Downwards, so that each is checked against the hash in the one above it.
-    for heights in reversed(list_archive_segments(source)):
+    segments = [
+        heights for heights in list_archive_segments(source) if source.has_file(get_segment_name(heights))
+    ]
+    # Away from the tip, so that each is checked against a hash in its neighbour.
+    tip_height = end_height = history.height
+    order = [item for item in reversed(segments) if item[-1] <= tip_height]
+    order += [item for item in segments if item[-1] > tip_height]
+    for heights in order:
         name = get_segment_name(heights)
-        if not source.has_file(name):
-            continue
-        if not _is_intact(history, heights):
+        if heights[-1] > tip_height:
+            if heights.start > end_height + 1:
+                cause = f"the validator lacks height {end_height + 1}, so nothing links them to its blocks"
+                remedy = "restore the lower segments first, or repeat this once it has caught up"
+                failures.append((heights, DamageError(f"{cause}; {remedy}")))
+                break
+            # The comparison below then reads the segment that was copied last.
+            history.height = end_height
+        # A file above the tip may be of a branch that a recovery has discarded.
+        if heights[-1] > tip_height or not _is_intact(history, heights):
             if (size := source.get_size(name)) > get_spare_bytes():
                 cause = f"its {size:,} bytes would leave the validator too little free space"
                 failures.append((heights, DamageError(cause)))
@@ -95,18 +108,19 @@ def restore_segments(
                 _copy_segment(source, disk, fingerprint, heights)
             except DamageError as error:
                 failures.append((heights, error))
-                # Nothing would show that the lower ones are of the other branch too.
+                # Nothing would show that the further ones are of the other branch too.
                 if isinstance(error, _ForkError):
                     break
                 continue
         # Otherwise an interrupted run has copied it.
         elif not (checked.has_file(name + MOVED_SUFFIX) or any(height in history.gaps for height in heights)):
             continue
+        end_height = max(end_height, heights[-1])
         _create_empty_file(checked, get_notice_name(heights), "")
         _remove_durably(checked, name + MOVED_SUFFIX)
         restored.append(heights)
     _raise_failures(failures, restored)
-    return restored[::-1]
+    return sorted(restored, key=min)
 
 
 def _check_destination(disk: Disk, destination: Disk) -> None:
@@ -142,6 +156,12 @@ def _check_same_ledger(history: History, other: ArchiveReader, heights: range) -
         raise DamageError(str(error)) from error
     own = next(filter(None, map(history.read_header, range(heights.stop, heights.start - 2, -1))), None)
     if own is None:
+        # A recovery's block is fetched early. Its epoch is that of the latest blocks that it has discarded.
+        height = history.find_stored_height(range(1, heights.start))
+        if (
+            own := history.read_header(height or 0)
+        ) and first.context.epoch < own.context.epoch + own.is_handover:
+            raise _ForkError(f"its blocks conflict with this validator's block at height {height}")
         return
     if (height := own.context.height) == heights.stop:
         is_linked = own.context.parent_digest == last.digest

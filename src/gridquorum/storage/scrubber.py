@@ -30,4 +30,7 @@ class Scrubber:
         self._max_height = check.heights.start - 1
         # A check that has waited for a solve must not postpone the next one by hours.
         pause_s = min(duration_s / TIME_SHARE, PASS_INTERVAL_S)
+        # The rest of an archive that has returned is withheld from peers until it is checked.
+        if check.returned_count:
+            pause_s = 0.0
         self._next_check_s = now_s + (pause_s if self._max_height else PASS_INTERVAL_S)

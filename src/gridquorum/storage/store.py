@@ -91,6 +91,11 @@ class Store:
         self._make_replay_durable(replay)
         self._log = Log(self._disk, fingerprint, replay.segments, replay.log_end, limits.log_segment_bytes)
         self._staged: tuple[tuple[Batch, ...], Location] | None = None
+        # Whether the archive has raised the height. Whoever executes those blocks resets it.
+        self.has_adopted_blocks = False
+        if self._adopt_later_blocks():
+            self._compact_log()
+            self.has_lost_last_blocks, self.has_adopted_blocks = True, False
         self._pending_snapshot: tuple[int, Sequence[bytes | memoryview]] | None = None
         self._job: Job | None = None
         self._snapshot_job: Job | None = None
@@ -125,6 +130,9 @@ class Store:
     def sync(self) -> None:
         self._disk.check_usable()
         self._log.sync()
+
+    def is_log_overwritten(self) -> bool:
+        return self._log.is_overwritten()
 
     def start_sync(self) -> Callable[[], None]:
         """Return a sync of all records so far, which may run on any thread. Then call `finish_sync`."""
@@ -279,28 +287,39 @@ class Store:
         self._prune_snapshots()
 
     def create_segment_check(self, max_height: int) -> SegmentCheck | None:
-        """Return the check of the highest sealed segment up to `max_height`. It also finds a removed file."""
-        block_count = self._manifest.archive_block_count
+        """Return the check of the highest segment up to `max_height`. It finds removed and returned files."""
+        block_count, archive = self._manifest.archive_block_count, self._history.archive
         for height in range(min(max_height, self.height), 0, -block_count):
             heights = get_segment_heights(height, block_count)
-            if any(map(self._history.is_sealed, heights)) and not self._history.archive.is_moved(height):
+            is_due = archive.has_segment(height) or any(map(self._history.is_sealed, heights))
+            if is_due and not archive.is_moved(height):
                 return SegmentCheck(self._disk, self._fingerprint, heights)
         return None
 
     def finish_segment_check(self, check: SegmentCheck) -> None:
         if count := check.publish(self._history):
             _logger.warning("%d blocks of %s are damaged", count, get_segment_name(check.heights))
+        if check.returned_count:
+            _logger.info("%d missing blocks are in %s", check.returned_count, get_segment_name(check.heights))
+            self._compact_log()
 
     def _adopt_restored_segments(self) -> None:
-        if restored := [
-            heights for heights in list_restored_segments(self._disk) if heights[-1] <= self.height
-        ]:
+        if restored := list_restored_segments(self._disk):
+            self._adopt_later_blocks()
             for heights in restored:
                 for run in self._history.archive.read_height_set(heights).list_runs():
                     self.gaps.discard(run.start, run.stop)
             self._compact_log()
             for heights in restored:
                 self._disk.remove(get_notice_name(heights))
+
+    def _adopt_later_blocks(self) -> bool:
+        if not self._history.adopt_later_blocks():
+            return False
+        if header := self.read_header(self.height):
+            self._voting.advance_tip(header.context.view)
+        self.has_adopted_blocks = True
+        return True
 
     def _prune_snapshots(self) -> None:
         block_count = self._manifest.archive_block_count

@@ -344,6 +344,8 @@ class Node:
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
 
     def _follow_recovery(self, timer: Timer) -> None:
+        if self.store.has_adopted_blocks:
+            self.store.has_adopted_blocks, self.chain.is_replay_deferred = False, True
         for proof in self.handovers.list_later_proofs():
             if proof.header.recovery and self.chain.resolve(proof.header.context.parent_digest):
                 self.chain.add_block(Block(proof.header, ()))

@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
-from gridquorum.config.durable_files import sync_directory
+from gridquorum.config.durable_files import PRIVATE_MODE, sync_directory
 from gridquorum.storage.errors import StorageError
 
 MARKER_NAME: Final = "last-run"
@@ -23,6 +23,18 @@ def is_restore_declared(directory: Path) -> bool:
         lead_s, age_s = marker.st_mtime - earlier.st_mtime, marker.st_ctime - marker.st_mtime
         return not lead_s < _EARLIER_MIN_AGE_S <= age_s
     return True
+
+
+def declare_restore(directory: Path) -> bool:
+    """Return whether the marker is new. The directory may be absent in the middle of a restore."""
+    try:
+        with suppress(FileExistsError, FileNotFoundError):
+            (directory / MARKER_NAME).touch(PRIVATE_MODE, exist_ok=False)
+            sync_directory(directory)
+            return True
+    except OSError as error:
+        raise StorageError(f"cannot write {MARKER_NAME}: {error.strerror}") from error
+    return False
 
 
 def remove_restore_marker(directory: Path) -> None:

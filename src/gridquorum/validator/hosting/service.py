@@ -30,7 +30,11 @@ from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
-from gridquorum.validator.hosting.restore_marker import is_restore_declared, remove_restore_marker
+from gridquorum.validator.hosting.restore_marker import (
+    declare_restore,
+    is_restore_declared,
+    remove_restore_marker,
+)
 from gridquorum.validator.hosting.upgrade_watcher import (
     SwitchDue,
     UpgradeWatcher,
@@ -223,6 +227,10 @@ class ValidatorService:
             process.save_clock()
             self._read_consent()
             self._save_suspicion()
+            if node.store.is_log_overwritten() and declare_restore(self.setup.data_directory):
+                _logger.warning(
+                    "the log was overwritten or removed; restart the validator, which then rejoins"
+                )
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)
@@ -257,13 +265,19 @@ async def run_validator(setup: ValidatorSetup) -> None:
     except SwitchDue:
         start_next_release(setup.data_directory)
     except SafetyError as error:
-        create_file(stop_path, str(error).encode(), PRIVATE_MODE)
-        raise SafetyError(_describe_safety_stop(stop_path)) from error
+        try:
+            create_file(stop_path, str(error).encode(), PRIVATE_MODE)
+        except OSError:
+            # A full disk usually takes an empty file. The exit code prevents a restart in any case.
+            with contextlib.suppress(OSError):
+                stop_path.touch(PRIVATE_MODE)
+        raise SafetyError(_describe_safety_stop(stop_path, str(error))) from error
 
 
-def _describe_safety_stop(stop_path: Path) -> str:
+def _describe_safety_stop(stop_path: Path, cause: str = "") -> str:
+    cause = cause or stop_path.read_text() or "of a fault that its log names"
     return (
-        f"stopped because {stop_path.read_text()}; keep the data directory, compare the validators' ledgers "
+        f"stopped because {cause}; keep the data directory, compare the validators' ledgers "
         f"with `gridquorum audit`, and remove {stop_path} once the cause is gone"
     )
 
