@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.solve.active_set import include_all_sites
+from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.search import open_round
 from gridquorum.market.solve.search_state import Phase, Verdict
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
@@ -256,7 +257,7 @@ def test_tiny_site_with_random_bids_cannot_deny_the_certificate(seed):
 def test_round_cannot_be_opened_twice():
     run = SearchRun(LinearSites(0))
     run.run_round()
-    with pytest.raises(ValueError, match="evaluate_round must precede"):
+    with pytest.raises(SolveError, match="evaluate_round must precede"):
         open_round(open_round(run.search))
 
 

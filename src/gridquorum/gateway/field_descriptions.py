@@ -110,7 +110,7 @@ FIELDS_BY_MODEL: Final = {
         "revisions": "The constraints that it gave up, and the triggers that it took in. Empty while open.",
     },
     "Failure": {
-        "cause": "One of infeasible, unconverged, timeout, interrupted, withdrawn and superseded.",
+        "cause": "One of infeasible, unconverged, timeout, interrupted, withdrawn, superseded and error.",
         "market": "The market of the largest imbalance.",
         "start": "The start of the interval of the largest imbalance.",
         "imbalance_kw": "Positive for a shortage, or for a draw beyond the limit of `feeder`.",

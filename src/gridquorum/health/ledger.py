@@ -114,6 +114,8 @@ def _describe_problem(code: ProblemCode, status: LedgerStatus) -> Problem:
 def _describe_failure(end: SolveEnd) -> str:
     if (failure := end.failure) is None or failure.cause is FailureCause.INTERRUPTED:
         return "the ledger halted during it"
+    if failure.cause is FailureCause.ERROR:
+        return "the market met an error of its own"
     if failure.cause is FailureCause.TIMEOUT:
         return f"it timed out after {end.round_count} rounds"
     if failure.cause is FailureCause.UNCONVERGED:

@@ -93,6 +93,8 @@ class FailureCause(IntEnum):
     WITHDRAWN = 4
     # The repeat of an overdue solve gave way to the solve that the same block opens.
     SUPERSEDED = 5
+    # The market has broken an invariant of its own, such as with a plan that fails its last check.
+    ERROR = 6
 
 
 class Revision(IntEnum):

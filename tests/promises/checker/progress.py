@@ -42,6 +42,8 @@ def check_failures(ledger, infeasible_intervals, verdict):
     """The history has no site's costs or devices, so the caller knows which intervals cannot balance."""
     for solve in ledger.solves.values():
         verdict.count("published", solve.last_height is not None)
+        if solve.failure_cause == wire.ERROR:
+            verdict.fail("published", f"solve {solve.number} failed with an error of the market")
         is_final = solve.failure_cause in (wire.INFEASIBLE, wire.UNCONVERGED) and not solve.is_retried
         if is_final and solve.failure_interval not in infeasible_intervals:
             verdict.fail(

@@ -62,6 +62,7 @@ _OUTCOMES = {
     wire.UNCONVERGED: "unconverged",
     wire.WITHDRAWN: "withdrawn",
     wire.SUPERSEDED: "superseded",
+    wire.ERROR: "error",
 }
 
 

@@ -26,6 +26,7 @@ export const FAILURE_CAUSES = {
   interrupted: { text: "The ledger halted during the solve." },
   withdrawn: { text: "A site withdrew its bids, so the solve started again." },
   superseded: { text: "The solve only refined the schedule in force, and gave way to a more urgent one." },
+  error: { text: "The market's software met an error of its own, so it published nothing." },
 };
 
 export const REVISIONS = {

@@ -8,7 +8,7 @@ When a round has closed, the first of these that applies is done:
 4. It gives up a constraint or its on/off decisions, or a retry contains the bids that stop it (see
    `releases.py`).
 5. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
-6. It has failed. A retry follows a halt of the ledger.
+6. It has failed, as it also has after a `SolveError`. A retry follows a halt of the ledger.
 
 A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
 budget and the sites that set the pace.
@@ -28,6 +28,7 @@ from gridquorum.market.solve.commitment import plan_next_stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.deniers import update_missing_sites
+from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
@@ -106,12 +107,16 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     current = current.reject(np.full(len(current), not block.closes_round), Reason.WRONG_ROUND, findings)
     if solve is None:
         return state
-    if solve.has_ended:
-        return _end_solve(state, solve, block, findings)
-    if not block.closes_round:
-        return replace(state, solve=solve)
-    solve = close_round(solve, current, state.roster, block.check_signatures, findings)
-    return _decide_next_step(state, record_first_values(solve), block, findings)
+    try:
+        if solve.has_ended:
+            return _end_solve(state, solve, block, findings)
+        if not block.closes_round:
+            return replace(state, solve=solve)
+        closed = close_round(solve, current, state.roster, block.check_signatures, findings)
+        return _decide_next_step(state, record_first_values(closed), block, findings)
+    except SolveError:
+        # Every leader would meet the same error again, which would halt the ledger.
+        return _end_solve(state, solve.fail(FailureCause.ERROR), block, findings)
 
 
 def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
@@ -189,7 +194,7 @@ def _handle_failure(state: State, solve: Solve, failure: SolveFailure, block: Bl
     # The solve had only part of its timeout for the requests that it took in.
     if failure.cause != FailureCause.INFEASIBLE and task.senders:
         state = replace(state, is_solve_requested=True)
-    if failure.cause == FailureCause.TIMEOUT or task.correction is not None:
+    if failure.cause in (FailureCause.TIMEOUT, FailureCause.ERROR) or task.correction is not None:
         return state
     return charge_failure(state, solve, failure)
 

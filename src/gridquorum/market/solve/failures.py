@@ -29,19 +29,21 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
     if not excess_w.any():
         excess_w[0] = solve.imbalance_w
     zone, market, offset = map(int, np.unravel_index(np.abs(excess_w).argmax(), excess_w.shape))
-    is_interrupted = solve.failure_cause == FailureCause.INTERRUPTED
+    is_blameless = solve.failure_cause in (FailureCause.INTERRUPTED, FailureCause.ERROR)
     return SolveFailure(
         market,
         solve.task.first_interval + offset,
         int(excess_w[zone, market, offset]),
         solve.failure_cause,
-        () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
+        () if is_blameless else _rank_sites(solve, standing_w, tolerance_w),
         solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
 
 
 def describe_missed_solve(solve: Solve, is_failed: bool) -> MissedSolve | None:
     """Name the sites that an ended solve has lacked, if they broke no rule and had a choice."""
+    if solve.failure_cause == FailureCause.ERROR:
+        return None
     bids = solve.bids
     sites = np.flatnonzero(find_silent_sites(solve) & ((bids.accepted_rounds > 0) | is_failed))
     # The widest, which are the likeliest to change the result.

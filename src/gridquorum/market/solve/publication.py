@@ -13,8 +13,10 @@ from gridquorum.market.settlement.relaxation_caps import cap_prices
 from gridquorum.market.solve.congestion_prices import remove_residual_prices
 from gridquorum.market.solve.correction_shortages import describe_shortage
 from gridquorum.market.solve.deniers import list_deniers
+from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_failure
 from gridquorum.market.solve.feeder_reversals import attribute_imbalance
+from gridquorum.market.solve.plan_checks import check_plan
 from gridquorum.market.solve.relief_prices import limit_relief_prices
 from gridquorum.market.solve.repeats import Repeat, plan_repeat
 from gridquorum.market.solve.schedule_document import compute_held_vectors, publish_plan
@@ -28,7 +30,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
     """Return the state with the schedule of the balanced `solve`, and that schedule's largest imbalance."""
     priced = remove_residual_prices(limit_relief_prices(state.roster.topology, solve))
     if (result := priced.get_result()) is None:
-        raise ValueError(f"solve {solve.number} has not ended in balance")
+        raise SolveError(f"solve {solve.number} has not ended in balance")
     (plan, warm_start), max_imbalance_w = result, solve.max_imbalance_w
     plan = cap_prices(state.roster.topology, state.settlement, replace(plan, deniers=list_deniers(solve)))
     if state.schedule is not None:
@@ -42,6 +44,7 @@ def publish_solve(state: State, solve: Solve, height: int, findings: Findings) -
         state = _record_search(_withdraw_claim(state, plan), solve, warm_start, plan.deniers)
     if plan.correction is None:
         state = _record_extensions(state, solve)
+    check_plan(plan, solve)
     schedule, document = publish_plan(plan, height, state.roster.topology)
     findings.documents[DocumentKind.SCHEDULE] = document
     return replace(state, schedule=schedule), max_imbalance_w

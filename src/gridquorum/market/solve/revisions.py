@@ -125,11 +125,15 @@ def take_in_drift(state: State, solve: Solve, block: BlockInput) -> State:
     return revise_solve(replace(state, balancing=balancing), solve, block, task, is_continued=True)
 
 
-def take_into_correction(state: State, solve: Solve, block: BlockInput, due: CorrectionTask | None) -> State:
-    """`due` has the limits that are threatened now. A shift that a release has given up stays so."""
-    if (task := solve.task).correction is None:
-        raise ValueError(f"solve {solve.number} is no correction")
-    balancing, request = extend_correction(state.balancing_input, task.correction, due, block.time_ms)
+def take_into_correction(
+    state: State, solve: Solve, block: BlockInput, correction: CorrectionTask, due: CorrectionTask | None
+) -> State:
+    """`correction` is that of `solve`, and `due` has the limits that are threatened now.
+
+    A shift that a release has given up stays so.
+    """
+    task = solve.task
+    balancing, request = extend_correction(state.balancing_input, correction, due, block.time_ms)
     task = replace(
         task,
         shift_w=task.shift_w if Revision.SHIFT in task.revisions else request.shift_w,

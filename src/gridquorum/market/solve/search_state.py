@@ -13,6 +13,7 @@ from gridquorum.market.exchange.certificate import SiteRegrets, Tolerances
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.standing import AskedRows, StandingSites
 from gridquorum.market.exchange.update import Exchange, Observation
+from gridquorum.market.solve.errors import SolveError
 from gridquorum.protocol.units import Int64Array
 
 # A search of this many steps asks all sites, and is not repeated for a price reset.
@@ -155,7 +156,7 @@ class Search(Struct, frozen=True, dict=True):
 
     def get_evaluation(self) -> Evaluation:
         if self.evaluation is None:
-            raise ValueError("search.evaluation is None: evaluate_round must precede this call")
+            raise SolveError("search.evaluation is None: evaluate_round must precede this call")
         return self.evaluation
 
     def replace_rows(self, rows: AskedRows) -> "Search":

@@ -139,7 +139,7 @@ def expedite_due_solve(state: State, solve: Solve, block: BlockInput, findings: 
         is_revised = (
             is_slow and (is_drift_due or has_new_limit) and _may_extend_correction(solve, block.time_ms)
         )
-        return take_into_correction(state, solve, block, due) if is_revised else state
+        return take_into_correction(state, solve, block, task.correction, due) if is_revised else state
     if due is not None and is_slow and _may_give_way(state, solve):
         return _give_way(state, solve, block, findings, due)
     if not is_drift_due or not may_take_in(solve, Revision.DRIFT, block.time_ms):
