@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
@@ -94,3 +95,17 @@ def test_site_that_is_heard_only_periodically_still_determines_the_prices(period
     assert district.get_rows()[VICTIM].round > solve_end.round_count - period
     assert compute_max_price_error(district) < 0.005
     assert district.outcome.flags == ()
+
+
+@pytest.mark.parametrize("delay_round_count", [1, 4, 10])
+def test_first_bid_in_the_grace_period_counts_after_the_search_deadline(delay_round_count):
+    """As in a late retry, whose first block has only one site's bid."""
+    district = open_warm_solve()
+    district.demand_w[VICTIM] += 100_000
+    solve = district.state.solve
+    budget = replace(solve.task.budget, start_ms=district.time_ms - 46_000)
+    district.state = replace(district.state, solve=replace(solve, task=replace(solve.task, budget=budget)))
+    for _ in range(delay_round_count):
+        district.commit([district.create_bid(1)])
+    assert district.run_solve().failure is None
+    assert all(row.round for row in district.get_rows())

@@ -6,7 +6,8 @@
 2. Until a LAGGING site's first bid, each round repeats its requests.
 3. A solve that would fail while a LAGGING site's vector is stale awaits that site until the balance deadline.
 4. Each site that joins the search disturbs it. So a warm solve admits a first bid only early, in a grace
-   period, or from a LAGGING site. Any other is held, and asks for the next solve.
+   period, or from a LAGGING site. An overdue one admits only those of EXPECTED sites. Any other is held,
+   and asks for the next solve.
 5. A grid connection without a bid is not held if its tariff is an offer, which then answers each round
    for it (see `grid_offer.py`). The offer also replaces a stale bid, unless that has power which it lacks.
 6. A solve has failed as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If
@@ -166,10 +167,11 @@ def _admit_bids(
 
 
 def _find_joinable_sites(solve: Solve, parameters: MarketParameters, is_overdue: bool) -> Mask:
-    """Apply rule 4. Shrinking steps could not follow a new vector."""
+    """Apply rule 4. Each site that joins an overdue search makes its steps begin to shrink again."""
     is_early = solve.task.budget.is_early(solve.time_ms) or solve.round <= parameters.min_round_count
     is_open = is_early or solve.is_cold or solve.is_in_grace
-    return (solve.tracker.find_sites(SiteState.LAGGING) | is_open) & (not is_overdue)
+    is_expected = solve.tracker.find_sites(SiteState.EXPECTED) & solve.is_in_grace
+    return is_expected | (solve.tracker.find_sites(SiteState.LAGGING) | is_open) & (not is_overdue)
 
 
 def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:

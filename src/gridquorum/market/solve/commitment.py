@@ -14,6 +14,8 @@
 6. A correction has one short repair, and then gives up relief instead. So its own interval has no cap.
    If that repair has ended unforced and the stage after it does not balance, it first resumes, forced.
 7. Only a solve without decisions can be proven infeasible. One that fails with them is UNCONVERGED.
+8. Probes do not await narrow LAGGING sites without decisions, whose last answers stand for them. The stage
+   after the repair does.
 
 journal/commitment.md has the evidence for the constants.
 """
@@ -23,7 +25,9 @@ from typing import Final, cast
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.schedule import Relaxation
+from gridquorum.market.exchange.certificate import WIDE_SITE_DIVISOR
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.attendance import find_held_sites
 from gridquorum.market.solve.failures import find_silent_sites
@@ -31,6 +35,7 @@ from gridquorum.market.solve.repairs import SIDE_SIGNS, Repair, advance_repair
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.search_state import Phase
 from gridquorum.market.solve.shifts import compute_price_thresholds
+from gridquorum.market.solve.site_tracker import SiteState
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.solve.staging import Staging
 from gridquorum.market.topology.feeder_limits import UNLIMITED_W
@@ -170,6 +175,15 @@ def list_staged_sites(old: Solve, staging: Staging) -> list[int]:
     # A site without a bid may have read the last stage.
     sites = np.flatnonzero(old.bids.is_relaxed | (old.bids.accepted_rounds == 0)).tolist()
     return [*sites, *staging.switching_sites * (staging.kind in (None, StageKind.RELAX))]
+
+
+def find_unprobed_sites(old: Solve, staging: Staging) -> Mask:
+    """Apply rule 8 as `old` moves on to `staging`."""
+    is_unprobed = old.tracker.find_sites(SiteState.LAGGING) & (staging.repair is not None)
+    is_unprobed[list(staging.switching_sites)] = False
+    width_w = old.bids.bounds_w.sum(2)
+    is_small = (WIDE_SITE_DIVISOR * width_w[is_unprobed].sum(0) <= width_w.sum(0)).all()
+    return np.asarray(is_unprobed & is_small)
 
 
 def _plan_probe(tree: FeederTree, solve: Solve) -> Task | None:

@@ -10,6 +10,7 @@ When a round has closed, the first of these that applies is done:
 5. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
 6. It has failed, as it also has after a `SolveError`. A retry follows a halt of the ledger.
 
+A plan that the solve had before a revision replaces a failure or a retry (see `earlier_plans.py`).
 A retry has a new number, under which every site starts anew. Unless it follows a halt, it keeps the time
 budget and the sites that set the pace.
 """
@@ -28,6 +29,7 @@ from gridquorum.market.solve.commitment import plan_next_stage
 from gridquorum.market.solve.correction_releases import give_up_limits, reopen_limits
 from gridquorum.market.solve.deferred_requests import Priority
 from gridquorum.market.solve.deniers import update_missing_sites
+from gridquorum.market.solve.earlier_plans import is_earlier_plan_due, select_result
 from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
@@ -144,16 +146,19 @@ def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: F
             # What a repair has shown held only under that constraint.
             task = replace(task, staging=replace(task.staging, ended_repair=None))
         return revise_solve(state, solve, block, task, is_continued=False)
+    if not solve.has_ended and is_earlier_plan_due(solve):
+        solve = solve.fail(FailureCause.TIMEOUT)
     return _end_solve(state, solve, block, findings) if solve.has_ended else replace(state, solve=solve)
 
 
 def _end_solve(
     state: State, solve: Solve, block: BlockInput, findings: Findings, retry: Task | None = None
 ) -> State:
-    failure, max_imbalance_w = find_failure(state, solve), solve.max_imbalance_w
+    result = select_result(solve)
+    failure, max_imbalance_w = find_failure(state, result), solve.max_imbalance_w
     state = _record_attendance(reopen_limits(replace(state, solve=None), solve, block.time_ms), solve)
     if failure is None:
-        state, max_imbalance_w = publish_solve(state, solve, block.height, findings)
+        state, max_imbalance_w = publish_solve(state, result, block.height, findings)
     elif retry is not None:
         state = _open_retry(state, solve, block, retry)
     else:

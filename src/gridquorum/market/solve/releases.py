@@ -25,6 +25,7 @@ from gridquorum.market.solve.containment import (
     plan_containment,
 )
 from gridquorum.market.solve.correction_releases import drop_later_intervals, reduce_relief, restore_shifts
+from gridquorum.market.solve.earlier_plans import is_publishable
 from gridquorum.market.solve.failures import find_failing_excesses
 from gridquorum.market.solve.fallback_cuts import plan_fallback_cuts
 from gridquorum.market.solve.margin_releases import plan_margin_reduction, plan_margin_removal
@@ -85,10 +86,8 @@ def has_prior_release(state: State, solve: Solve) -> bool:
 
 
 def may_publish(state: State, solve: Solve) -> bool:
-    """Whether a plan is better than a release that has no time to search. None may pass the grid contract."""
-    if not solve.is_published or solve.has_search_time():
-        return False
-    return solve.correction is not None or not find_overloading_shifts(state.roster.topology, solve).any()
+    """Whether a plan is better than a release that has no time to search."""
+    return not solve.has_search_time() and is_publishable(state.roster.topology, solve)
 
 
 def _classify_result(solve: Solve) -> Result:

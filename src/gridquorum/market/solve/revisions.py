@@ -28,7 +28,8 @@ from gridquorum.market.core.block import BlockInput
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.solve.budget import BALANCE_ROUND_COUNT
-from gridquorum.market.solve.commitment import list_staged_sites
+from gridquorum.market.solve.commitment import find_unprobed_sites, list_staged_sites
+from gridquorum.market.solve.earlier_plans import keep_earlier_plan
 from gridquorum.market.solve.opening import create_solve
 from gridquorum.market.solve.search import save_search
 from gridquorum.market.solve.site_tracker import SiteState
@@ -154,7 +155,9 @@ def defer_late_task(task: Task, time_ms: int) -> Task:
 def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_continued: bool) -> State:
     """Give the round that `block` has opened the terms of `task`. That round asks all sites."""
     parameters, new = state.roster.parameters, create_solve(state, block, task)
-    old = replace(solve.include_all_rows(), tracker=solve.tracker.ask_all_sites())
+    tracker = solve.tracker.ask_all_sites().resume_sites()
+    tracker = tracker.suspend_sites(find_unprobed_sites(replace(solve, tracker=tracker), task.staging))
+    old = replace(solve.include_all_rows(), tracker=tracker)
     is_revised, exchange = _find_revised_sites(state, old, new), new.exchange
     # A probe's requests neither follow from a search, nor lead to one.
     is_continued = is_continued and old.task.staging.repair is None and task.staging.repair is None
@@ -181,6 +184,7 @@ def revise_solve(state: State, solve: Solve, block: BlockInput, task: Task, is_c
         revision_round=old.round,
         submission_count=old.submission_count,
         is_interrupted=old.is_interrupted,
+        earlier_plan=keep_earlier_plan(state.roster.topology, old, new),
     )
     return replace(state, solve=revised)
 

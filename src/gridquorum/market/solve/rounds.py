@@ -40,18 +40,24 @@ def close_round(
     if solve.task.staging.repair is not None:
         # A probe repeats its requests until `commitment.py` ends it.
         return replace(admitted, round=solve.round + 1)
-    return _advance_search(admitted, roster.parameters)
+    has_joined = (solve.bids.accepted_rounds == 0) & (admitted.bids.accepted_rounds > 0)
+    return _advance_search(admitted, roster.parameters, bool(has_joined.any()))
 
 
-def _advance_search(solve: Solve, parameters: MarketParameters) -> Solve:
+def _advance_search(solve: Solve, parameters: MarketParameters, has_new_site: bool) -> Solve:
     was_searching = solve.search.phase == Phase.SEARCHING
     search = evaluate_round(solve.search, solve.bids.answers, _describe_round(solve, parameters))
     solve = replace(solve, search=search)
     if was_searching and search.phase == Phase.BALANCING:
         # Shrinking steps will move the vectors and weights away from the optimum.
         solve = replace(solve, unfinished_search=save_search(search, solve.task.first_interval))
+    exchange = search.exchange
+    has_shrunk = search.phase == Phase.BALANCING and exchange.step_scale < exchange.full_step_scale
     if paced := await_lagging_sites(solve, parameters):
         solve = replace(paced, search=reopen_search(search))
+    elif has_new_site and has_shrunk and search.verdict is None:
+        # Those steps could not follow its vector.
+        solve = replace(solve, search=reopen_search(search))
     elif search.verdict is not None and solve.may_end:
         solve = _apply_verdict(solve, parameters.balance_tolerance_w)
     if solve.has_ended:

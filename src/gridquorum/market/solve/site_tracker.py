@@ -25,6 +25,7 @@
 5. A *paced* round awaits only the LAGGING sites, so it lasts until they answer, or for the longest window.
    `attendance.py` decides in which stages of the budget rounds are paced. After the search, they are paced
    only when a LAGGING site would otherwise fall silent. Its first bid is awaited in any stage.
+6. A LAGGING site whose answers the rounds do not need is *suspended*: HELD until they do, and then LAGGING.
 """
 
 from bisect import bisect_left
@@ -136,6 +137,8 @@ class SiteTracker(Struct, frozen=True, dict=True):
     grace: Grace = Grace()
     # The last stage whose rounds are paced; None until pacing begins.
     paced_stage: Stage | None = None
+    # See rule 6.
+    suspended_sites: tuple[int, ...] = ()
 
     @classmethod
     def create(cls, was_present: Mask, is_excluded: Mask, time_ms: int) -> "SiteTracker":
@@ -238,6 +241,21 @@ class SiteTracker(Struct, frozen=True, dict=True):
             has_stalled=self.has_stalled | is_awaited,
             paced_stage=stage,
         )
+
+    def suspend_sites(self, is_suspended: Mask) -> "SiteTracker":
+        """Apply rule 6. Without a timeout, rule 4 does not make them LAGGING."""
+        return replace(
+            self,
+            states=np.where(is_suspended, SiteState.HELD, self.states),
+            timeouts_ms=self.timeouts_ms * ~is_suspended,
+            suspended_sites=tuple(np.flatnonzero(is_suspended).tolist()),
+        )
+
+    def resume_sites(self) -> "SiteTracker":
+        """End rule 6. Call `revise_terms` for those sites next, which renews their timeouts."""
+        states, sites = self.states.copy(), list(self.suspended_sites)
+        states[sites] = np.where(states[sites] == SiteState.EXCLUDED, SiteState.EXCLUDED, SiteState.LAGGING)
+        return replace(self, states=states, suspended_sites=())
 
     def skip_others(self, asked_sites: Int64Array) -> "SiteTracker":
         """The open round asks only `asked_sites`."""

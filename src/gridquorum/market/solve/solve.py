@@ -168,6 +168,8 @@ class Solve(Struct, frozen=True, dict=True):
     first_values: FirstValues | None = None
     # The task after a release for which the solve has had no time.
     postponed_task: Task | None = None
+    # The solve as it was when it last balanced; see `earlier_plans.py`.
+    earlier_plan: "Solve | None" = None
     # As in `State`, and the deniers of the plan before this solve; see `deniers.py`.
     missing_sites: dict[int, MissingSite] = field(default_factory=dict)
     earlier_deniers: tuple[int, ...] = ()
