@@ -27,8 +27,12 @@ def multiply(step_w, prices):
     return (step_w * prices + PRICE_SCALE // 2) // PRICE_SCALE
 
 
+def get_max_differences(prices):
+    return np.maximum(abs(prices) // 4, 2**30)
+
+
 def divide(power_w, step_w, prices):
-    limit = np.clip(abs(prices), 4 * PRICE_SCALE, 2**30)
+    limit = np.clip(abs(prices), 4 * PRICE_SCALE, get_max_differences(prices))
     return clip(clip(power_w, 2**37) * PRICE_SCALE // np.maximum(step_w, 1), limit) * (step_w > 0)
 
 
@@ -46,7 +50,7 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     probe_ratio = np.maximum(request_step_w, 1) // np.maximum(step_w, 1)
     is_following = ~(is_accepted | is_held | exchange.is_anchored)
     assumed_w = power_w + (requests.reference_w - power_w) // probe_ratio * is_following
-    is_exhausted = prices * np.sign(power_w.sum(0) - target_w) >= 2**34
+    is_exhausted = prices * np.sign(power_w.sum(0) - target_w) >= exchange.max_price
     imbalance_w = (assumed_w.sum(0) - target_w) * ~is_exhausted
     imbalance_price = divide(imbalance_w, (step_w * ~is_held).sum(0), prices)
 
@@ -74,7 +78,7 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     if pace == "ANCHORED":
         width_w = np.where(is_late, (width_w + 15) // 16, width_w)
     offsets = get_logarithm(width_w) + get_logarithm(step_scale * 2**8) + 8
-    offsets = offsets - get_logarithm(np.maximum(abs(prices), PRICE_SCALE))
+    offsets = offsets - get_logarithm(np.clip(abs(prices), PRICE_SCALE, 2**37 - 1))
     step_w, probe_w = (2 ** np.clip((offsets + item) // 16, 0, 35) * (width_w > 0) for item in (weights, 56))
     free_step_w = (step_w * ~is_held).sum(0)
     max_probe_w = 2 ** (get_logarithm(np.maximum(free_step_w // 2**exchange.probe_shift, 1)) // 16)
@@ -88,10 +92,13 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     request_step_w = np.maximum(request_step_w, min_step_w * (width_w > 0))
 
     def respond(prices, step_w, width_w):
-        return clip(multiply(step_w, clip(gradient + prices, 2**30)), np.minimum(4 * width_w, MAX_POWER_W))
+        differences = clip(gradient + prices, get_max_differences(prices))
+        return clip(multiply(step_w, differences), np.minimum(4 * width_w, MAX_POWER_W))
 
     response_w = respond(prices, step_w, convert_exactly(exchange.width_w)) * (is_accepted & ~is_held)
-    next_prices = clip(prices + divide(-response_w.sum(0), free_step_w, prices) * ~is_exhausted, 2**34)
+    next_prices = clip(
+        prices + divide(-response_w.sum(0), free_step_w, prices) * ~is_exhausted, exchange.max_price
+    )
     correction = divide(imbalance_w, free_step_w, prices) * (6 if pace == "ANCHORED" else 5) // 5
     relaxation_w = -(respond(next_prices, step_w, width_w) // 2) * is_accepted
     term_w = {
@@ -102,8 +109,8 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     }[pace]
     reference_w = assumed_w + (term_w - multiply(request_step_w, correction)) * ~is_held
     if pace == "DAMPED":
-        max_deviations = (abs(next_prices) + PRICE_SCALE // 25) // 8 * (abs(next_prices) < 2**34)
+        max_deviations = (abs(next_prices) + PRICE_SCALE // 25) // 8 * (abs(next_prices) < exchange.max_price)
         deviations = clip(exchange.price_deviations[0] + next_prices - prices, max_deviations)
         changes = np.sign(deviations) * ((abs(deviations) - abs(deviations) // 8) // 8)
-        next_prices = clip(next_prices - changes, 2**34)
+        next_prices = clip(next_prices - changes, exchange.max_price)
     return next_prices, clip(reference_w, MAX_POWER_W), step_w, request_step_w, weights

@@ -60,17 +60,17 @@ def answer_requests(requests, power_w):
     return derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)
 
 
-@pytest.mark.parametrize("bits", [0, 12])
+@pytest.mark.parametrize(("bits", "price_factor"), [(0, 1), (12, 1), (0, exchange.RAISED_PRICE_FACTOR)])
 @pytest.mark.parametrize(
     ("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28, 2**16])]
 )
-def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scales, bits):
+def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scales, bits, price_factor):
     random = np.random.default_rng(site_count)
     width_w = draw_extremes(random, site_count, 1, 2 * MAX_POWER_W)[:, :, -1:]
     width_w[-1, 1] = 0
     warm_weights = draw_extremes(random, site_count, weights.MIN_WEIGHT, weights.MAX_WEIGHT).astype(np.int16)
     warm_start = exchange.WarmStart(
-        0, draw_prices(random) >> bits, draw_vectors(random, site_count) >> bits, warm_weights
+        0, draw_prices(random) * price_factor >> bits, draw_vectors(random, site_count) >> bits, warm_weights
     )
     state = start_exchange(
         MarketParameters(warm_level=2**28, infeasible_price=exchange.MAX_PRICE), width_w, warm_start, 0

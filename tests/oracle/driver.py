@@ -147,8 +147,8 @@ class Driver:
     def _is_release_justified(self):
         """Whether the last release drops a scarce shift, or leaves the problem that the oracle solves."""
         task, parameters = self.state.solve.task, self.genesis.parameters
-        if task.revisions[-1] != Revision.SHIFT:
-            return task.revisions[-1] != Revision.FALLBACKS
+        if task.revisions[-1:] != (Revision.SHIFT,):
+            return Revision.FALLBACKS not in task.revisions
         is_dropped = task.shift_w != self.shift_w
         if task.shift_w[is_dropped].any():
             return False

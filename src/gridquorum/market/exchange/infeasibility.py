@@ -37,7 +37,9 @@ def is_infeasibility_proven(exchange: Exchange, observation: Observation, tolera
     prices[0] = np.where(is_cleared, pool_prices, prices[0])
     prices, imbalance_w = congestion.order_prices(prices), congestion.count_pool_once(imbalance_w)
     differences = np.abs(observation.answers.gradient[is_free] + exchange.zones.spread(prices, is_free))
-    differences = (differences - max_price // EQUAL_PRICE_DIVISOR).clip(0, MAX_PRICE).sum(-1)
+    differences = (
+        (differences - max_price // EQUAL_PRICE_DIVISOR).clip(0, max(MAX_PRICE, 2 * max_price)).sum(-1)
+    )
     max_saving = multiply_exactly(differences, exchange.width_w[is_free])
     return 2 * (multiply_exactly(prices, imbalance_w) - max_saving) >= max_price * tolerance_w
 

@@ -28,7 +28,7 @@ also moves the price towards its moving average, which is near the centre of tha
 
 width is the distance between the site's signed bounds. A price moves by the imbalance over the sum of the
 steps, so the minimum weight falls wherever an imbalance persists, and a small shortage soon reaches a costly
-device. At infeasible_price the price stays, and the imbalance counts as 0.
+device. At its maximum the price stays, and the imbalance counts as 0.
 
 A cold solve starts from z = 0, w = 1 and starting_prices. A warm one starts from the last published vectors,
 prices and weights, never from a failed solve.
@@ -81,7 +81,11 @@ from gridquorum.protocol.units import (
 )
 
 MAX_PRICE: Final = 1 << 34
+# See `solve/price_limits.py`.
+RAISED_PRICE_FACTOR: Final = 64
+# No larger difference from a price counts, unless it is within the price shifted by the second of these.
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
+PRICE_DIFFERENCE_SHIFT: Final = 2
 # A round may change a price by this much, or by that price if that is more.
 BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
 # A late answer revealed its cost under a smaller step, which must not multiply its share in the price.
@@ -218,7 +222,10 @@ def start_exchange(
         reference_w[width_w[..., 0] == 0] = 0
         weights = _align_intervals(warm_start.weights, elapsed_count)
         weights.clip(*np.array(weight_rules.WARM_WEIGHT_RANGE, np.int16), out=weights)
-    prices = clip_values(prices, parameters.infeasible_price)
+    max_price = parameters.infeasible_price
+    if warm_start is not None and np.abs(prices).max() > max_price:
+        max_price *= RAISED_PRICE_FACTOR
+    prices = clip_values(prices, max_price)
     step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices, zones)
     total_step_w, is_rigid = zones.sum_steps(step_bits), np.ones(weights.shape, np.bool_)
     probe_shift = weight_rules.get_probe_shift(len(width_w))
@@ -235,7 +242,7 @@ def start_exchange(
         False,
         step_scale,
         step_scale,
-        parameters.infeasible_price,
+        max_price,
         parameters.balance_tolerance_w // POOL_RESIDUAL_DIVISOR,
         probe_shift,
         total_step_w,
@@ -454,7 +461,7 @@ def _sum_responses(
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = step_bits[index]
-                response_w = _compute_response(gradient[index] + prices[zone_index], bits, site_width_w)
+                response_w = _compute_response(gradient[index], prices[zone_index], bits, site_width_w)
                 total_step_w[zone_index] += expand_steps(bits)
                 total_response_w[zone_index] += response_w
 
@@ -513,7 +520,7 @@ def _compute_references(
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = next_request_bits[index] if is_anchored else next_step_bits[index]
-                response_w = _compute_response(gradient[index] + next_prices[zone_index], bits, site_width_w)
+                response_w = _compute_response(gradient[index], next_prices[zone_index], bits, site_width_w)
                 change_w = response_w if is_anchored else -(response_w >> 1)
                 change_w -= _multiply_by_step(correction[zone_index], next_request_bits[index])
                 if follows:
@@ -544,12 +551,16 @@ def _divide_by_steps(
             for interval in range(HORIZON):
                 index = (zone, market, interval)
                 change = (clamp(power_w[index], MAX_IMBALANCE_W) << PRICE_BITS) // max(total_step_w[index], 1)
-                limit = min(max(abs(prices[index]), BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
+                limit = min(max(abs(prices[index]), BASE_PRICE_CHANGE), _get_max_difference(prices[index]))
                 changes[index] = clamp(change, limit) * (total_step_w[index] > 0)
 
 
-def _compute_response(price_difference: int, bits: int, width_w: int) -> int:
-    response_w = _multiply_by_step(clamp(price_difference, MAX_PRICE_DIFFERENCE), bits)
+def _get_max_difference(price: int) -> int:
+    return max(abs(price) >> PRICE_DIFFERENCE_SHIFT, MAX_PRICE_DIFFERENCE)
+
+
+def _compute_response(gradient: int, price: int, bits: int, width_w: int) -> int:
+    response_w = _multiply_by_step(clamp(gradient + price, _get_max_difference(price)), bits)
     return clamp(response_w, min(MAX_RESPONSE_PER_WIDTH * width_w, MAX_POWER_W))
 
 

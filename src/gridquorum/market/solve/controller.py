@@ -6,7 +6,7 @@ When a round has closed, the first of these that applies is done:
 2. A probe or a stage with relaxed bids has ended, and the next one begins (see `commitment.py`).
 3. If it is infeasible without a large supplier that has just fallen silent, a retry awaits that site.
 4. It gives up a constraint or its on/off decisions, or a retry contains the bids that stop it (see
-   `releases.py`).
+   `releases.py`). Before such a retry or a failure, it raises its price limit (see `price_limits.py`).
 5. If it is balanced, it is published. A repeat follows a provisional plan (see `repeats.py`).
 6. It has failed, as it also has after a `SolveError`. A retry follows a halt of the ledger.
 
@@ -33,6 +33,7 @@ from gridquorum.market.solve.earlier_plans import is_earlier_plan_due, select_re
 from gridquorum.market.solve.errors import SolveError
 from gridquorum.market.solve.failures import describe_missed_solve, list_lost_suppliers
 from gridquorum.market.solve.opening import create_solve, find_creditworthy_sites
+from gridquorum.market.solve.price_limits import lacks_proof, raise_prices
 from gridquorum.market.solve.publication import charge_failure, find_failure, publish_solve
 from gridquorum.market.solve.releases import has_prior_release, may_publish, plan_release
 from gridquorum.market.solve.relief_prices import record_first_values
@@ -132,7 +133,14 @@ def _decide_next_step(state: State, solve: Solve, block: BlockInput, findings: F
         # A restarted agent can answer only a solve with a new number.
         task = replace(solve.task, awaited_sites=solve.task.awaited_sites + lost_sites)
         return _end_solve(state, solve, block, findings, task)
-    if release := plan_release(state, solve):
+    release = plan_release(state, solve)
+    if lacks_proof(solve, state.roster.parameters) and (release is None or release[0] is None):
+        # A site that contradicts itself would use up the time.
+        if solve.has_search_time() and not solve.bids.find_contradictions().any():
+            task = defer_late_task(solve.task, block.time_ms)
+            return revise_solve(state, raise_prices(solve), block, task, is_continued=True)
+        solve = solve.fail(FailureCause.UNCONVERGED) if release is None else solve
+    if release:
         revision, task = release
         if revision is None:
             return _end_solve(state, solve, block, findings, task)

@@ -1,0 +1,50 @@
+"""A ramp can take the optimal price far beyond `infeasible_price`, which does not make a solve infeasible."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.market.exchange.update import MAX_PRICE
+from gridquorum.protocol.units import ELECTRICITY, HORIZON
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.market.metered_district import create_scenario
+from tests.market.plant_district import create_grid_site, create_load, create_site
+
+MILL = 1
+
+
+def create_ramp_scenario(ramp_kw, shedding_cost, is_feeder_limit):
+    """The mill may export 100 kW, by its feeder or its own bounds. Each kW less is shed elsewhere."""
+    generator = Generator("electricity", 2000, 0.1, ramp_kw=ramp_kw)
+    limits_kw = 6000, 6000 if is_feeder_limit else 100
+    mill = create_site("mill", create_load(1000, profile="mill"), generator, electricity=limits_kw)
+    shed_load = CurtailableLoad("electricity", 1.0, 1500, 0.0, shedding_cost)
+    sites = (
+        create_site("works", create_load(500), shed_load, electricity=(6000, 0)),
+        replace(mill, feeder="north"),
+        create_grid_site(1600, 0, import_price=0.05),
+    )
+    feeders = (FeederSpecification("north", FlowLimits(1028, 100 if is_feeder_limit else 6000)),)
+    scenario = replace(create_scenario([1]), sites=sites, feeders=feeders)
+    scenario.forecast.columns["mill"] = 0.6 + 0.4 * np.sin(np.arange(3 * HORIZON) * np.pi / 16 + 2.2)
+    return scenario
+
+
+@pytest.mark.parametrize(("ramp_kw", "shedding_cost"), [(40, 3.5), (20, 3.5), (40, 12)])
+def test_ramp_behind_a_feeder_gets_the_plan_of_the_same_limit_as_bounds(ramp_kw, shedding_cost):
+    district, expected = (
+        InProcessDistrict(create_ramp_scenario(ramp_kw, shedding_cost, item)) for item in (True, False)
+    )
+    for minute in (-10, 1, 16):
+        for item in (district, expected):
+            item.run_until(minute)
+        assert [end.failure for end in district.solve_ends if end.failure] == []
+        plan, expected_w = district.state.schedule.plan, expected.state.schedule.plan.power_w
+        assert plan.power_w[MILL, ELECTRICITY].mean() == pytest.approx(
+            expected_w[MILL, ELECTRICITY].mean(), abs=1000
+        )
+        lowest_price = (plan.prices + dict(plan.premiums)[0]).min()
+        assert -MAX_PRICE <= lowest_price < -district.state.roster.parameters.infeasible_price
+        assert plan.is_certified == (lowest_price > -MAX_PRICE)
