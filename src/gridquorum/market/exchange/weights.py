@@ -268,6 +268,9 @@ def adapt_min_weights(
     since it would overshoot that device's cost. So does a `total_step_w` at which rounding would move it,
     unless no site has moved against an imbalance beyond MIN_PERSISTENT_IMBALANCE_W. With steps of a few W, a
     smaller one would give every site an offset, and their responses, which move the price, would round to 0.
+
+    Only for that reason does the minimum pass MIN_WEIGHT. The requests of sites of a few kW have minimum
+    steps, and a price that moved by the imbalance over far smaller ones would overshoot in every round.
     """
     adapted, response_w = np.empty_like(min_weights), _MIN_TOTAL_RESPONSE_W * isqrt(site_count)
     by_zone = min_weights, imbalance_w, previous_imbalance_w, prices, imbalance_price, total_step_w
@@ -306,7 +309,10 @@ def _adapt_min_weights(
                 is_persistent &= total_step_w[index] >= 3 * min_step_w  # A change divides the steps by 2.8.
                 is_kept = has_same_sign and is_slow and total_step_w[index] >= min_step_w
                 change = is_persistent * -_MIN_WEIGHT_CHANGE if is_kept else OCTAVE
-                adapted[index] = min(max(min_weights[index] + change, LOWEST_MIN_WEIGHT), MIN_WEIGHT)
+                fall = (total_step_w[index] >= 3 * min_step_w) * OCTAVE // 2
+                highest = max(min_weights[index] - fall, MIN_WEIGHT)
+                highest = MAX_WEIGHT if 0 < total_step_w[index] < min_step_w else highest
+                adapted[index] = min(max(min_weights[index] + change, LOWEST_MIN_WEIGHT), highest)
 
 
 def adapt_weights(
