@@ -76,6 +76,7 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     is_repeat = request.trigger == Trigger.REQUEST and state.is_repeat_due and not state.is_solve_requested
     task = Task(*terms, Budget.create(block.time_ms, timeout_ms, trigger_ms, not (is_cold or is_repeat)))
     task = replace(task, awaited_sites=_list_awaited_sites(state, block.time_ms, is_repeat), staging=staging)
+    task = replace(task, follows_failed_correction=has_failed_correction(state))
     if is_repeat:
         task = _resume_task(state, block, task)
     if state.is_solve_requested or state.deferred_requests.priority is not None:
@@ -93,6 +94,12 @@ def start_solve(state: State, block: BlockInput, request: SolveTask) -> State:
     )
     # The grace period would end before the slow sites' first bids.
     return _open_solve(state, block, task, state.slow_sites + task.awaited_sites)
+
+
+def has_failed_correction(state: State) -> bool:
+    """Whether a correction has failed since the last other solve ended."""
+    last_solve_ms = state.deferred_requests.last_solve_ms
+    return last_solve_ms is not None and state.balancing.after_failure_ms > last_solve_ms[1] + 1
 
 
 def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:

@@ -105,6 +105,8 @@ class Task(Struct, frozen=True):
     drift_time_ms: int | None = None
     # Whether it only refines a published solve, and gives way to any other.
     is_repeat: bool = False
+    # If so, it gives way to no correction.
+    follows_failed_correction: bool = False
     # The overdue search that it resumes, instead of starting from the last plan.
     search: WarmStart | None = None
     # The ranges of the solve that it repeats. A new site's would otherwise shrink to that solve's row.

@@ -19,7 +19,7 @@ from gridquorum.market.balancing.projection import MAX_READING_AGE_MS
 from gridquorum.market.core.block import BlockInput, Findings
 from gridquorum.market.core.solve_task import CorrectionTask
 from gridquorum.market.solve.budget import Stage
-from gridquorum.market.solve.controller import start_shifted_solve, start_solve
+from gridquorum.market.solve.controller import has_failed_correction, start_shifted_solve, start_solve
 from gridquorum.market.solve.revisions import (
     MAX_TRIGGER_COUNTS,
     may_take_in,
@@ -83,12 +83,14 @@ def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:
-    inputs = state.balancing_input
+    """A correction has priority, unless one has failed since the last other solve."""
+    inputs, (start_ms, trigger) = state.balancing_input, get_next_solve(state, block.time_ms)
+    if has_failed_correction(state) and block.time_ms >= start_ms:
+        return start_shifted_solve(state, block, trigger)
     correction = find_due_correction(inputs, block.time_ms) or find_surplus_correction(inputs, block.time_ms)
     if correction is not None:
         balancing, task = open_correction(inputs, correction, state.schedule, block.time_ms)
         return start_solve(replace(state, balancing=balancing), block, task)
-    start_ms, trigger = get_next_solve(state, block.time_ms)
     if block.time_ms < start_ms:
         return state
     delayed = _delay_drift(state, block.time_ms) if trigger == Trigger.DRIFT else None
@@ -162,7 +164,7 @@ def _may_extend_correction(solve: Solve, time_ms: int) -> bool:
 def _may_give_way(state: State, solve: Solve) -> bool:
     """Corrections must not starve the solves that extend the horizon, or that plan what they cannot."""
     is_amended = state.schedule is None or state.schedule.plan.amended_interval is not None
-    return not is_amended and solve.task.trigger != Trigger.ROLL
+    return not (is_amended or solve.task.follows_failed_correction) and solve.task.trigger != Trigger.ROLL
 
 
 def _give_way(
@@ -183,21 +185,26 @@ def _give_way(
         if solve.task.staging.repair
         else save_search(solve.search, solve.task.first_interval),
     )
-    _record_supersession(solve, findings)
-    return replace(start_solve(state, block, request), warm_start=warm_start)
+    successor = replace(start_solve(state, block, request), warm_start=warm_start)
+    return _record_supersession(successor, solve, block, findings)
 
 
 def _supersede_repeat(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     successor = start_due_solve(replace(state, solve=None), block)
     if successor.solve is None:
         return replace(successor, solve=state.solve)
-    _record_supersession(solve, findings)
     # A correction may fail, or plan only one interval.
-    return replace(successor, is_repeat_due=successor.solve.correction is not None)
+    successor = replace(successor, is_repeat_due=successor.solve.correction is not None)
+    return _record_supersession(successor, solve, block, findings)
 
 
-def _record_supersession(solve: Solve, findings: Findings) -> None:
+def _record_supersession(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    """`state` has the solve that takes the place of `solve`."""
     failure = SolveFailure(0, solve.task.first_interval, 0, FailureCause.SUPERSEDED)
     findings.solve_end = SolveEnd(
         solve.number, solve.task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
     )
+    if state.solve is None or state.solve.correction is None:
+        return state
+    requests = state.deferred_requests.record_solve_end(solve.task.budget.start_ms, block.time_ms)
+    return replace(state, deferred_requests=requests)
