@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.solve.admission import BidTable
 from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE
 from gridquorum.simulation.events import SiteAttack, SiteSilent
 from gridquorum.simulation.in_process import InProcessDistrict
@@ -83,3 +84,14 @@ def test_refused_excess_leaves_no_cut():
     district.run_until(16)
     assert list_final_failures(district) == []
     assert district.state.schedule.plan.power_w[HELD_SITE, 0] == pytest.approx(200_000, abs=2)
+
+
+def test_contradicting_site_is_held_without_refusing_the_bid_that_a_cut_makes_room_for(monkeypatch):
+    scenario = create_held_scenario("feeder", "electricity", [FAULTS["silent"]], (100, 300))
+    liar = replace(scenario.sites[WORKS], id="liar", devices=(create_load(0.2, profile="load"),))
+    district = InProcessDistrict(replace(scenario, sites=(*scenario.sites, liar)))
+    district.run_until(14)
+    monkeypatch.setattr(BidTable, "find_contradictions", lambda bids: np.arange(len(bids.held_w)) == 4)
+    district.run_until(15.1)
+    plan = district.state.schedule.plan
+    assert (plan.rounds[4], plan.power_w[WORKS, 0, -1]) == (0, 300_000)
