@@ -16,7 +16,7 @@ Later solves start from the raised prices, so they need no second search.
 **Rejected, by reasoning only.** A separate search for feasibility, by projections, would be a proof without any price. But the smallest step is 1 W for a unit of price, so costs still move each answer by kilowatts, and it would need multipliers of its own.
 A higher limit for every search would make each shortage climb further, and publish a tolerated one at that price.
 
-**Cost.** A real shortage takes a few more rounds in each attempt.
+**Cost.** A real shortage took one more round in each attempt, in three small districts. Sixteen further ramps and loads, half of them with a store, all got the plan of the same limit as a bound, in up to 510 rounds; six were provisional.
 
 **Still open.** The evidence is still a finite price. It covers 96 intervals at two thirds of `infeasible_price`, but not a coupling that multiplies a cost by more. A stage with on/off decisions, a correction, and a solve in which a site contradicts itself do not raise the limit.
 Ranges, margins and ramps are still released at the ordinary limit. A plan whose price passes 1,024 units stays provisional.

@@ -17,6 +17,7 @@ With widths of a few kW the sites answered with far larger steps than the price 
 
 Districts of 8 and 24 such members were certified in 17 to 42 rounds.
 
-**Cost.** None measured. In 120 solves of the differential from seed 510000, the median of the re-solves went from 18 to 19 rounds, and the 99th percentile from 100 to 94.
+**Cost.** In 120 solves of the differential from seed 510000, the median of the re-solves went from 18 to 19 rounds, and the 99th percentile from 100 to 94.
+With `--nested` from seed 520000 both stayed, but the longest cold solve went from 472 to 664 rounds; that comparison includes the [raised price limit](bug-high-price-taken-for-infeasibility.md).
 
 **Tests.** `test_district_of_a_few_kw_is_certified` in `tests/market/test_small_districts.py`.
