@@ -8,7 +8,6 @@ windows of all relays, with the weights that a relay gives them. The times are C
 
 import argparse
 import cProfile
-import multiprocessing
 import pstats
 import time
 from copy import copy
@@ -17,7 +16,7 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.execute_block import TimedDistrict, accept_signatures, create_entry
+from benchmarks.execute_block import TimedDistrict, accept_signatures, create_entry, run_each_size
 from gridquorum import market
 from gridquorum.common.runtime import tune_runtime
 from gridquorum.kernels import load_kernels, set_thread_count
@@ -305,11 +304,7 @@ def main():
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--only", metavar="TEXT", default="", help="a part of a scenario's function name")
     parser.add_argument("--profile", action="store_true")
-    options = parser.parse_args()
-    for site_count in options.sites:
-        process = multiprocessing.Process(target=time_district, args=(site_count, options))
-        process.start()
-        process.join()
+    run_each_size(time_district, parser.parse_args())
 
 
 if __name__ == "__main__":

@@ -209,17 +209,21 @@ def time_district(site_count, options):
         pstats.Stats(district.profile).strip_dirs().sort_stats("cumulative").print_stats(50)
 
 
+def run_each_size(function, options):
+    """Each size has its own process, and so its own allocator settings and peak memory."""
+    for site_count in options.sites:
+        process = multiprocessing.Process(target=function, args=(site_count, options))
+        process.start()
+        process.join()
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, nargs="+", default=[400, 4000])
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--forced", action="store_true")
     parser.add_argument("--profile", metavar="KIND", help="a row of the table")
-    options = parser.parse_args()
-    for site_count in options.sites:
-        process = multiprocessing.Process(target=time_district, args=(site_count, options))
-        process.start()
-        process.join()
+    run_each_size(time_district, parser.parse_args())
 
 
 if __name__ == "__main__":

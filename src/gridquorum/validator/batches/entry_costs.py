@@ -37,7 +37,7 @@ _COSTS: Final[dict[type, _Cost]] = {
     **dict.fromkeys((Dispute, Ruling), _Cost(100_000, 20)),
     **dict.fromkeys((PaymentBatch, UtilityInvoice), _Cost(500_000, 100)),
     **dict.fromkeys((Proposal, ProposalApproval), _Cost(1_000_000, 500)),
-    **dict.fromkeys((MeterService, MeteredService), _Cost(500_000, 1_500)),
+    **dict.fromkeys((MeterService, MeteredService), _Cost(500_000, 900)),
 }
 # For each interval between a reading and its predecessor.
 _SPAN_PART_NS: Final = 1_000
