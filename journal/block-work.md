@@ -23,7 +23,7 @@ reading's cost depends on the state. Those count in the relay's window, which is
 
 Discarding entries beyond a budget in the filter would bind a dishonest leader too. It was rejected without a trial, since a discarded reading becomes a replay once a later one is saved.
 
-Idle blocks are 2 s apart, so a weight also limits the throughput. At 4,000 sites on four validators, 1,600 service records took 35 blocks, and no longer fit in one solve without bids.
+Idle blocks are 2 s apart, so a weight also limits the throughput. At 4,000 sites on four validators, a first estimate of 6.5 ms let a round hold only 8 service records, and 160 outlasted a solve without bids. With the measured 4 ms it holds 12. A burst of 1,600 still takes longer than a solve.
 
 ## Wrong guesses
 

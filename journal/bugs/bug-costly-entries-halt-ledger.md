@@ -8,6 +8,6 @@
 
 **Fix.** Each costly type has a weight. A relay's window also counts the cost that grows with the sites, and the intervals since a reading's predecessor. Spans are divided in int64, except for the products that exceed it, and the time of a halt is one part. See [the work of a block](../block-work.md).
 
-**Cost.** Such entries take more blocks: at 4,000 sites one holds 310 readings that span all open intervals, or about 50 service records. A halt's share of a span is rounded once instead of in each interval.
+**Cost.** Such entries take more blocks: at 4,000 sites one holds 310 readings that span all open intervals, or about 90 service records. A halt's share of a span is rounded once instead of in each interval.
 
 **Test.** `tests/validator/test_entry_costs.py`. `tests/market/test_span_parts.py` compares the parts with a loop over Python integers.
