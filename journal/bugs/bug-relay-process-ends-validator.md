@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| Without memory or descriptors for a replacement, the validator ended. | The error of the start reached the event loop, which ends the process on any error. | The start is retried every second. The other shards and the votes go on. |
+| Without memory or descriptors for a replacement, the validator ended. | The error of the start reached the event loop, which ends the process on any error. | The start is retried every second, and reported as `relay_process`. The other shards and the votes go on. |
 | The voting loop stood still until a killed process had exited. | `Popen.wait` on that loop | The loop polls for the exit. |
 | A process that was only behind was killed, and all its clients redialed. | A backlog in its channel counted as a stall. | A frame beyond the limit closes only its own connection. The process is killed if it is also silent for 2 s. |
 

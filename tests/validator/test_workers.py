@@ -6,9 +6,11 @@ import signal
 import sys
 import threading
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from gridquorum.network.relay_processes import listener
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage import disk
 from gridquorum.storage.errors import StorageError
@@ -16,7 +18,7 @@ from gridquorum.validator.hosting import process, workers
 from tests.district.support import read_process_state
 from tests.fixtures.district import RunningDistrict
 from tests.fixtures.generate import FOUNDER_NAMES, found_district
-from tests.network.support import run_in_loop
+from tests.network.support import run_in_loop, wait_until
 
 
 @pytest.fixture
@@ -95,3 +97,14 @@ async def test_sites_bid_again_after_all_relay_processes_were_killed(district):
         new_pids = {pid for validator in validators for pid in validator.list_relay_pids()}
         assert len(new_pids - pids) == len(pids)
     assert not any(map(read_process_state, pids | new_pids))
+
+
+@run_in_loop
+async def test_validator_reports_a_relay_process_that_cannot_start_and_goes_on(district, monkeypatch):
+    monkeypatch.setattr(listener, "RelayProcess", Mock(side_effect=OSError(errno.ENOMEM, "no memory")))
+    async with district:
+        for name in FOUNDER_NAMES:
+            district.start_validator(name)
+        validator = list(district.validators.values())[1]
+        await wait_until(lambda: "relay_process" in [item.code for item in validator.list_problems()])
+        await wait_until(lambda: validator.get_status().connected_peer_count == len(FOUNDER_NAMES) - 1)

@@ -59,6 +59,7 @@ class ProblemCode(StrEnum):
     CATCHING_UP = "catching_up"
     DISK_SPACE = "disk_space"
     CONNECTION_LIMIT = "connection_limit"
+    RELAY_PROCESS = "relay_process"
     UPGRADE_NEEDED = "upgrade_needed"
     EARLIER_RELEASE_NEEDED = "earlier_release_needed"
     PEERS_NOT_UPGRADED = "peers_not_upgraded"
@@ -232,6 +233,10 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),
+    ProblemCode.RELAY_PROCESS: (
+        "a relay process cannot start, so some clients cannot connect",
+        "free memory, or raise its limits on processes and open files; it retries every second",
+    ),
     ProblemCode.CONNECTION_LIMIT: (
         "it refuses further clients",
         "raise `LimitNOFILE` or `ulimit -Hn`, and restart it",

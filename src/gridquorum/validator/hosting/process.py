@@ -168,8 +168,13 @@ class ValidatorProcess:
         if self._handovers.is_replaced:
             # Its peers refuse it, so it cannot judge the ledger.
             return [Problem(ProblemCode.NO_SEAT, "this validator has been replaced")]
+        errors = self._listener.start_errors if isinstance(self._listener, RelayingListener) else {}
+        relay_problems = [
+            Problem(ProblemCode.RELAY_PROCESS, f"relay process {index} cannot start: {error.strerror}")
+            for index, error in sorted(errors.items())[:1]
+        ]
         free_bytes = self._disk.measure_free_bytes()
-        return self.health.list_problems(free_bytes) + self.client_links.list_problems()
+        return self.health.list_problems(free_bytes) + self.client_links.list_problems() + relay_problems
 
     def get_statistics(self) -> Statistics:
         stage_times, traffic = self.node.stage_times, self._traffic
