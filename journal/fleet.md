@@ -37,7 +37,7 @@ The planner's state is one number per device. Rather than widen it everywhere, t
 ## OCPP
 
 - The server is aiohttp's, with the connection limits and certificate reloading of the other listeners, so `ocpp` is the only new dependency.
-- Profiles that expire one by one mix old limits with fallbacks, whose sum can exceed the fleet's limit. They share one expiry instead. A crash during a renewal still leaves two.
+- Profiles that expire one by one mix old limits with fallbacks, whose sum can exceed the fleet's limit. They share one expiry instead. A crash during a renewal leaves two, so [the order of renewals](bugs/bug-renewal-leaves-two-expiries.md) matters.
 - `ocpp` 2.2 queues unsolicited answers without bound, and logs whole messages. The link filters the former and disables that log.
 - Before Python 3.12, `asyncio.wait_for` can swallow a cancellation. A test found an agent that did not stop.
 - An answer on a replaced connection once counted as the new connection's profile, so nothing was sent on that.

@@ -58,13 +58,16 @@ class ManualClock(SystemClock):
 
 
 class Charger:
-    """`profiles` has each SetChargingProfile. `answer` is their status, or None for silence."""
+    """`profiles` has each SetChargingProfile. `answer` is their status, or None for silence.
+
+    Like some real ones it has only stack level 0, and it holds an earlier system's default profile.
+    """
 
     def __init__(self, socket, clock):
         self.socket, self.profiles, self.answer, self._clock = socket, [], "Accepted", clock
         self._answers, self._call_count = asyncio.Queue(), 0
         self.receiver = asyncio.create_task(self._receive_messages())
-        self.unanswered_ids = []
+        self.unanswered_ids, self.has_earlier_default = [], True
 
     def find_profile(self, purpose="TxProfile"):
         profiles = (item["csChargingProfiles"] for item in self.profiles[::-1])
@@ -121,6 +124,13 @@ class Charger:
             message = json.loads(frame.data)
             if message[0] != 2:
                 self._answers.put_nowait(message)
+                continue
+            if message[2] == "ClearChargingProfile":
+                self.has_earlier_default &= message[3] != {"chargingProfilePurpose": "TxDefaultProfile"}
+                await self.socket.send_json([3, message[1], {"status": "Accepted"}])
+                continue
+            if message[3]["csChargingProfiles"]["stackLevel"] > 0:
+                await self.socket.send_json([3, message[1], {"status": "Rejected"}])
                 continue
             self.profiles.append(message[3])
             if self.answer is None:

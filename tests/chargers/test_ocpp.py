@@ -9,7 +9,7 @@ import aiohttp
 import pytest
 
 from gridquorum.chargers import link
-from gridquorum.chargers.samples import read_sample
+from gridquorum.chargers.samples import ALL_LOCATIONS, read_sample
 from gridquorum.chargers.server import MAX_MESSAGE_BYTES
 from gridquorum.config.times import format_time
 from gridquorum.protocol.errors import InputError
@@ -47,6 +47,7 @@ def test_vehicle_gets_a_profile_that_expires_and_is_renewed(tmp_path):
     async def check(site, client):
         a, _ = await client.boot_chargers("a", "b")
         assert (a.profiles[0]["connectorId"], a.get_limit("TxDefaultProfile")) == (0, 10_000)
+        assert not a.has_earlier_default
         assert "validTo" not in a.profiles[0]["csChargingProfiles"]
         assert await a.start_transaction() == "Accepted"
         await a.wait_for_limit(100_000)
@@ -253,6 +254,8 @@ def test_vehicle_that_takes_less_than_its_limit_is_planned_at_its_own_power(tmp_
         await a.send_power(20)  # It is still ramping up.
         await asyncio.sleep(1.1)
         assert get_vehicles(site) == {"a": 100}
+        client.clock.time_ms += 31_000
+        await a.send_power(40)
         for power_kw in (40, 50):
             client.clock.time_ms += 31_000
             await a.send_power(power_kw)
@@ -408,4 +411,4 @@ def test_sample_adds_up_phases_unless_it_has_a_total():
     ]
     registers = [{"value": "10", "phase": "L1"}, {"value": "31"}, {"value": "230", "measurand": "Voltage"}]
     value = {"timestamp": "1970-01-01T00:00:05Z", "sampled_value": phases + registers}
-    assert read_sample(value, 1_800_000_000_000) == (1_800_000_000_000, 31, 7.5)
+    assert read_sample(value, 1_800_000_000_000, ALL_LOCATIONS) == (1_800_000_000_000, 31, 7.5)

@@ -15,6 +15,8 @@ MAX_CONNECTOR_COUNT: Final = 4
 MAX_ID_TAG_LENGTH: Final = 20
 # IEC 61851 has no lower current.
 MIN_CURRENT_A: Final = 6.0
+# Security profile 2 lets a charger support only these. Python's defaults have the profile's other two.
+RSA_CIPHERS: Final = ("AES256-GCM-SHA384", "AES128-GCM-SHA256")
 
 # It is a file's name, and the user name of HTTP Basic authentication.
 ChargerId = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9*._-]{0,47}\Z")]

@@ -1,14 +1,13 @@
 """What is known of one charger and its connectors. It has no clock, socket or file."""
 
-import math
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
-from gridquorum.chargers.config import ChargerConfig
+from gridquorum.chargers.config import MIN_CURRENT_A, ChargerConfig
+from gridquorum.chargers.power_meter import MeanPower, PowerMeter
 from gridquorum.chargers.samples import Sample
 from gridquorum.chargers.transactions import Transaction
-from gridquorum.protocol.units import HOUR_MS
 
 # A high voltage raises the power at a current limit, and a charger's own electronics draw some.
 MAX_POWER_PER_LIMIT: Final = 1.1
@@ -17,8 +16,9 @@ POWER_TOLERANCE_KW: Final = 0.5
 VEHICLE_POWER_PER_LIMIT: Final = 0.8
 # An older sample is from the charger's queue, and says nothing of the present power.
 MAX_SAMPLE_AGE_MS: Final = 120_000
-# Over a shorter time, a register's resolution would show as power.
-MIN_REGISTER_SPAN_MS: Final = 5000
+# Below the lowest charging power of 6 A on one phase, and above a charger's auxiliary load.
+MAX_IDLE_KW: Final = 1.0
+MAX_STOPPED_ID_COUNT: Final = 16
 MAX_PAST_LIMIT_COUNT: Final = 256
 
 
@@ -32,26 +32,20 @@ class Session:
     """A transaction, with what the agent has learned of it since it started."""
 
     transaction: Transaction
-    # The fleet's share for it, and the part of that which it may have now. None leaves it at the fallback.
-    target_kw: float | None = None
-    granted_kw: float | None = None
+    # The limit that it may have now. None leaves it at the fallback.
+    granted: Limit | None = None
     # The latest that the charger has accepted, and one to which it has not answered.
     accepted: Limit | None = None
     unconfirmed: Limit | None = None
-    # Whether an earlier run of the agent may have set a limit that is still in force.
-    is_restored: bool = False
     # The time at which each earlier limit was replaced, and its power.
     past_limits: deque[tuple[int, float]] = field(default_factory=lambda: deque(maxlen=MAX_PAST_LIMIT_COUNT))
-    # The latest sample with a register, and the one from which the next power is derived.
-    register: Sample | None = None
-    span_start: Sample | None = None
+    meter: PowerMeter = field(default_factory=PowerMeter)
     measured_kw: float | None = None
-    # The most that the vehicle takes, once it has stayed below its limit, and that limit.
-    vehicle_kw: float | None = None
-    vehicle_limit_kw: float = 0.0
+    # The highest power of the latest samples, as long as all have been far below the limit.
+    low_power: MeanPower | None = None
     is_above_limit: bool = False
-    # Whether the vehicle takes no power although it may, as when it is full.
-    is_declining: bool = False
+    # Whether its charger does not obey, and what that draws is too little for the vehicle's need.
+    needs_more_power: bool = False
 
 
 @dataclass(eq=False)
@@ -69,6 +63,11 @@ class Connector:
         return charger.id if charger.config.connector_count == 1 else f"{charger.id}/{self.number}"
 
     @property
+    def min_kw(self) -> float:
+        """The lowest limit at which every vehicle can charge."""
+        return min(MIN_CURRENT_A * self.charger.config.kw_per_ampere, self.max_kw)
+
+    @property
     def is_disobedient(self) -> bool:
         return self.session is not None and (self.session.is_above_limit or self.charger.refusal is not None)
 
@@ -83,14 +82,14 @@ class Connector:
         return max(
             self.charger.fallback_kw if accepted is None else accepted.power_kw,
             0.0 if unconfirmed is None else unconfirmed.power_kw,
-            session.is_restored * (session.target_kw or 0.0),
         )
 
     def compute_possible_kw(self, time_ms: int) -> float:
         """Return the power for which the other connectors must leave room."""
         charger, session = self.charger, self.session
         if session is not None and self.is_disobedient:
-            return self.max_kw if session.measured_kw is None else session.measured_kw
+            measured_kw = self.max_kw if session.measured_kw is None else session.measured_kw
+            return max(measured_kw, self.get_limit_kw(time_ms))
         if not charger.is_connected:
             # Its profile will expire, and a vehicle may start there unseen.
             return max(self.get_limit_kw(time_ms), charger.fallback_kw)
@@ -99,55 +98,77 @@ class Connector:
     def record_acceptance(self, session: Session, limit: Limit, time_ms: int) -> None:
         old_kw = self.max_kw if session.accepted is None else self.get_limit_kw(time_ms)
         session.past_limits.append((time_ms, old_kw))
-        session.accepted, session.unconfirmed, session.is_restored = limit, None, False
+        session.accepted, session.unconfirmed = limit, None
 
     def record_sample(self, sample: Sample, time_ms: int, settling_ms: int) -> None:
         """A vehicle has `settling_ms` to follow a lower limit."""
         if (session := self.session) is None or sample.time_ms < session.transaction.start_ms - settling_ms:
             return
-        power_kw, start_ms = sample.power_kw, sample.time_ms
-        if sample.register_wh is not None and sample.time_ms >= (session.register or sample).time_ms:
-            if session.transaction.start_wh is None:
-                session.transaction.start_wh = sample.register_wh
-            session.register, first = sample, session.span_start or sample
-            span_ms = sample.time_ms - first.time_ms
-            if first is sample or span_ms >= MIN_REGISTER_SPAN_MS:
-                session.span_start = sample
-            if power_kw is None and span_ms >= MIN_REGISTER_SPAN_MS:
-                energy_kwh = max(sample.register_wh - (first.register_wh or 0.0), 0.0) / 1000
-                power_kw, start_ms = energy_kwh * HOUR_MS / span_ms, first.time_ms
-        if power_kw is None or time_ms - sample.time_ms > MAX_SAMPLE_AGE_MS:
+        present_kw = self.get_limit_kw(time_ms)
+        power = session.meter.add_sample(sample, self.max_kw, max(present_kw, self.min_kw))
+        if session.transaction.start_wh is None and session.meter.register is not None:
+            session.transaction.start_wh = session.meter.register.energy_wh
+        if power is None or time_ms - sample.time_ms > MAX_SAMPLE_AGE_MS:
             return
-        # No connector delivers more, so a wrong unit or register cannot take the whole fleet's power.
-        session.measured_kw = min(power_kw, MAX_POWER_PER_LIMIT * self.max_kw)
-        recent_kw = [kw for end_ms, kw in session.past_limits if end_ms > start_ms - settling_ms]
-        limit_kw = max([self.get_limit_kw(time_ms), *recent_kw])
-        is_above_limit = power_kw > MAX_POWER_PER_LIMIT * limit_kw + POWER_TOLERANCE_KW
+        # No connector delivers more, so a wrong unit cannot take the whole fleet's power.
+        session.measured_kw = min(power.power_kw, MAX_POWER_PER_LIMIT * self.max_kw)
+        settling_start_ms = power.start_ms - settling_ms
+        limits_kw = [present_kw, *(kw for end_ms, kw in session.past_limits if end_ms > settling_start_ms)]
+        is_above_limit = power.power_kw > MAX_POWER_PER_LIMIT * max(limits_kw) + POWER_TOLERANCE_KW
         session.is_above_limit = is_above_limit and session.accepted is not None
-        is_steady = start_ms - settling_ms > session.transaction.start_ms and all(
-            kw > limit_kw - POWER_TOLERANCE_KW for kw in [self.get_limit_kw(time_ms), *recent_kw]
-        )
-        # A vehicle with fewer phases takes a fixed part of any limit, so a lower limit shows nothing new.
-        is_comparable = is_steady and limit_kw > session.vehicle_limit_kw - POWER_TOLERANCE_KW
-        is_limited = is_comparable and POWER_TOLERANCE_KW < power_kw < VEHICLE_POWER_PER_LIMIT * limit_kw
-        is_changed = abs(session.measured_kw - (session.vehicle_kw or 0.0)) > POWER_TOLERANCE_KW
-        if is_changed and (is_limited or power_kw > (session.vehicle_kw or math.inf)):
-            session.vehicle_kw, session.vehicle_limit_kw = session.measured_kw, limit_kw
+        if power.power_kw > MAX_IDLE_KW and (
+            self.status in ("", "Charging") or power.start_ms > self.status_ms
+        ):
+            session.transaction.is_declining = False
+        self._raise_vehicle_power(session.transaction, session.measured_kw, max(limits_kw))
+        if session.accepted is not None and settling_start_ms > session.transaction.start_ms:
+            self._lower_vehicle_power(session, power.power_kw, min(limits_kw), sample.time_ms, settling_ms)
 
     def record_status(self, status: str, status_ms: int, time_ms: int) -> None:
         self.status, self.status_ms = status, status_ms
         if (session := self.session) is None:
             return
+        transaction = session.transaction
         if status == "Available":
             # The charger has lost the transaction in a restart, or its StopTransaction is still queued.
-            if status_ms >= session.transaction.start_ms:
+            if status_ms >= transaction.start_ms or transaction.is_adopted:
                 self.session = None
             return
-        # Some chargers blame the vehicle for a pause that their limit has caused.
-        is_full = status == "SuspendedEV" and (session.is_declining or self.get_limit_kw(time_ms) > 0)
-        session.is_declining = is_full or status in ("Finishing", "Faulted", "Unavailable")
+        if status == "SuspendedEV":
+            # Some chargers blame the vehicle for a pause that their limit has caused.
+            transaction.is_declining |= self.get_limit_kw(time_ms) > 0
+        elif status != "SuspendedEVSE":  # A limit of 0 causes that one, whatever the vehicle would take.
+            transaction.is_declining = status in ("Finishing", "Faulted", "Unavailable")
+        session.low_power = None
         if status != "Charging":
             session.measured_kw, session.is_above_limit = None, False
+
+    def _raise_vehicle_power(self, transaction: Transaction, power_kw: float, limit_kw: float) -> None:
+        if transaction.vehicle_kw is not None and power_kw > transaction.vehicle_kw + POWER_TOLERANCE_KW:
+            # If it takes nearly all of its limit, its maximum is unknown again.
+            is_limited = power_kw * MAX_POWER_PER_LIMIT < limit_kw
+            transaction.vehicle_kw, transaction.vehicle_limit_kw = power_kw if is_limited else None, limit_kw
+
+    def _lower_vehicle_power(
+        self, session: Session, power_kw: float, limit_kw: float, sample_ms: int, settling_ms: int
+    ) -> None:
+        """It takes samples that are all low and span `settling_ms`. `limit_kw` is the lowest recent limit."""
+        transaction, expected_kw = session.transaction, limit_kw
+        if transaction.vehicle_kw is not None:
+            # A vehicle with fewer phases takes a fixed part of any limit, so that part shows nothing new.
+            expected_kw = transaction.vehicle_kw * min(limit_kw / transaction.vehicle_limit_kw, 1.0)
+        is_low = power_kw <= MAX_IDLE_KW or power_kw < VEHICLE_POWER_PER_LIMIT * expected_kw
+        if not is_low or limit_kw < self.min_kw - POWER_TOLERANCE_KW or limit_kw <= MAX_IDLE_KW:
+            session.low_power = None
+            return
+        first = session.low_power or MeanPower(power_kw, sample_ms)
+        session.low_power = MeanPower(highest_kw := max(first.power_kw, power_kw), first.start_ms)
+        if sample_ms - first.start_ms >= settling_ms:
+            session.low_power = MeanPower(power_kw, sample_ms)
+            if highest_kw <= MAX_IDLE_KW:
+                transaction.is_declining = True
+            elif not transaction.is_declining:
+                transaction.vehicle_kw, transaction.vehicle_limit_kw = highest_kw, limit_kw
 
 
 @dataclass(eq=False)
@@ -162,6 +183,13 @@ class Charger:
     # Why its latest connection was refused, and why its latest profile was not accepted.
     connection_error: str | None = None
     refusal: str | None = None
+    # A lower fallback, while an override or an outage of the fleet lasts.
+    temporary_fallback: Limit | None = None
+    # Whether another system's default profiles are gone. None until the agent has asked since its boot.
+    has_cleared_profiles: bool | None = None
+    # Whether it has sent a meter value of its outlet, so that those of its inlet are not the vehicle's.
+    has_outlet_values: bool = False
+    stopped_ids: deque[int] = field(default_factory=lambda: deque(maxlen=MAX_STOPPED_ID_COUNT))
 
     @property
     def is_connected(self) -> bool:

@@ -1,11 +1,14 @@
 """All chargers of a fleet: their transactions, the limits that they may have, and their problems."""
 
 import logging
+import math
 from collections.abc import Callable, Mapping
 from typing import Final, NamedTuple
 
+from gridquorum.chargers import allocation
+from gridquorum.chargers.allocation import ROUNDING_KW
 from gridquorum.chargers.config import MIN_CURRENT_A, OcppConfig, TagConfig
-from gridquorum.chargers.connector import Charger, Connector, Session
+from gridquorum.chargers.connector import Charger, Connector, Limit, Session
 from gridquorum.chargers.samples import MAX_METER_VALUE, Sample, read_time_ms
 from gridquorum.chargers.transactions import Transaction, TransactionStore
 from gridquorum.health.problems import Problem, ProblemCode
@@ -13,8 +16,6 @@ from gridquorum.protocol.errors import InputError
 
 MAX_NAMED_CHARGER_COUNT: Final = 5
 MAX_TEXT_LENGTH: Final = 64
-# The fleet's shares are rounded to a watt each.
-ROUNDING_KW: Final = 0.001
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -23,6 +24,8 @@ class FleetLimits(NamedTuple):
     max_kw: float
     charger_kw: float
     min_charging_kw: float
+    # The most that the whole site may draw while the agent is gone.
+    site_kw: float = math.inf
 
 
 class Depot:
@@ -41,7 +44,10 @@ class Depot:
         self._tags = {tag.upper(): item for tag, item in config.tags.items()}
         for name, transaction in store.transactions.items():
             if name in self.connectors:
-                self.connectors[name].session = Session(transaction, is_restored=True)
+                connector, limit_kw = self.connectors[name], transaction.limit_kw
+                expiry_ms = get_time_ms() + 1000 * config.profile_lifetime_s
+                limit = Limit(connector.max_kw if limit_kw is None else limit_kw, expiry_ms)
+                connector.session = Session(transaction, unconfirmed=limit)
 
     def find_tag(self, id_tag: str) -> TagConfig | None:
         return self._tags.get(id_tag.upper(), self.config.default_tag)
@@ -68,13 +74,15 @@ class Depot:
             has_ended = connector.status == "Available" and start_ms < connector.status_ms - self.timeout_ms
             if not has_ended:
                 connector.session = Session(
-                    Transaction(transaction_id, id_tag, start_ms, start_wh, timestamp)
+                    Transaction(transaction_id, id_tag, start_ms, start_wh, timestamp, limit_kw=0.0)
                 )
                 _logger.info("%s: transaction %d of %r has started", connector.name, transaction_id, id_tag)
         await self._save_transactions()
         return transaction_id
 
     async def stop_transaction(self, charger: Charger, transaction_id: int) -> None:
+        if transaction_id > 0:
+            charger.stopped_ids.append(transaction_id)
         for connector in charger.connectors:
             if connector.session is not None and connector.session.transaction.id == transaction_id:
                 connector.session = None
@@ -91,13 +99,20 @@ class Depot:
     async def record_samples(
         self, connector: Connector, transaction_id: int | None, samples: list[Sample]
     ) -> None:
-        """A transaction that the agent does not know is adopted while its connector is charging."""
+        """A transaction that the agent does not know is adopted while its connector is charging.
+
+        Some chargers send a placeholder as the id, so such a sample's time decides whether it is used.
+        """
         time_ms, session = self.get_time_ms(), connector.session
-        is_adopted = session is None and transaction_id is not None and connector.status == "Charging"
+        if transaction_id in connector.charger.stopped_ids:
+            return
+        is_adopted = session is None and (transaction_id or 0) > 0 and connector.status == "Charging"
         if is_adopted and transaction_id is not None:
             connector.session = session = Session(Transaction(transaction_id, "", time_ms, None))
-        if session is None or transaction_id not in (None, session.transaction.id):
+        if session is None:
             return
+        if transaction_id not in (None, session.transaction.id):
+            samples = [item for item in samples if item.time_ms > session.transaction.start_ms]
         was_above_limit = session.is_above_limit
         for sample in samples:
             connector.record_sample(sample, time_ms, self.timeout_ms)
@@ -106,42 +121,38 @@ class Depot:
         elif was_above_limit or connector.is_disobedient:
             self.on_change()
 
-    def grant_limits(self, targets_kw: Mapping[str, float]) -> None:
-        """Grant the targets, in their order, as far as the fleet's `max_kw` is certain to hold.
+    def grant_limits(self, targets_kw: Mapping[str, float], max_kw: float) -> None:
+        """Grant the targets, in their order, as far as `max_kw` and the fleet's own are certain to hold."""
+        time_ms, period_ms = self.get_time_ms(), self.config.profile_lifetime_s // 2 * 1000
+        # Profiles expire together. A mix of them and of fallbacks could exceed the fleet's limit.
+        expiry_ms = (time_ms // period_ms + 2) * period_ms
+        max_kw, minimum_kw = min(max_kw, self._limits.max_kw), self._limits.min_charging_kw
+        allocation.grant_limits(self.connectors, targets_kw, max_kw, minimum_kw, time_ms, expiry_ms)
 
-        So a limit rises only once the charger that yields the power has accepted its lower one.
-        """
-        time_ms, minimum_kw = self.get_time_ms(), self._limits.min_charging_kw
-        sessions: dict[Connector, Session] = {}
-        for name, target_kw in targets_kw.items():
-            connector = self.connectors[name]
-            if (session := connector.session) is None or not connector.charger.is_connected:
-                if session is not None and session.target_kw is None:
-                    session.target_kw = target_kw
-            elif not connector.is_disobedient:
-                sessions[connector], session.target_kw = session, target_kw
-            elif session.granted_kw is None:
-                session.granted_kw = connector.charger.fallback_kw
-        possible_kw = {item: item.compute_possible_kw(time_ms) for item in self.connectors.values()}
-        free_kw = self._limits.max_kw + ROUNDING_KW * len(sessions) - sum(possible_kw.values())
-        available_kw = free_kw + sum(possible_kw[item] for item in sessions)
-        spare_kw = max(available_kw - sum(targets_kw[item.name] for item in sessions), 0.0)
-        for connector, session in sorted(sessions.items(), key=lambda item: item[1].is_declining):
-            target_kw = targets_kw[connector.name]
-            if session.is_declining:
-                # It keeps a small limit, without which it could never resume.
-                target_kw = min(MIN_CURRENT_A * connector.charger.config.kw_per_ampere, connector.max_kw)
-            elif session.vehicle_kw is not None and target_kw > session.vehicle_kw - ROUNDING_KW:
-                # It is to take all that it can, and only a higher limit shows whether that has risen.
-                extra_kw = min(connector.max_kw - target_kw, spare_kw)
-                target_kw, spare_kw = target_kw + extra_kw, spare_kw - extra_kw
-            target_kw = max(target_kw, min(minimum_kw, connector.max_kw) * (target_kw > 0))
-            power_kw = target_kw if target_kw <= available_kw else available_kw * (available_kw >= minimum_kw)
-            available_kw -= power_kw
-            if (increase_kw := max(power_kw - possible_kw[connector], 0.0)) <= max(free_kw, 0.0):
-                session.granted_kw, free_kw = power_kw, free_kw - increase_kw
-            elif session.granted_kw is not None:
-                session.granted_kw = min(session.granted_kw, possible_kw[connector])
+    def limit_fallbacks(self, limit: Limit | None) -> None:
+        """Until `limit` expires, the fallbacks sum to at most its power."""
+        chargers, max_kw = self.chargers.values(), limit.power_kw if limit else math.inf
+        fallbacks_kw = allocation.fit_fallbacks(chargers, max_kw, self._limits.min_charging_kw)
+        for charger in chargers:
+            power_kw, charger.temporary_fallback = fallbacks_kw[charger.id], None
+            if limit is not None and power_kw < charger.fallback_kw:
+                charger.temporary_fallback = Limit(power_kw, limit.expiry_ms)
+
+    def compute_reserved_kw(self) -> float:
+        """Return the room that is kept for unreachable chargers at which no vehicle is known."""
+        return sum(
+            item.charger.fallback_kw
+            for item in self.connectors.values()
+            if item.session is None and self.is_unreachable(item.charger)
+        )
+
+    async def save_sessions(self) -> None:
+        """Save the limits, and what is known of the vehicles, for the agent's next run."""
+        time_ms = self.get_time_ms()
+        for connector in self.connectors.values():
+            if connector.session is not None:
+                connector.session.transaction.limit_kw = connector.get_limit_kw(time_ms)
+        await self._store.save_changes()
 
     def list_problems(self) -> list[Problem]:
         unreachable = [
@@ -165,7 +176,13 @@ class Depot:
 
     def list_warnings(self) -> list[str]:
         names = [name for name, item in self.connectors.items() if item.status == "Faulted"]
-        return [f"these chargers report a fault: {_join_items(names)}"] if names else []
+        warnings = [f"these chargers report a fault: {_join_items(names)}"] if names else []
+        if ids := [item.id for item in self.chargers.values() if item.has_cleared_profiles is False]:
+            warnings.append(
+                "these chargers do not accept ClearChargingProfile, so an earlier default profile may "
+                f"outrank their fallback: {_join_items(ids)}"
+            )
+        return warnings
 
     async def _save_transactions(self) -> None:
         self._store.transactions.clear()
@@ -211,4 +228,7 @@ def _create_chargers(config: OcppConfig, limits: FleetLimits, time_ms: int) -> d
             charger.connectors = [
                 Connector(charger, index + 1, max_kw) for index in range(group.connector_count)
             ]
+    fallbacks_kw = allocation.fit_fallbacks(chargers.values(), limits.site_kw, limits.min_charging_kw)
+    for charger in chargers.values():
+        charger.fallback_kw = fallbacks_kw[charger.id]
     return chargers

@@ -1,20 +1,23 @@
 """One charger's WebSocket: it answers the charger's calls, and keeps its charging profiles current."""
 
 import asyncio
+import functools
 import logging
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Final
 
+import msgspec
 from aiohttp import WSMsgType, web
-from ocpp.exceptions import OCPPError, UnknownCallErrorCodeError
+from ocpp.exceptions import OCPPError, TypeConstraintViolationError, UnknownCallErrorCodeError
 from ocpp.messages import Call, unpack
 from ocpp.routing import on
 from ocpp.v16 import ChargePoint, call, call_result
 
 from gridquorum.chargers.connector import Charger, Connector, Limit
 from gridquorum.chargers.depot import Depot
-from gridquorum.chargers.samples import read_sample
+from gridquorum.chargers.samples import ALL_LOCATIONS, OUTLET_LOCATIONS, Sample, read_sample
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.config.text_files import quote_cell
 from gridquorum.config.times import format_time
@@ -38,6 +41,25 @@ _library_logger: Final = logging.Logger("ocpp")
 _library_logger.disabled = True
 
 
+def _handle_action(action: str) -> Callable[[Callable[..., Any]], Any]:
+    """Check only the fields that the handler names. The library's schemas refuse a call for any other."""
+
+    def register_handler(handler: Callable[..., Any]) -> Any:
+        types = {name: item for name, item in handler.__annotations__.items() if name != "return"}
+
+        @functools.wraps(handler)
+        def check_fields(link: "ChargerLink", /, **payload: Any) -> Any:
+            try:
+                fields = {key: msgspec.convert(payload[key], types[key]) for key in types.keys() & payload}
+            except msgspec.ValidationError as error:
+                raise TypeConstraintViolationError(str(error)) from error
+            return handler(link, **fields)
+
+        return on(action, skip_schema_validation=True)(check_fields)
+
+    return register_handler
+
+
 class ChargerLink(ChargePoint):
     def __init__(
         self, depot: Depot, charger: Charger, socket: web.WebSocketResponse, transport: asyncio.Transport
@@ -50,6 +72,7 @@ class ChargerLink(ChargePoint):
         self._answer_lock = asyncio.Lock()
         self._is_due, self._has_fallback, self._has_logged_error = asyncio.Event(), False, False
         self._call_count, self._awaited_id = 0, ""
+        self._temporary_fallback: Limit | None = None
         self._invalidate_profiles()
 
     async def run(self) -> None:
@@ -67,7 +90,7 @@ class ChargerLink(ChargePoint):
 
     def update_profiles(self) -> None:
         is_ready = self._call_count and self._charger.refusal is None
-        if is_ready and any(map(self._find_due_limit, self._charger.connectors)):
+        if is_ready and (self._is_fallback_due() or any(map(self._find_due_limit, self._charger.connectors))):
             self._is_due.set()
 
     async def send(self, text: str) -> None:
@@ -75,62 +98,67 @@ class ChargerLink(ChargePoint):
             self._log_error(f"refused a message with {quote_cell(text[text.find(',', 3) + 1 :])}")
         await self._socket.send_str(text)
 
-    @on("BootNotification")
-    def handle_boot(self, **_: Any) -> Any:
+    @_handle_action("BootNotification")
+    def handle_boot(self) -> Any:
         self._invalidate_profiles()
+        self._charger.has_cleared_profiles = None
         self._depot.on_change()
         self._is_due.set()
         return call_result.BootNotification(self._format_now(), HEARTBEAT_INTERVAL_S, "Accepted")
 
-    @on("Heartbeat")
+    @_handle_action("Heartbeat")
     def handle_heartbeat(self) -> Any:
         return call_result.Heartbeat(self._format_now())
 
-    @on("Authorize")
+    @_handle_action("Authorize")
     def handle_authorize(self, id_tag: str) -> Any:
         return call_result.Authorize(self._authorize_tag(id_tag))
 
-    @on("StartTransaction")
-    async def handle_start(
-        self, connector_id: int, id_tag: str, meter_start: int, timestamp: str, **_: Any
-    ) -> Any:
+    @_handle_action("StartTransaction")
+    async def handle_start(self, connector_id: int, id_tag: str, meter_start: int, timestamp: str) -> Any:
         if (connector := self._charger.find_connector(connector_id)) is None:
             self._log_error(f"refused a transaction at connector {connector_id}; raise `connector_count`")
         transaction_id = await self._depot.start_transaction(connector, id_tag, meter_start, timestamp)
         info = {"status": "Invalid"} if connector is None else self._authorize_tag(id_tag)
         return call_result.StartTransaction(transaction_id, info)
 
-    @on("StopTransaction")
-    async def handle_stop(self, transaction_id: int, **_: Any) -> Any:
+    @_handle_action("StopTransaction")
+    async def handle_stop(self, transaction_id: int) -> Any:
         await self._depot.stop_transaction(self._charger, transaction_id)
         self._is_due.set()
         return call_result.StopTransaction()
 
-    @on("StatusNotification")
-    async def handle_status(
-        self, connector_id: int, status: str, timestamp: str | None = None, **_: Any
-    ) -> Any:
+    @_handle_action("StatusNotification")
+    async def handle_status(self, connector_id: int, status: str, timestamp: str | None = None) -> Any:
         if connector := self._charger.find_connector(connector_id):
             await self._depot.record_status(connector, status, timestamp)
         return call_result.StatusNotification()
 
-    @on("MeterValues")
+    @_handle_action("MeterValues")
     async def handle_meter_values(
         self, connector_id: int, meter_value: list[dict[str, Any]], transaction_id: int | None = None
     ) -> Any:
         if connector := self._charger.find_connector(connector_id):
-            samples = [read_sample(item, self._depot.get_time_ms()) for item in meter_value]
-            await self._depot.record_samples(connector, transaction_id, samples)
+            await self._depot.record_samples(connector, transaction_id, self._read_samples(meter_value))
         return call_result.MeterValues()
 
-    @on("DataTransfer")
-    def handle_data_transfer(self, **_: Any) -> Any:
+    @_handle_action("DataTransfer")
+    def handle_data_transfer(self) -> Any:
         return call_result.DataTransfer("UnknownVendorId")
 
-    @on("SecurityEventNotification")
-    def handle_security_event(self, **_: Any) -> Any:
+    @_handle_action("SecurityEventNotification")
+    def handle_security_event(self) -> Any:
         """A charger queues these like a transaction's messages, and would repeat one that is refused."""
         return call_result.SecurityEventNotification()
+
+    def _read_samples(self, meter_values: list[dict[str, Any]]) -> list[Sample]:
+        time_ms = self._depot.get_time_ms()
+        samples = [read_sample(item, time_ms, OUTLET_LOCATIONS) for item in meter_values]
+        if any((item.register_wh, item.power_kw) != (None, None) for item in samples):
+            self._charger.has_outlet_values = True
+        if self._charger.has_outlet_values:
+            return samples
+        return [read_sample(item, time_ms, ALL_LOCATIONS) for item in meter_values]
 
     def _invalidate_profiles(self) -> None:
         """After a restart or a lost link, the charger may or may not have its profiles."""
@@ -177,58 +205,77 @@ class ChargerLink(ChargePoint):
                 self._charger.refusal = refusal
                 self._depot.on_change()
 
+    def _is_fallback_due(self) -> bool:
+        return not self._has_fallback or self._temporary_fallback != self._charger.temporary_fallback
+
     async def _send_fallback(self) -> str | None:
-        if self._has_fallback:
+        if not self._is_fallback_due():
             return None
+        charger = self._charger
+        if charger.has_cleared_profiles is None:
+            # One at a higher stack level, or for a single connector, would outrank the fallback.
+            request = call.ClearChargingProfile(charging_profile_purpose="TxDefaultProfile")
+            charger.has_cleared_profiles = await self._call_charger(request) in ("Accepted", "Unknown")
+        kind, schedule = "Relative", self._create_schedule(charger.fallback_kw)
+        self._temporary_fallback = limit = charger.temporary_fallback
+        if limit is not None:
+            start_ms, (later,) = self._get_profile_start_ms(), schedule["charging_schedule_period"]
+            kind, schedule = "Absolute", self._create_schedule(limit.power_kw)
+            schedule["start_schedule"] = format_time(start_ms)
+            later["start_period"] = math.ceil((limit.expiry_ms - start_ms) / 1000)
+            schedule["charging_schedule_period"].append(later)
         profile = {
             "charging_profile_id": FALLBACK_PROFILE_ID,
             "stack_level": 0,
             "charging_profile_purpose": "TxDefaultProfile",
-            "charging_profile_kind": "Relative",
-            "charging_schedule": self._create_schedule(self._charger.fallback_kw),
+            "charging_profile_kind": kind,
+            "charging_schedule": schedule,
         }
         self._has_fallback = True  # A BootNotification during the call resets it.
-        refusal = await self._call_set_profile(0, profile)
+        refusal = _describe_refusal(profile, await self._call_charger(call.SetChargingProfile(0, profile)))
         self._has_fallback &= refusal is None
         return refusal
 
     async def _send_limit(self, connector: Connector) -> str | None:
         if (session := connector.session) is None or (limit := self._find_due_limit(connector)) is None:
             return None
-        start_ms = self._depot.get_time_ms() // 1000 * 1000 - CLOCK_MARGIN_MS
+        start_ms = self._get_profile_start_ms()
         period = {"start_schedule": format_time(start_ms), "duration": (limit.expiry_ms - start_ms) // 1000}
         profile = {
             "charging_profile_id": FALLBACK_PROFILE_ID + connector.number,
             "transaction_id": session.transaction.id,
-            "stack_level": 1,
+            # Some chargers have no other, and a TxProfile outranks a default at any level.
+            "stack_level": 0,
             "charging_profile_purpose": "TxProfile",
             "charging_profile_kind": "Absolute",
             "valid_to": format_time(limit.expiry_ms),
             "charging_schedule": self._create_schedule(limit.power_kw) | period,
         }
-        old = session.unconfirmed or limit
-        session.unconfirmed = Limit(max(old.power_kw, limit.power_kw), limit.expiry_ms)
-        refusal = await self._call_set_profile(connector.number, profile)
+        old = (previous := session.unconfirmed) or limit
+        session.unconfirmed = Limit(max(old.power_kw, limit.power_kw), max(old.expiry_ms, limit.expiry_ms))
+        status = await self._call_charger(call.SetChargingProfile(connector.number, profile))
         # A newer link may have begun since, and that one alone knows what the charger has.
         if connector.session is not session or self._transport.is_closing():
             return None
-        if refusal is None:
+        if status == "Accepted":
             connector.record_acceptance(session, limit, self._depot.get_time_ms())
             self._depot.on_change()
-        return refusal
+        elif status is not None and session.accepted is not None:
+            session.unconfirmed = previous
+        return _describe_refusal(profile, status)
 
     def _find_due_limit(self, connector: Connector) -> Limit | None:
-        """All profiles expire together. A mix of them and of fallbacks could exceed the fleet's limit."""
-        if (session := connector.session) is None or session.granted_kw is None:
+        if (session := connector.session) is None or (limit := session.granted) is None:
             return None
-        period_s = self._depot.config.profile_lifetime_s // 2
-        limit = Limit(
-            session.granted_kw, (self._depot.get_time_ms() // 1000 // period_s + 2) * period_s * 1000
-        )
+        if limit.expiry_ms <= self._depot.get_time_ms():
+            return None
         accepted = session.accepted
         if accepted is None or session.unconfirmed is not None or accepted.expiry_ms != limit.expiry_ms:
             return limit
         return None if 0 <= limit.power_kw - accepted.power_kw < MIN_INCREASE_KW else limit
+
+    def _get_profile_start_ms(self) -> int:
+        return self._depot.get_time_ms() // 1000 * 1000 - CLOCK_MARGIN_MS
 
     def _create_schedule(self, power_kw: float) -> dict[str, Any]:
         """A limit is rounded down, to a watt or a tenth of an ampere."""
@@ -239,23 +286,19 @@ class ChargerLink(ChargePoint):
             period["number_phases"] = config.phase_count
         return {"charging_rate_unit": config.unit, "charging_schedule_period": [period]}
 
-    async def _call_set_profile(self, connector_number: int, profile: dict[str, Any]) -> str | None:
-        """Return None if the charger has accepted it, or else what has happened."""
-        purpose = profile["charging_profile_purpose"]
+    async def _call_charger(self, request: Any) -> str | None:
+        """Return the status of its answer, or None without one."""
         async with self._answer_lock:
             self._call_count += 1
             self._awaited_id = str(self._call_count)
         try:
-            result = await self.call(
-                call.SetChargingProfile(connector_number, profile), False, self._awaited_id
-            )
+            return str((await self.call(request, False, self._awaited_id)).status)
         except TimeoutError:
-            return f"does not answer a {purpose}"
+            return None
         except (OCPPError, UnknownCallErrorCodeError):
-            return f"answers a {purpose} with an error"
+            return "an error"
         finally:
             self._awaited_id = ""
-        return None if result.status == "Accepted" else f"answers a {purpose} with {result.status}"
 
     def _authorize_tag(self, id_tag: str) -> dict[str, str]:
         if self._depot.find_tag(id_tag) is not None:
@@ -270,3 +313,10 @@ class ChargerLink(ChargePoint):
         """Only a connection's first is a warning, so that a faulty charger cannot fill the log."""
         _logger.log(logging.DEBUG if self._has_logged_error else logging.WARNING, "%s: %s", self.id, message)
         self._has_logged_error = True
+
+
+def _describe_refusal(profile: dict[str, Any], status: str | None) -> str | None:
+    if status == "Accepted":
+        return None
+    purpose = profile["charging_profile_purpose"]
+    return f"does not answer a {purpose}" if status is None else f"answers a {purpose} with {status}"

@@ -17,9 +17,13 @@ _ENERGY: Final = "Energy.Active.Import.Register"
 _POWER: Final = "Power.Active.Import"
 # A value without a unit is in Wh or W.
 _FACTORS_BY_MEASURAND: Final = {
-    _ENERGY: {None: 1, "Wh": 1, "kWh": 1000},
-    _POWER: {None: 1, "W": 1, "kW": 1000},
+    _ENERGY: {None: 1, "wh": 1, "kwh": 1000},
+    _POWER: {None: 1, "w": 1, "kw": 1000},
 }
+# In order of preference. A value without a location is the outlet's.
+OUTLET_LOCATIONS: Final = ("Outlet", "Cable", "Body")
+# A charger with an external meter has the building's connection there, and others their only meter.
+ALL_LOCATIONS: Final = (*OUTLET_LOCATIONS, "Inlet")
 
 
 class Sample(NamedTuple):
@@ -36,20 +40,29 @@ def read_time_ms(text: str | None, time_ms: int) -> int:
     return time_ms
 
 
-def read_sample(meter_value: Mapping[str, Any], time_ms: int) -> Sample:
-    register_wh, power_w = (_read_total(meter_value["sampled_value"], item) for item in (_ENERGY, _POWER))
+def read_sample(meter_value: Mapping[str, Any], time_ms: int, locations: Sequence[str]) -> Sample:
+    """A malformed value is skipped. Each quantity is that of the first of `locations` that has it."""
+    items = meter_value.get("sampled_value")
+    texts = [
+        {key: str(value) for key, value in item.items() if value not in (None, "")}
+        for item in (items if isinstance(items, list) else ())
+        if isinstance(item, dict)
+    ]
+    register_wh, power_w = (_read_total(texts, item, locations) for item in (_ENERGY, _POWER))
     power_kw = None if power_w is None else power_w / 1000
-    return Sample(read_time_ms(meter_value["timestamp"], time_ms), register_wh, power_kw)
+    return Sample(read_time_ms(meter_value.get("timestamp"), time_ms), register_wh, power_kw)
 
 
-def _read_total(items: Sequence[Mapping[str, str]], measurand: str) -> float | None:
+def _read_total(items: Sequence[Mapping[str, str]], measurand: str, locations: Sequence[str]) -> float | None:
     """Return the value without a phase, or else the sum of the phases."""
-    values: dict[str, float] = {}
+    values_by_location: dict[str, dict[str, float]] = {}
     for item in items:
-        factor = _FACTORS_BY_MEASURAND[measurand].get(item.get("unit"))
-        if item.get("measurand", _ENERGY) == measurand and factor and item.get("location") != "EV":
+        factor = _FACTORS_BY_MEASURAND[measurand].get(item["unit"].lower() if "unit" in item else None)
+        if item.get("measurand", _ENERGY) == measurand and factor:
             with suppress(ValueError):  # Signed data.
-                if 0 <= (value := factor * float(item["value"])) < MAX_METER_VALUE:
+                if 0 <= (value := factor * float(item.get("value", ""))) < MAX_METER_VALUE:
+                    values = values_by_location.setdefault(item.get("location", "Outlet"), {})
                     values.setdefault(item.get("phase", "").removesuffix("-N"), value)
+    values = next(filter(None, map(values_by_location.get, locations)), {})
     phases = [values[phase] for phase in ("L1", "L2", "L3") if phase in values]
     return values.get("", sum(phases) if phases else None)

@@ -53,9 +53,9 @@ class CentralSystem:
             application, self._has_password, config.host, config.port, get_context, "`ocpp.port`"
         )
 
-    def set_targets(self, targets_kw: Mapping[str, float]) -> None:
+    def set_targets(self, targets_kw: Mapping[str, float], max_kw: float) -> None:
         """Call after each change of the depot, and about once a second."""
-        self._depot.grant_limits(targets_kw)
+        self._depot.grant_limits(targets_kw, max_kw)
         for link in self._links.values():
             link.update_profiles()
 

@@ -24,6 +24,17 @@ class Transaction(msgspec.Struct):
     start_wh: float | None
     # As the charger wrote it, which identifies a repeated StartTransaction.
     timestamp: str = ""
+    # The highest limit that may be in force. None if that is unknown.
+    limit_kw: float | None = None
+    # The most that the vehicle takes, once it has stayed below its limit, and that limit.
+    vehicle_kw: float | None = None
+    vehicle_limit_kw: float = 0.0
+    # Whether the vehicle takes no power although it may, as when it is full.
+    is_declining: bool = False
+
+    @property
+    def is_adopted(self) -> bool:
+        return not (self.id_tag or self.timestamp)
 
 
 class _Content(msgspec.Struct):

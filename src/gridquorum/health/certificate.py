@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import ssl
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Final
@@ -25,7 +26,11 @@ _logger: Final = logging.getLogger(__name__)
 class ServerCertificate:
     """Files that cannot be loaded are an `InputError` at the start, and later leave the last ones in use."""
 
-    def __init__(self, certificate_path: Path, private_key_path: Path) -> None:
+    def __init__(
+        self, certificate_path: Path, private_key_path: Path, extra_ciphers: Sequence[str] = ()
+    ) -> None:
+        """`extra_ciphers` are offered after Python's defaults, so only a client without those gets one."""
+        self._extra_ciphers = extra_ciphers
         self._certificate_path, self._private_key_path = certificate_path, private_key_path
         self._chain: list[x509.Certificate] = []
         self._load_error: str | None = None
@@ -63,6 +68,9 @@ class ServerCertificate:
                 return
             # A context keeps one certificate per key type, so a reused one would still serve the old type's.
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+            if self._extra_ciphers:
+                names = [item["name"] for item in context.get_ciphers()]
+                context.set_ciphers(":".join([*names, *self._extra_ciphers]))
             # Without `password`, OpenSSL would prompt on the terminal for that of an encrypted key.
             context.load_cert_chain(self._certificate_path, self._private_key_path, password="")
             check_private_file(self._private_key_path)

@@ -65,11 +65,15 @@ def create_local_application(
     return application
 
 
-def load_certificate(config: ListenerConfig, config_path: Path) -> ServerCertificate | None:
+def load_certificate(
+    config: ListenerConfig, config_path: Path, extra_ciphers: tuple[str, ...] = ()
+) -> ServerCertificate | None:
     if config.certificate is None or config.private_key is None:
         return None
     return ServerCertificate(
-        resolve_path(config_path, config.certificate), resolve_path(config_path, config.private_key)
+        resolve_path(config_path, config.certificate),
+        resolve_path(config_path, config.private_key),
+        extra_ciphers,
     )
 
 

@@ -75,7 +75,9 @@ class FleetTracker:
         if measurement.trips is not None:
             record.trips, record.trips_ms = measurement.trips, measured_ms
 
-    def replace_vehicles(self, name: str, vehicles: tuple[Vehicle, ...], measured_ms: int) -> None:
+    def replace_vehicles(
+        self, name: str, vehicles: tuple[Vehicle, ...], measured_ms: int, reserved_kw: float = 0.0
+    ) -> None:
         """A vehicle without `delivered_kwh` keeps the energy that the model has for it."""
         timeline = self._fleets[name]
         time_ms = timeline.present_ms
@@ -97,7 +99,13 @@ class FleetTracker:
         unmeasured = tuple(replace(item, delivered_kwh=None) for item in vehicles)
         old_kwh = _sum_needs_kwh(timeline)
         timeline.set_state(
-            FleetState(time_ms, unmeasured, delivered_kwh, dict(past_arrivals_ms[-MAX_PAST_ARRIVAL_COUNT:]))
+            FleetState(
+                time_ms,
+                unmeasured,
+                delivered_kwh,
+                dict(past_arrivals_ms[-MAX_PAST_ARRIVAL_COUNT:]),
+                reserved_kw,
+            )
         )
         change_kwh = self._changes_kwh.get(name, 0.0) + _sum_needs_kwh(timeline) - old_kwh
         self._changes_kwh[name] = change_kwh

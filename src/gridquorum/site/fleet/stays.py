@@ -43,6 +43,8 @@ class FleetState(msgspec.Struct, frozen=True):
     delivered_kwh: dict[str, float] = {}
     # Of the reported vehicles that have left, as long as they replace expected ones.
     past_arrivals_ms: dict[str, int] = {}
+    # The part of the fleet's `max_kw` that is kept for chargers at which a vehicle could start unseen.
+    reserved_kw: float = 0.0
 
 
 def get_vehicle_key(vehicle: Vehicle) -> str:

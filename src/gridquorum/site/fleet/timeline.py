@@ -84,8 +84,9 @@ class FleetTimeline(DeviceTimeline):
         start_ms = round((interval + 1 - fraction) * INTERVAL_MS)
         start_ms = min(max(start_ms, self.present_ms), (interval + 1) * INTERVAL_MS - 1)
         if start_ms not in self._models:
-            stays = self.list_stays(self.project_fleet(start_ms), interval + HORIZON)
-            fleet = replace(self.fleet, vehicles=tuple(map(_convert_to_vehicle, stays)), expected=())
+            state = self.project_fleet(start_ms)
+            vehicles = tuple(map(_convert_to_vehicle, self.list_stays(state, interval + HORIZON)))
+            fleet = replace(self._get_usable_fleet(state), vehicles=vehicles, expected=())
             self._models[start_ms] = EvFleetModel(fleet, self.model.start_interval, start_ms)
         return self._models[start_ms]
 
@@ -128,7 +129,12 @@ class FleetTimeline(DeviceTimeline):
             row_kw[0] = limit_kw = self.exception_kw
         row_kw[[self.is_out_of_service(item) for item in intervals]] = 0.0
         stays = self.list_stays(state, intervals.stop)
-        self._periods, self._models = [*earlier, Period(self.fleet, state, stays, row_kw, limit_kw)], {}
+        period = Period(self._get_usable_fleet(state), state, stays, row_kw, limit_kw)
+        self._periods, self._models = [*earlier, period], {}
+
+    def _get_usable_fleet(self, state: FleetState) -> EvFleet:
+        max_kw = max(self.fleet.max_kw - state.reserved_kw, self.fleet.min_charging_kw)
+        return replace(self.fleet, max_kw=max_kw) if state.reserved_kw else self.fleet
 
     def list_stays(self, state: FleetState, end_interval: int) -> list[Stay]:
         present_interval = self.present_ms // INTERVAL_MS

@@ -11,18 +11,18 @@ from zoneinfo import ZoneInfo
 
 from msgspec.structs import replace
 
-from gridquorum.chargers.config import OcppConfig, TagConfig
-from gridquorum.chargers.connector import MAX_SAMPLE_AGE_MS, Connector
+from gridquorum.chargers.config import RSA_CIPHERS, OcppConfig, TagConfig
+from gridquorum.chargers.connector import MAX_SAMPLE_AGE_MS, Connector, Limit
 from gridquorum.chargers.depot import Depot, FleetLimits
-from gridquorum.chargers.samples import Sample
+from gridquorum.chargers.power_meter import Register
 from gridquorum.chargers.transactions import TransactionStore
 from gridquorum.config.times import convert_to_ms, convert_to_timestamp
 from gridquorum.local_io.http import load_certificate
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS
+from gridquorum.protocol.units import DAY_MS, ELECTRICITY, HOUR_MS, INTERVAL_MS
 from gridquorum.site.control.device_inputs import compute_max_session_kwh
-from gridquorum.site.control.messages import Trip
+from gridquorum.site.control.messages import SetPoints, Source, Trip
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.site import LiveSite
 from gridquorum.site.specification import EvFleet, Vehicle
@@ -32,6 +32,8 @@ TRANSACTION_FILE_NAME: Final = "ocpp-transactions.json"
 TICK_S: Final = 1.0
 # Meter values alone are reported this often, since each report is divided anew and saved.
 MEASUREMENT_PERIOD_MS: Final = 60_000
+# An outage's fallback of 0 ends this many days after the present day began, unless the agent renews it.
+OUTAGE_DAY_COUNT: Final = 8
 
 
 def prepare_depot(setup: SiteSetup, config: OcppConfig, clock: Clock) -> tuple[str, Depot, dict[str, str]]:
@@ -48,7 +50,9 @@ def prepare_depot(setup: SiteSetup, config: OcppConfig, clock: Clock) -> tuple[s
             f"{', '.join(map(repr, fleets)) or 'none'}"
         )
     fleet, store = fleets[names[0]], TransactionStore(setup.state_directory / TRANSACTION_FILE_NAME)
-    limits = FleetLimits(fleet.max_kw, fleet.charger_kw, fleet.min_charging_kw)
+    site_kw, fallback_limit = setup.specification.limits[ELECTRICITY].max_draw_kw, setup.config.fallback_limit
+    site_kw = min(site_kw, fallback_limit.max_draw_kw if fallback_limit else math.inf)
+    limits = FleetLimits(fleet.max_kw, fleet.charger_kw, fleet.min_charging_kw, site_kw)
     try:
         depot = Depot(config, limits, store, clock.get_time_ms)
     except InputError as error:
@@ -63,12 +67,14 @@ class OcppGateway:
         from gridquorum.chargers.server import CentralSystem
 
         self._server = CentralSystem(self._depot, passwords)
-        self._certificate = load_certificate(config, site.setup.config_path)
+        self._certificate = load_certificate(config, site.setup.config_path, RSA_CIPHERS)
         self._depot.on_change = self._changed.set
         # The latest report without its measurements, its time, and by connector the sample that it used.
         self._vehicles: list[Vehicle] | None = None
-        self._reported_ms = 0
-        self._reported_samples: dict[str, Sample] = {}
+        self._reported_ms, self._reserved_kw = 0, 0.0
+        self._reported_samples: dict[str, Register] = {}
+        # The set-points for which the limits' highest sum was computed, and that sum.
+        self._max_power: tuple[SetPoints, float] | None = None
         site.ocpp_fleet_name = self._name
         site.problem_sources.append(self._depot.list_problems)
         site.warning_sources += [self._depot.list_warnings, self._server.list_warnings]
@@ -79,6 +85,7 @@ class OcppGateway:
         async with self._server.listen(self._certificate), asyncio.TaskGroup() as tasks:
             if self._certificate:
                 tasks.create_task(self._certificate.run())
+            tasks.create_task(self._save_sessions())
             while True:
                 self._changed.clear()
                 start_s = time.monotonic()
@@ -88,6 +95,13 @@ class OcppGateway:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(TICK_S):
                         await self._changed.wait()
+
+    async def _save_sessions(self) -> None:
+        """No limit waits for the disk. The store reports a failed write."""
+        while True:
+            await asyncio.sleep(TICK_S)
+            with suppress(OSError):
+                await self._depot.save_sessions()
 
     def _update_fleet(self) -> None:
         """Until the site has a plan, the chargers keep their fallback."""
@@ -104,12 +118,38 @@ class OcppGateway:
             if (vehicle := self._create_vehicle(connector, trips_by_tag, time_ms))
         ]
         is_due = not 0 <= time_ms - self._reported_ms < MEASUREMENT_PERIOD_MS
-        if vehicles != self._vehicles or is_due:
+        reserved_kw = self._depot.compute_reserved_kw()
+        is_changed = vehicles != self._vehicles or reserved_kw != self._reserved_kw
+        if is_changed or is_due:
             measured = [self._add_measurement(item, connectors[item.charger], time_ms) for item in vehicles]
-            if vehicles != self._vehicles or measured != vehicles:
-                site.report_vehicles(self._name, tuple(measured))
-                self._vehicles, self._reported_ms = vehicles, time_ms
-        self._server.set_targets(site.set_points.chargers[self._name])
+            if is_changed or measured != vehicles:
+                site.report_vehicles(self._name, tuple(measured), reserved_kw)
+                self._vehicles, self._reported_ms, self._reserved_kw = vehicles, time_ms, reserved_kw
+        set_points = site.set_points
+        if self._max_power is None or self._max_power[0] is not set_points:
+            self._max_power = set_points, self._compute_max_kw(set_points)
+        self._depot.limit_fallbacks(self._find_lasting_limit(time_ms))
+        self._server.set_targets(set_points.chargers[self._name], self._max_power[1])
+
+    def _compute_max_kw(self, set_points: SetPoints) -> float:
+        """Return the limits' highest sum: an exception's power, or what the other devices leave."""
+        present, controller = set_points.devices[self._name][0], self._site.get_controller()
+        power_kw = present.controls_kw["power_kw"]
+        if controller is None or present.source not in (Source.SCHEDULE, Source.LOCAL):
+            return power_kw
+        if not self._site.is_in_service(self._name):
+            return 0.0
+        draw_kw = float(controller.planner.compute_draw_w(controller.interval)[ELECTRICITY, 0]) / 1000
+        return max(controller.planner.specification.limits[ELECTRICITY].max_draw_kw - draw_kw + power_kw, 0.0)
+
+    def _find_lasting_limit(self, time_ms: int) -> Limit | None:
+        """Return the outage or the override that must also hold if the agent is gone."""
+        if not self._site.is_in_service(self._name):
+            return Limit(0.0, (time_ms // DAY_MS + OUTAGE_DAY_COUNT) * DAY_MS)
+        override = self._site.get_override(self._name)
+        if override is None or not override.start_ms <= time_ms < override.expiry_ms:
+            return None
+        return Limit(override.controls_kw.get("power_kw", 0.0), override.expiry_ms)
 
     def _create_vehicle(
         self, connector: Connector, trips_by_tag: dict[str, list[Trip]], time_ms: int
@@ -131,24 +171,37 @@ class OcppGateway:
         if departure_ms <= time_ms and not is_unreachable:
             # It is still there, so it gets what it lacks as soon as it can.
             departure_ms = (time_ms // INTERVAL_MS + 2) * INTERVAL_MS
-        is_uncontrolled = is_unreachable or (connector.is_disobedient and not session.is_declining)
+        transaction, register = session.transaction, session.meter.register
+        possible_kw = connector.compute_possible_kw(time_ms)
+        delivered_kwh = (
+            max(register.energy_wh - (transaction.start_wh or 0.0), 0.0) / 1000 if register else 0.0
+        )
+        max_kw = min(connector.max_kw, tag.max_kw or math.inf, transaction.vehicle_kw or math.inf)
+        session.needs_more_power = (
+            connector.is_disobedient
+            and (drawn_kw := session.measured_kw or possible_kw) < max_kw
+            and drawn_kw * (departure_ms - time_ms) / HOUR_MS < energy_kwh - delivered_kwh
+        )
+        # One that draws too little stays in the division, since only a higher limit can end its excess.
+        is_divided = transaction.is_declining or (session.needs_more_power and not connector.charger.refusal)
+        is_uncontrolled = is_unreachable or (connector.is_disobedient and not is_divided)
         return Vehicle(
             convert_to_timestamp(arrival_ms),
             convert_to_timestamp(departure_ms),
-            0.0 if session.is_declining else energy_kwh,
+            0.0 if transaction.is_declining else energy_kwh,
             connector.name,
-            min(connector.max_kw, tag.max_kw or math.inf, session.vehicle_kw or math.inf),
-            uncontrolled_kw=round(connector.compute_possible_kw(time_ms), 1) if is_uncontrolled else None,
+            max_kw,
+            uncontrolled_kw=round(possible_kw, 1) if is_uncontrolled else None,
         )
 
     def _add_measurement(self, vehicle: Vehicle, connector: Connector, time_ms: int) -> Vehicle:
         """Each sample is used once, with the energy since its time. The model goes on from there."""
         session = connector.session
-        sample = session.register if session else None
+        sample = session.meter.register if session else None
         if session is None or sample is None or sample is self._reported_samples.get(connector.name):
             return vehicle
         self._reported_samples[connector.name], transaction = sample, session.transaction
-        energy_kwh = ((sample.register_wh or 0.0) - (transaction.start_wh or 0.0)) / 1000
+        energy_kwh = (sample.energy_wh - (transaction.start_wh or 0.0)) / 1000
         max_kwh = compute_max_session_kwh(connector.max_kw, time_ms - transaction.start_ms)
         if time_ms - sample.time_ms > MAX_SAMPLE_AGE_MS or not 0 <= energy_kwh <= max_kwh:
             return vehicle

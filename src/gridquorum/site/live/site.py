@@ -140,16 +140,20 @@ class LiveSite:
         record = self._record.fleets.get(fleet_name) if self._controller else None
         return None if record is None else record.trips
 
-    def report_vehicles(self, fleet_name: str, vehicles: tuple[Vehicle, ...]) -> None:
+    def report_vehicles(self, fleet_name: str, vehicles: tuple[Vehicle, ...], reserved_kw: float) -> None:
         """Unlike an input, it is neither checked nor dated."""
         if self._controller is not None:
-            self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time())
+            self._controller.fleets.replace_vehicles(fleet_name, vehicles, self._advance_time(), reserved_kw)
             self._save_change()
 
     def get_controller(self) -> Controller | None:
         """Return it at the present time; None before the first forecast."""
         self._advance_time()
         return self._controller
+
+    def is_in_service(self, device_name: str) -> bool:
+        device = self._record.devices.get(device_name)
+        return device is None or device.is_in_service
 
     def is_outage_detected(self, device_name: str) -> bool:
         device = self._record.devices.get(device_name)
