@@ -9,6 +9,7 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import create_scenario
 from tests.market.plant_district import create_grid_site, create_load, create_site
 
@@ -48,3 +49,10 @@ def test_ramp_behind_a_feeder_gets_the_plan_of_the_same_limit_as_bounds(ramp_kw,
         lowest_price = (plan.prices + dict(plan.premiums)[0]).min()
         assert -MAX_PRICE <= lowest_price < -district.state.roster.parameters.infeasible_price
         assert plan.is_certified == (lowest_price > -MAX_PRICE)
+
+
+@mark_known_bug("no price beyond MAX_PRICE can be published")
+def test_plan_whose_price_passes_the_published_limit_is_certified():
+    district = InProcessDistrict(create_ramp_scenario(40, 12, is_feeder_limit=True))
+    district.run_until(-14.9)
+    assert district.state.schedule.plan.is_certified
