@@ -17,6 +17,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An outage's backlog](outage-backlog.md)
 - [Clocks](clocks.md)
 - [Witnesses against rolled-back disks, and the recovery block](witnesses.md)
+- [Catching up while solves never pause](catch-up-under-load.md)
 - [One verdict for each entry](one-verdict.md)
 - [Discarding entries at execution](entry-filter.md)
 

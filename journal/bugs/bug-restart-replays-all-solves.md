@@ -8,11 +8,12 @@
 
 **Fix.**
 
-- A due solve waits for one block if a checkpoint was due before that block. A checkpoint is also due after 65,536 entries, or 8 per site, so large blocks shorten the distance.
+- A due solve waits for one block if a checkpoint was due before that block. A checkpoint is also due after 16,384 entries, or 8 per site, so large blocks shorten the distance.
 - A snapshot is written at once, beside any sealing.
 - A sealing or a check of the archive waits for 256 blocks or seconds of solves, and then does three blocks for each new one.
 - A block that a quorum has signed is first executed as if all signatures were valid. An invalid one is rejected in the outcome, so the header differs, and only then are they checked. 428 blocks of 400 sites take 2.9 s instead of 15.4 s.
+- A restart [skips the large bodies](../catch-up-under-load.md#the-log) of the log.
 
-**Test.** `tests/market/test_checkpoints.py`, and `tests/simulator/test_continuous_solves.py`: `test_replay_is_bounded_and_checks_no_signature`, `test_sealing_waits_for_one_solve_and_then_outpaces_the_ledger`.
+**Test.** `tests/storage/test_large_blocks.py`, `tests/market/test_checkpoints.py`, and `tests/simulator/test_continuous_solves.py`: `test_replay_is_bounded_and_checks_no_signature`, `test_sealing_waits_for_one_solve_and_then_outpaces_the_ledger`.
 
-**Cost.** Two new fields of the state. A solve that directly follows another starts one checkpoint later, which is up to 0.6 s at 40,000 sites. A restart still executes the open solve, since no state with a solve can be encoded, and it reads the unsealed log, which is bounded in blocks only.
+**Cost.** Two new fields of the state. A solve that directly follows another starts one checkpoint later, which is up to 0.6 s at 40,000 sites. A restart still executes the open solve, since no state with a solve can be encoded.

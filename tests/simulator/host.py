@@ -171,7 +171,7 @@ class Host:
 
     def admit_session(self, session):
         is_reachable = self.cluster.network.is_reachable(self, session.client)
-        if is_reachable and self.node and self.node.recovery.is_ready:
+        if is_reachable and self.node and self.node.may_admit(session.remote_key):
             self.sessions[session] = None
         elif is_reachable and self.node and self.node.is_asking_witnesses:
             self._ask_witness(session)

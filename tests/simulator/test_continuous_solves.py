@@ -1,15 +1,21 @@
 """Recovery while one solve follows another without a pause, and with the blocks of a real district."""
 
+from functools import partial
+
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market.solve import triggers
 from gridquorum.simulation.launcher.injector import is_caught_up, is_voting_at_tip
+from gridquorum.storage import snapshots
 from gridquorum.storage.store import StoreLimits
 from gridquorum.validator import chain
+from gridquorum.validator.catch_up import sync, sync_server
 from gridquorum.validator.hosting.maintenance import GRACE_TICK_COUNT, JobPacer
-from gridquorum.validator.messages import HistoryRequest, HistoryResponse
+from gridquorum.validator.messages import BlockProposal, HistoryRequest, HistoryResponse, SyncResponse
 from tests.simulator.checkers.progress import wait_until
-from tests.simulator.scripting import FOREVER_MS, record_messages
+from tests.simulator.district import get_key
+from tests.simulator.scripting import FOREVER_MS, drop_messages, heal_network, record_messages
 from tests.simulator.test_backfill import wipe_disk
 
 ROUND_COUNT = 30
@@ -82,3 +88,92 @@ def test_sealing_waits_for_one_solve_and_then_outpaces_the_ledger(create_cluster
     count_steps()
     run_blocks(cluster, 50)
     assert 2 * 50 < count_steps() < 4 * 50
+
+
+def start_laggard(cluster, lag_block_count):
+    host = cluster.hosts[3]
+    run_blocks(cluster, 5)
+    host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    run_blocks(cluster, lag_block_count)
+    host.boot()
+    cluster.network.connect_all()
+    return host
+
+
+def get_lag(cluster, host):
+    return cluster.ledger.height - host.node.chain.height
+
+
+@pytest.mark.parametrize(
+    ("block_bytes", "delay_round_count"), [(350_000, 4), (350_000, 16), (1 << 20, 2), (1 << 20, 5)]
+)
+def test_lag_shrinks_although_an_answer_takes_several_rounds(
+    create_cluster, monkeypatch, block_bytes, delay_round_count
+):
+    """A round of 400 sites has 350 kB, and a larger district's fills a page."""
+    monkeypatch.setattr(sync_server, "BLOCK_OVERHEAD_BYTES", block_bytes)
+    cluster = create_cluster(checkpoint_block_count=10_000, min_round_count=200)
+    host = start_laggard(cluster, 60)
+    delay_ms = delay_round_count * cluster.scheduler.now_ms / cluster.ledger.height
+    cluster.network.conditions.append(lambda _, __, message: delay_ms * (type(message) is SyncResponse))
+    wait_until(cluster, "a small lag", 20_000, lambda: get_lag(cluster, host) <= 2 * delay_round_count)
+
+
+def test_serving_pages_reads_no_snapshot_that_is_too_old(create_cluster, monkeypatch):
+    cluster = create_cluster(checkpoint_block_count=16, min_round_count=100)
+    wait_until(cluster, "a snapshot", 60_000, cluster.hosts[0].node.store.read_snapshot)
+    host = start_laggard(cluster, 40)
+    monkeypatch.setattr(snapshots, "read_compressed_state", lambda *_: pytest.fail("a snapshot was read"))
+    wait_until(cluster, "the tip", 5000, lambda: get_lag(cluster, host) <= 2)
+
+
+@pytest.mark.parametrize(("cost_factor", "has_gap"), [(0.1, True), (1000, False)])
+def test_snapshot_is_sent_if_it_is_cheaper_than_the_blocks(create_cluster, monkeypatch, cost_factor, has_gap):
+    monkeypatch.setattr(sync_server, "SNAPSHOT_COST_FACTOR", cost_factor)
+    cluster = create_cluster(checkpoint_block_count=80, min_round_count=100)
+    drop_messages(cluster, lambda _, __, message: type(message) is HistoryResponse)
+    run_blocks(cluster, 55)
+    host = start_laggard(cluster, 60)
+    wait_until(cluster, "the tip", 5000, lambda: get_lag(cluster, host) <= 2)
+    assert bool(host.node.store.get_gap()) == has_gap
+
+
+def test_laggard_admits_no_agent_or_meter_until_it_is_near_the_tip(create_cluster):
+    cluster = create_cluster(min_round_count=200)
+    host = cluster.hosts[3]
+    run_blocks(cluster, 5)
+    drop_messages(cluster, lambda _, to, item: to is host and type(item) in (BlockProposal, SyncResponse))
+    run_blocks(cluster, 30)
+    keys = [get_key(role, 0).public_key for role in ("site", "meter", "owner")]
+    assert list(map(host.node.may_admit, keys)) == [False, False, True]
+    heal_network(cluster)
+    wait_until(cluster, "admission", 5000, lambda: all(map(host.node.may_admit, keys)))
+
+
+def test_state_beyond_the_limit_for_its_site_count_is_fetched(create_cluster, monkeypatch):
+    """A backlog of readings enlarges the state without a bound that the sites set."""
+    monkeypatch.setattr(sync, "compute_max_peer_frame_bytes", lambda site_count: 10_000)
+    cluster = create_cluster(checkpoint_block_count=16, min_round_count=ROUND_COUNT)
+    host = start_laggard(cluster, 80)
+    assert len(cluster.hosts[0].node.store.read_snapshot()[1]) > 20_000
+    wait_until(cluster, "a snapshot", 5000, host.node.store.get_gap)
+
+
+@pytest.mark.parametrize(("delay_ms", "delay_factor"), [(200.0, 1.0), (100.0, 1.5)])
+def test_peer_whose_pages_lose_ground_does_not_stay_the_source(
+    create_cluster, monkeypatch, delay_ms, delay_factor
+):
+    monkeypatch.setattr(sync_server, "BLOCK_OVERHEAD_BYTES", 350_000)
+    cluster = create_cluster(checkpoint_block_count=10_000, min_round_count=200)
+    host, sources = start_laggard(cluster, 60), []
+
+    def send_slowly(sender, send, peer, message):
+        if type(message) is not SyncResponse or sender is not (sources or [sender])[0]:
+            return send(peer, message)
+        sources.append(sender)
+        page = replace(message, finalized_blocks=message.finalized_blocks[:3])
+        return cluster.scheduler.call_later(delay_ms * delay_factor ** len(sources), send, peer, page)
+
+    for other in cluster.hosts[:3]:
+        other.send = partial(send_slowly, other, other.send)
+    wait_until(cluster, "the tip", 3000, lambda: get_lag(cluster, host) <= 2)

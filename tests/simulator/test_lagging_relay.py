@@ -16,13 +16,13 @@ def submit_last_bid_to_lagging_relay(cluster, is_solve_ended, needs_receipt):
     """Return the bid's digest, once the relay has caught up and the solve has ended."""
     host, site = cluster.hosts[LAGGING_INDEX], cluster.sites[0]
     run_to_height(cluster, 4)
+    session = Session(site, host)
+    assert host.admit_session(session)
     drop_messages(cluster, lambda _, to, item: to is host and type(item) in (BlockProposal, SyncResponse))
     run_to_height(cluster, host.node.chain.height + 3 * MAX_RELAY_LAG)
     if is_solve_ended:
         wait_until(cluster, "the solve ends", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
     assert host.node.chain.tip.state.solve is not None
-    session = Session(site, host)
-    assert host.admit_session(session)
     session.send_to_validator(Submit(site._bid.data, needs_receipt=needs_receipt))
     # Otherwise the site would resend that bid to each new relay.
     digest, site._bid = site._bid.digest, None

@@ -197,7 +197,7 @@ def test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum(cr
     wait_until(cluster, "the solve's end", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
     cluster.scheduler.run_for(2000)
     store, disk = cluster.hosts[0].node.store, cluster.hosts[0].disk.device
-    assert store.read_snapshot()[0] < store.height
+    wait_until(cluster, "a block above the snapshot", 10_000, lambda: store.read_snapshot()[0] < store.height)
     assert move_segments(disk, SimulatedDisk(Random(0)), cluster.genesis.fingerprint, 10)
     for host in cluster.hosts:
         host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)

@@ -3,9 +3,11 @@
 import asyncio
 import time
 from contextlib import closing
+from random import Random
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.network import SystemClock, connect
 from gridquorum.protocol.encoding import encode
@@ -17,6 +19,7 @@ from tests.network.endpoints import DISTRICT, LIMITS, MEMBER_KEY, RecordingHandl
 from tests.network.support import run_in_loop, wait_until
 from tests.simulator.cluster import Settings
 from tests.simulator.district import create_genesis, get_key
+from tests.validator.test_packing import create_rounds
 
 
 @pytest.fixture
@@ -83,3 +86,19 @@ async def test_node_sees_how_much_of_a_peers_frame_has_arrived(process):
     connection._write((1 << 20).to_bytes(4) + bytes(100_000))
     await wait_until(lambda: process.node.catch_up.get_partial_bytes(1) == 100_004)
     assert process.node.catch_up.get_partial_bytes(2) == 0
+
+
+def test_page_of_blocks_crosses_the_link_packed(process):
+    parent, *blocks = create_rounds(Random(0), 4)
+    header = blocks[0].block.header
+    header = replace(header, context=replace(header.context, parent_digest=parent.block.header.digest))
+    blocks[0] = replace(blocks[0], block=replace(blocks[0].block, header=header))
+    process.node.store.commit(parent)
+    links, frame = process.peer_links, encode(messages.SyncResponse(tuple(blocks), None, (), ()))
+    links.connections[1] = connection = Mock(get_buffered_size=int, max_frame_size=len(frame))
+    links.send_frame(1, frame)
+    sent_frame = connection.send.call_args.args[0]
+    assert len(sent_frame) < len(frame) / 5
+    process._stepper.is_running, process._stepper.queue_step, links._receive = True, int, Mock()
+    links.receive_frame(1, connection, sent_frame)
+    links._receive.assert_called_once_with(1, frame)

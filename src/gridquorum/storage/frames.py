@@ -29,6 +29,9 @@ _FIELDS: Final = struct.Struct("<BIQ")
 FRAME_OVERHEAD_BYTES: Final = _PREFIX.size + _FIELDS.size
 # A piece stays in the processor's cache from its copy to its write.
 _PIECE_BYTES: Final = 1 << 20
+# `skim_frames` leaves out a body of this size, and otherwise reads at least this much at a time.
+MIN_SKIPPED_BODY_BYTES: Final = 128 << 10
+_MIN_READ_BYTES: Final = 16 << 10
 
 
 class FrameKind(IntEnum):
@@ -105,6 +108,35 @@ def scan_frames(segment: Segment, data: bytes) -> Iterator[Frame]:
         offset += frame.location.size if frame else 1
         if frame:
             yield frame
+
+
+def skim_frames(disk: Disk, segment: Segment, end: int) -> list[Frame] | None:
+    """Return the frames up to position `end`, or None if anything is irregular.
+
+    A large body is not read, and has an empty payload. Its checksum is verified when its block is read.
+    """
+    frames, position, data = list[Frame](), segment.start, memoryview(b"")
+    while position < end:
+        if len(data) < FRAME_OVERHEAD_BYTES:
+            data = memoryview(disk.read(segment.name, position - segment.start, _MIN_READ_BYTES))
+        if len(data) < FRAME_OVERHEAD_BYTES or data[:SALT_SIZE] != segment.salt:
+            return None
+        kind, payload_size, synced_position = _FIELDS.unpack_from(data, _PREFIX.size)
+        size = FRAME_OVERHEAD_BYTES + payload_size
+        if position + size > end or synced_position < segment.start:
+            return None
+        frame: Frame | None
+        if kind == FrameKind.BATCHES and payload_size >= MIN_SKIPPED_BODY_BYTES:
+            frame = Frame(kind, Location(position, size), synced_position, memoryview(b""))
+        else:
+            if len(data) < size:
+                data = memoryview(disk.read(segment.name, position - segment.start, size + _MIN_READ_BYTES))
+            frame = _parse_frame(data, position)
+        if frame is None:
+            return None
+        frames.append(frame)
+        position, data = position + size, data[size:]
+    return frames
 
 
 def read_payload(disk: Disk, segments: Sequence[Segment], location: Location) -> memoryview:

@@ -11,7 +11,15 @@ from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage.archive import ArchiveReader, list_archive_segments
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import read_file, unwrap_payload
-from gridquorum.storage.frames import Frame, FrameKind, Location, Segment, list_segments, scan_frames
+from gridquorum.storage.frames import (
+    Frame,
+    FrameKind,
+    Location,
+    Segment,
+    list_segments,
+    scan_frames,
+    skim_frames,
+)
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.history import History
 from gridquorum.storage.log_records import BlockRecord, CommitRecord, VotingRecords
@@ -64,7 +72,11 @@ class Replay:
         return Manifest(len(sealed[0]), log_start=log_start, height=height, unsealed_heights=boundaries)
 
     def _replay_segment(self, segment: Segment, successor: Segment | None) -> None:
-        frames = list(scan_frames(segment, read_file(self._disk, segment.name)))
+        # The bodies would make a restart read gigabytes. Those of the latest votes are checked at once.
+        is_old = successor is not None and successor != self.segments[-1]
+        frames = skim_frames(self._disk, segment, successor.start) if successor and is_old else None
+        if frames is None:
+            frames = list(scan_frames(segment, read_file(self._disk, segment.name)))
         if successor:
             synced_end = successor.start
             frames = [frame for frame in frames if frame.location.position < synced_end]

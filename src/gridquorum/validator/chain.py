@@ -58,6 +58,8 @@ class Chain:
         self._earlier = earlier
         self._store = store
         self._signatures = signatures
+        # Of the encoded state at the latest checkpoint.
+        self.snapshot_bytes = 0
         self.tip = self._load_snapshot() or execute_genesis(genesis)
         self._blocks = {
             record.header.digest: record for record in store.recovered_records if isinstance(record, Block)
@@ -223,6 +225,7 @@ class Chain:
 
     def _restore(self, block: Block, state_bytes: bytes) -> ExecutedBlock:
         state = restore_checkpoint(self.genesis, block.header, state_bytes)
+        self.snapshot_bytes = len(state_bytes)
         if self._earlier:
             self._earlier.add_snapshot(block.header, state_bytes)
         return ExecutedBlock(block, state)
@@ -245,14 +248,14 @@ class Chain:
             self.tip = executed
             self._prune()
             # A crash has kept this snapshot from being written.
-            if _borders_upgrade(executed.header):
-                self._save_snapshot(executed)
-            elif executed.snapshot is not None and self.height >= saved_height + REPLAY_SNAPSHOT_BLOCK_COUNT:
+            self._save_snapshot(executed)
+            if executed.snapshot is not None and self.height >= saved_height + REPLAY_SNAPSHOT_BLOCK_COUNT:
                 self._store.write_snapshot(saved_height := self.height, *executed.snapshot)
 
     def _save_snapshot(self, executed: ExecutedBlock) -> None:
         """Without the snapshots at an upgrade, a restart would need the other release, which may be gone."""
         if executed.snapshot is not None:
+            self.snapshot_bytes = sum(map(len, executed.snapshot))
             save = (
                 self._store.write_snapshot if _borders_upgrade(executed.header) else self._store.save_snapshot
             )

@@ -202,7 +202,7 @@ class Heartbeat:
             sent_us=0,
             echo_us=None,
             instance=self._instance,
-            site_count=len(self._chain.tip.state.roster.sites),
+            snapshot_mib=-(-self._chain.snapshot_bytes >> 20),
             skipped_term_count=max(len(self._complaint_terms) - 1, 0),
             late_view=self._late_view,
             is_replay_deferred=self._chain.is_replay_pending,

@@ -62,8 +62,8 @@ class Status(Record, frozen=True, tag=11):
     instance: Counter = 0
     is_receiver_duplicated: bool = False
     is_receiver_port_unreachable: bool = False
-    # It bounds the size of the sender's snapshot.
-    site_count: Counter = 0
+    # The size of the sender's latest snapshot, rounded up. Joins and a backlog of readings enlarge it.
+    snapshot_mib: Counter = 0
     # How many terms after `complaint_term` the complaint covers too.
     skipped_term_count: Annotated[int, Meta(ge=0, le=MAX_VALIDATOR_COUNT)] = 0
     # The view whose proposal the sender reports as late, or 0; see consensus/promptness.py.
@@ -164,6 +164,8 @@ class SyncRequest(Record, frozen=True, tag=17):
     height: Counter
     first_view: Counter
     block_digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]
+    # The page is to have this many blocks, even if they exceed its usual size.
+    min_block_count: Counter = 0
 
 
 class SyncResponse(Record, frozen=True, tag=18):

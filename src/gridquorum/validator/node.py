@@ -14,7 +14,7 @@ from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.bulk_verification import NO_LANES, LaneFunction
 from gridquorum.protocol.client_messages import ClientMessage, Submit, WitnessAnswer
-from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
@@ -170,6 +170,12 @@ class Node:
             peer_count,
             has_history,
         )
+
+    def may_admit(self, key: PublicKey) -> bool:
+        """A laggard would give a site's agent and meter stale answers. Others may want its status."""
+        roster = self.chain.tip.state.roster
+        is_device = (site := roster.get_site(key)) is not None and key != roster.sites[site].owner_key
+        return self.recovery.is_ready and (not is_device or self.catch_up.is_near_tip)
 
     def connect_peer(self, peer: int) -> None:
         self.peers.by_index[peer].is_connected = True

@@ -15,9 +15,9 @@ from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import DocumentKind, Outcome
 from gridquorum.protocol.rules import RULES_VERSION
 
-# A checkpoint is due after this many entries, which a restart executes in about a second. In a large
+# A checkpoint is due after this many entries, which a restart executes in about 0.3 s. In a large
 # district it is this many per site, since the checkpoint's own cost grows with the sites.
-CHECKPOINT_ENTRY_COUNT: Final = 1 << 16
+CHECKPOINT_ENTRY_COUNT: Final = 1 << 14
 CHECKPOINT_ENTRIES_PER_SITE: Final = 8
 
 

@@ -11,6 +11,7 @@ from gridquorum.validator.catch_up.sync_server import (
     answer_history_request,
     answer_sync_request,
     estimate_size,
+    get_max_page_bytes,
 )
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
@@ -49,6 +50,7 @@ class PeerService:
         self._store = store
         self._dissemination = dissemination
         self._voter = voter
+        self._limits = limits
         self._outbox = outbox
 
         def get_limits() -> tuple[float, float]:
@@ -75,7 +77,10 @@ class PeerService:
             return True
         if isinstance(request, messages.SyncRequest):
             snapshot_lag = self._chain.tip.state.roster.parameters.checkpoint_block_count
-            response = answer_sync_request(request, self._simplex, self._chain, self._store, snapshot_lag)
+            max_bytes = get_max_page_bytes(self._limits)
+            response = answer_sync_request(
+                request, self._simplex, self._chain, self._store, snapshot_lag, max_bytes
+            )
             budget.charge(len(response.snapshot or b"") + estimate_size(response.blocks))
         else:
             response = answer_history_request(request, self._store)

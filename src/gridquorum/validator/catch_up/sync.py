@@ -1,5 +1,6 @@
 """Fetches what this validator lacks from one peer at a time, trusting nothing that it cannot prove."""
 
+import logging
 from collections.abc import Callable
 from itertools import takewhile
 from typing import Final
@@ -9,19 +10,26 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
-from gridquorum.storage.snapshots import decompress_state
+from gridquorum.storage.snapshots import MAX_STATE_BYTES, decompress_state
 from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
+from gridquorum.validator.catch_up.sync_server import (
+    MIN_SKIPPED_BLOCK_COUNT,
+    TARGET_RESPONSE_BYTES,
+    estimate_size,
+    get_max_page_bytes,
+)
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
 from gridquorum.validator.limits import Limits, compute_max_peer_frame_bytes
 from gridquorum.validator.messages import (
     MAX_SYNC_CERTIFICATE_COUNT,
     MAX_SYNC_DIGEST_COUNT,
+    Status,
     SyncRequest,
     SyncResponse,
 )
@@ -38,6 +46,13 @@ AWAITED_BYTES_PER_SITE: Final = 8 << 10
 AWAITED_BASE_BYTES: Final = 2 << 20
 # A smaller incomplete frame may be any message.
 MIN_TRANSFER_BYTES: Final = 4 << 10
+# A page has this many times the blocks that the ledger has finalized since the request before it. So the lag
+# shrinks even if an answer takes longer than a round.
+PAGE_GAIN_FACTOR: Final = 3
+# A validator that is further behind would give its clients stale requests.
+MAX_ADMISSION_LAG_BLOCK_COUNT: Final = 8
+
+_logger = logging.getLogger(__name__)
 
 
 def _is_of_epoch(header: Header, max_epoch: int) -> bool:
@@ -83,6 +98,14 @@ class CatchUp:
         self._was_useful = self._was_page_full = False
         # By peer, where its next page of certificates begins.
         self._first_views: dict[int, int] = {}
+        # The ledger's height at the latest request.
+        self._ledger_height = 0
+        # By peer, the time and the `min_block_count` of its latest request.
+        self._requests: dict[int, tuple[float, int]] = {}
+        # The peer that has sent a full page since the last step.
+        self._answering_peer: int | None = None
+        # By peer, what its latest full page took, since this validator has fallen behind.
+        self._page_durations_ms: dict[int, float] = {}
 
     @property
     def _is_behind(self) -> bool:
@@ -92,16 +115,25 @@ class CatchUp:
     def awaited_peer(self) -> int | None:
         return None if self._response_deadline_ms is None else self._rotation.peer
 
+    @property
+    def is_near_tip(self) -> bool:
+        return self._get_ledger_height() <= self._chain.height + MAX_ADMISSION_LAG_BLOCK_COUNT
+
     def get_max_response_bytes(self) -> int:
         """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
-        if (site_count := self._find_site_count_ahead(MAX_SYNC_DIGEST_COUNT)) is None:
+        if not (statuses := self._list_statuses_ahead(MAX_SYNC_DIGEST_COUNT)):
             return (MAX_SYNC_DIGEST_COUNT + 2) * self._limits.max_block_bytes
-        return compute_max_peer_frame_bytes(site_count)
+        # Twice the snapshot also holds a page of a district that has grown meanwhile.
+        base_bytes = compute_max_peer_frame_bytes(self._limits.site_count)
+        return min(base_bytes + 2 * self._estimate_snapshot_bytes(statuses), MAX_STATE_BYTES)
 
     def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
         if self._chain.is_replay_deferred:
             self._finish_deferred_replay()
         simplex, pacemaker, down_peers = self._simplex, self._pacemaker, self._peers.down_indexes
+        if (answering_peer := self._answering_peer) is not None:
+            self._page_durations_ms[answering_peer] = timer.now_ms - self._requests[answering_peer][0]
+            self._answering_peer = None
         ahead = self._peers.list_ahead(self._chain.height, simplex.view)
         # Blocks that an honest peer finalized before its latest one are no longer on their way.
         is_far_behind = len(self._peers.list_ahead(self._chain.height + 1)) > simplex.committee.max_faulty
@@ -113,6 +145,7 @@ class CatchUp:
             self._position, self._lacking_since_ms, self._failure_count = position, None, 0
         if not (is_certain or ahead):
             self._was_useful = False
+            self._page_durations_ms.clear()
             return
         if self._response_deadline_ms is not None:
             transfer_ms = self._compute_transfer_time_ms()
@@ -146,18 +179,19 @@ class CatchUp:
             if is_certain and not (self._failure_count or is_continuing):
                 candidates = self._peers.list_latest_voters()
             candidates = [peer for peer in candidates if peer not in down_peers] or candidates
-            peer = self._rotation.select(candidates, keep_current=self._was_useful and self._was_page_full)
+            peer = self._rotation.select(candidates, keep_current=self._was_useful and self._is_source_fast())
             # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
             factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)
-            self._response_deadline_ms = timer.now_ms + min(
-                factor * pacemaker.timeout_ms, MAX_RESPONSE_TIMEOUT_MS
-            )
+            timeout_ms = max(factor * pacemaker.timeout_ms, self._get_page_timeout_ms())
+            self._response_deadline_ms = timer.now_ms + min(timeout_ms, MAX_RESPONSE_TIMEOUT_MS)
             timer.request_wake(self._response_deadline_ms)
             self._asked_peers.add(peer)
             self._initial_partial_bytes = sum(self._list_transfer_sizes())
             self._forwarding_peers.add(peer)
             first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
-            self._outbox.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
+            request = SyncRequest(self._chain.height, first_view, missing_digests, self._choose_block_count())
+            self._requests[peer] = timer.now_ms, request.min_block_count
+            self._outbox.send(peer, request)
 
     def receive(self, peer: int, response: SyncResponse) -> None:
         if peer not in self._asked_peers:
@@ -169,6 +203,12 @@ class CatchUp:
         finally:
             is_useful, new_count = self._summarize() != before, self._chain.height - height
             is_page_full = new_count > 0 and verification.is_full_page(response.finalized_blocks[-new_count:])
+            if is_page_full and not response.snapshot and peer in self._requests:
+                self._answering_peer = peer
+                size = estimate_size(item.block for item in response.finalized_blocks[-new_count:])
+                is_page_full = new_count >= self._requests[peer][1] or size >= get_max_page_bytes(
+                    self._limits
+                )
             if peer == self._rotation.peer:
                 self._record_response(is_useful)
                 self._was_page_full = is_page_full
@@ -182,27 +222,56 @@ class CatchUp:
         if peer in self._forwarding_peers and not self._simplex.add_certificate(certificate):
             self._forwarding_peers.remove(peer)
 
-    def _find_site_count_ahead(self, lag_block_count: int) -> int | None:
-        """Return None unless f + 1 peers are further ahead than that. Sites may have joined meanwhile."""
-        max_faulty = self._simplex.committee.max_faulty
+    def _get_ledger_height(self) -> int:
+        """Return the height that f + 1 connected peers claim at least. One of them is honest."""
+        peers = (peer for peer in self._peers.by_index.values() if peer.is_connected)
+        heights = sorted((peer.status.height for peer in peers if peer.status), reverse=True)
+        return max(heights[self._simplex.committee.max_faulty :], default=0)
+
+    def _get_page_timeout_ms(self) -> float:
+        """The fastest peer sets it, so that a slow one cannot extend it."""
+        return 2 * min(self._page_durations_ms.values(), default=0.0)
+
+    def _is_source_fast(self) -> bool:
+        """Whether the latest page was full, and came in the usual time or as fast as from an honest peer."""
+        max_duration_ms = self._pacemaker.timeout_ms
+        if len(self._page_durations_ms) > self._simplex.committee.max_faulty:
+            max_duration_ms = max(max_duration_ms, self._get_page_timeout_ms())
+        return (
+            self._was_page_full and self._page_durations_ms.get(self._rotation.peer, 0.0) <= max_duration_ms
+        )
+
+    def _choose_block_count(self) -> int:
+        previous_height, self._ledger_height = self._ledger_height, self._get_ledger_height()
+        if not (self._page_durations_ms and self._list_statuses_ahead(MAX_SYNC_DIGEST_COUNT)):
+            return 0
+        return PAGE_GAIN_FACTOR * max(self._ledger_height - previous_height, 0)
+
+    def _list_statuses_ahead(self, lag_block_count: int) -> list[Status]:
+        """Return none unless f + 1 peers are further ahead than that."""
         ahead = self._peers.list_ahead(self._chain.height + lag_block_count)
-        if len(ahead) <= max_faulty:
-            return None
-        # One of the f + 1 highest claims is honest.
-        statuses = (self._peers.by_index[peer].status for peer in ahead)
-        site_counts = sorted(status.site_count if status else 0 for status in statuses)
-        return max(site_counts[-1 - max_faulty], len(self._chain.tip.state.roster.sites))
+        statuses = [status for peer in ahead if (status := self._peers.by_index[peer].status)]
+        return statuses if len(statuses) > self._simplex.committee.max_faulty else []
+
+    def _estimate_snapshot_bytes(self, statuses: list[Status]) -> int:
+        """One of the f + 1 highest claims is honest."""
+        return (
+            sorted(status.snapshot_mib for status in statuses)[-1 - self._simplex.committee.max_faulty] << 20
+        )
 
     def _list_transfer_sizes(self) -> list[int]:
         return [size for size in map(self.get_partial_bytes, self._asked_peers) if size >= MIN_TRANSFER_BYTES]
 
     def _compute_transfer_time_ms(self) -> float:
-        """Return how much longer to wait for a snapshot, since each further one would share the link."""
-        snapshot_lag = self._chain.tip.state.roster.parameters.checkpoint_block_count
-        sizes, site_count = self._list_transfer_sizes(), self._find_site_count_ahead(snapshot_lag)
-        if not sizes or site_count is None:
+        """Return how much longer to wait for a large response, since another would share the link."""
+        checkpoint_block_count = self._chain.tip.state.roster.parameters.checkpoint_block_count
+        if not (sizes := self._list_transfer_sizes()):
             return 0.0
-        max_bytes = AWAITED_BASE_BYTES + AWAITED_BYTES_PER_SITE * site_count
+        if statuses := self._list_statuses_ahead(min(checkpoint_block_count, MIN_SKIPPED_BLOCK_COUNT)):
+            usual_bytes = AWAITED_BASE_BYTES + AWAITED_BYTES_PER_SITE * self._limits.site_count
+            max_bytes = max(usual_bytes, self._estimate_snapshot_bytes(statuses))
+        else:
+            max_bytes = TARGET_RESPONSE_BYTES if self._list_statuses_ahead(MAX_SYNC_DIGEST_COUNT) else 0
         received_bytes = min(max(sum(sizes) - self._initial_partial_bytes, 0), max_bytes)
         return (received_bytes << min(len(sizes) - 1, MAX_RATE_HALVING_COUNT)) / MIN_SNAPSHOT_BYTES_PER_MS
 
@@ -233,13 +302,21 @@ class CatchUp:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
             self._check_link(response.link, epochs)
-            self._chain.install_snapshot(blocks, decompress_state(snapshot, self.get_max_response_bytes()))
+            self._chain.install_snapshot(blocks, self._decompress_snapshot(snapshot, first_height))
             if self._chain.height > first_height:
                 self._finalize_stored_tip()
         for finalized in blocks:
             self._chain.add_block(finalized.block)
             if finalized.certificate:
                 self._finalize(finalized.block.header, finalized.certificate)
+
+    def _decompress_snapshot(self, snapshot: bytes, height: int) -> bytes:
+        try:
+            return decompress_state(snapshot, self.get_max_response_bytes())
+        except DecodeError as error:
+            # The error only closes the connection.
+            _logger.warning("refusing the snapshot of height %d: %s", height, error)
+            raise
 
     def _finish_deferred_replay(self) -> None:
         """Once a quorum is heard and none of it is ahead, the own blocks may be the latest."""

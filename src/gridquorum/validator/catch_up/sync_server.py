@@ -7,6 +7,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import Block, FinalizedBlock
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import (
     MAX_SYNC_BLOCK_COUNT,
     MAX_SYNC_CERTIFICATE_COUNT,
@@ -21,6 +22,17 @@ from gridquorum.validator.reads import read_handovers
 TARGET_RESPONSE_BYTES: Final = 1 << 20
 # A block's header and certificate, weighted for the signature checks that the receiver owes them.
 BLOCK_OVERHEAD_BYTES: Final = 32 * 1024
+# In multiples of the largest block, which is over twice a full round.
+MAX_PAGE_BLOCK_SIZE_COUNT: Final = 4
+# A snapshot is sent in place of at least this many blocks, if those have this many times its file's size.
+# Packing shrinks the blocks by about that factor.
+MIN_SKIPPED_BLOCK_COUNT: Final = 16
+SNAPSHOT_COST_FACTOR: Final = 6
+
+
+def get_max_page_bytes(limits: Limits) -> int:
+    """Of a page that the request extends."""
+    return MAX_PAGE_BLOCK_SIZE_COUNT * limits.max_block_bytes
 
 
 def estimate_size(blocks: Iterable[Block]) -> int:
@@ -28,22 +40,31 @@ def estimate_size(blocks: Iterable[Block]) -> int:
 
 
 def answer_sync_request(
-    request: SyncRequest, simplex: Simplex, chain: Chain, store: Store, snapshot_lag: int
+    request: SyncRequest, simplex: Simplex, chain: Chain, store: Store, snapshot_lag: int, max_bytes: int = 0
 ) -> SyncResponse:
-    """A peer that is more than snapshot_lag blocks behind, or behind an upgrade, gets the snapshot."""
+    """`max_bytes` limits a page that the request extends.
+
+    A peer gets the snapshot if that is cheaper, or if it is behind an upgrade or over `snapshot_lag` blocks.
+    """
     blocks, snapshot, handovers = [], None, None
-    if store.height - request.height <= snapshot_lag:
-        blocks = _read_blocks(store, range(request.height + 1, store.height + 1), TARGET_RESPONSE_BYTES)
+    first_height, lag = request.height + 1, store.height - request.height
+
+    def read_page() -> list[FinalizedBlock]:
+        heights = range(first_height, store.height + 1)
+        return _read_blocks(store, heights, TARGET_RESPONSE_BYTES, request.min_block_count, max_bytes)
+
+    if lag <= snapshot_lag and not (
+        lag > MIN_SKIPPED_BLOCK_COUNT and _is_snapshot_cheaper(store, first_height)
+    ):
+        blocks = read_page()
     if blocks and blocks[0].block.header.rules_version < chain.tip.header.rules_version:
         blocks = []
-    if not blocks and store.height > request.height:
-        height, snapshot = store.read_compressed_snapshot() or (0, None)
-        handovers = read_handovers(store, chain.epochs, request.height)
-        if height <= request.height + 1 or handovers is None:
-            height, snapshot = request.height + 1, None
-        blocks = _read_blocks(
-            store, range(height, store.height + 1), 0 if snapshot else TARGET_RESPONSE_BYTES
-        )
+    if not blocks and lag > 0:
+        height, snapshot = store.read_compressed_snapshot(first_height + 1) or (0, None)
+        if snapshot and (handovers := read_handovers(store, chain.epochs, request.height)) is not None:
+            blocks = _read_blocks(store, range(height, store.height + 1), 0)
+        else:
+            blocks, snapshot = read_page(), None
     if snapshot is None:
         # The receiver executes these blocks, which yields their documents.
         blocks = [FinalizedBlock(finalized.block, (), finalized.certificate) for finalized in blocks]
@@ -71,14 +92,24 @@ def answer_history_request(request: HistoryRequest, store: Store) -> HistoryResp
     return HistoryResponse(tuple(blocks[::-1]), request)
 
 
-def _read_blocks(store: Store, heights: range, target_bytes: int) -> list[FinalizedBlock]:
-    blocks = _read_run(store, heights, target_bytes)
+def _is_snapshot_cheaper(store: Store, first_height: int) -> bool:
+    height = store.find_smaller_snapshot_height(first_height, SNAPSHOT_COST_FACTOR)
+    return height is not None and height >= first_height + MIN_SKIPPED_BLOCK_COUNT
+
+
+def _read_blocks(
+    store: Store, heights: range, target_bytes: int, min_count: int = 0, max_bytes: int = 0
+) -> list[FinalizedBlock]:
+    blocks = _read_run(store, heights, target_bytes, min_count, max_bytes)
     while blocks and blocks[-1].certificate is None:
         blocks.pop()
     return blocks
 
 
-def _read_run(store: Store, heights: range, target_bytes: int) -> list[FinalizedBlock]:
+def _read_run(
+    store: Store, heights: range, target_bytes: int, min_count: int = 0, max_bytes: int = 0
+) -> list[FinalizedBlock]:
+    """Go on past `target_bytes` up to `min_count` blocks or `max_bytes`."""
     blocks, size = [], 0
     for height in heights[:MAX_SYNC_BLOCK_COUNT]:
         finalized = store.read_block(height)
@@ -86,6 +117,6 @@ def _read_run(store: Store, heights: range, target_bytes: int) -> list[Finalized
             break
         blocks.append(finalized)
         size += estimate_size([finalized.block])
-        if size >= target_bytes and finalized.certificate:
+        if size >= target_bytes and (len(blocks) >= min_count or size >= max_bytes) and finalized.certificate:
             break
     return blocks

@@ -136,7 +136,7 @@ class ClientLinks:
 
     def handle_connect(self, connection: Connection) -> None:
         key = connection.remote_key
-        if self._node.recovery.is_ready and self._is_member(key) and self._try_making_room(key):
+        if self._node.may_admit(key) and self._is_member(key) and self._try_making_room(key):
             self.connections.add(connection)
             if self._connection_counts[key]:
                 self._extra_connections[connection] = None

@@ -9,12 +9,14 @@ from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.network.buffer_limit import BufferLimit
 from gridquorum.network.connection import INPUT_ERRORS, TlsConnection
+from gridquorum.protocol.blocks import Block, Context
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.batches.segments import create_batch_compressor
+from gridquorum.validator.catch_up import packing
 from gridquorum.validator.catch_up.serving import PeerRequest
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import (
@@ -49,9 +51,15 @@ _VOTE_FRAME_STARTS: Final = (
     encode(Vote(*_VOTE_FIELDS))[:2],
     encode(messages.TaggedVote(*_VOTE_FIELDS, b""))[:2],
 )
+_RESPONSE_FRAME_STARTS: Final = (
+    encode(messages.SyncResponse((), None, (), ()))[:2],
+    encode(messages.HistoryResponse(()))[:2],
+)
+_PACKED_FRAME_START: Final = encode(packing.PackedResponse(messages.HistoryResponse(()), (), False))[:2]
 
 _logger = logging.getLogger(__name__)
 _decode_message: Final = get_decoder(messages.PeerMessage)
+_decode_packed: Final = get_decoder(packing.PackedResponse)
 
 
 class PeerLinks:
@@ -77,6 +85,8 @@ class PeerLinks:
         self._compressor = create_batch_compressor()
         self._buffer_limit = BufferLimit()
         self._owed_response_counts = [0] * committee.size
+        # At the latest request or response. A peer's snapshot may be far larger than the own one.
+        self._max_response_bytes = 0
         node.catch_up.get_partial_bytes = self._get_partial_bytes
         cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
         self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
@@ -129,7 +139,10 @@ class PeerLinks:
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if connection := self.connections.get(peer):
-            connection.max_send_buffer_size = max_size = self._node.limits.max_peer_frame_bytes
+            if frame.startswith(_RESPONSE_FRAME_STARTS) and len(frame) >= packing.MIN_PACKED_FRAME_BYTES:
+                frame = self._pack_frame(frame)
+            max_size = self._node.limits.max_peer_frame_bytes + self._node.chain.snapshot_bytes
+            connection.max_send_buffer_size = max_size = max(max_size, self._max_response_bytes)
             connection.send(frame, self._compressor, messages.get_batch_end(frame))
             self._buffer_limit.track(connection, MAX_BUFFERED_FRAME_COUNT * max_size)
 
@@ -186,11 +199,27 @@ class PeerLinks:
         node, is_owing = self._node, self._owed_response_counts[peer]
         position, start_cpu_s = is_owing and self._get_progress(), measure_cpu_s(node)
         try:
+            if frame.startswith(_PACKED_FRAME_START):
+                packed, max_bytes = _decode_packed(frame), connection.max_frame_size
+                frame = encode(packing.unpack_response(packed, self._find_parent, max_bytes))
             self._receive(peer, frame)
         finally:
             # Executing the blocks that this validator asked for is not the peer's cost.
             if not is_owing or position == self._get_progress():
                 self._throttles[peer].charge(connection, frame, measure_cpu_s(node) - start_cpu_s)
+
+    def _pack_frame(self, frame: bytes) -> bytes:
+        response, parent = _decode_message(frame), None
+        if isinstance(response, messages.SyncResponse):
+            if response.snapshot or not response.finalized_blocks:
+                return frame
+            # The page continues the receiver's chain.
+            parent = self._find_parent(response.finalized_blocks[0].block.header.context)
+        return encode(packing.pack_response(response, parent))
+
+    def _find_parent(self, context: Context) -> Block | None:
+        stored = self._node.store.read_block(context.height - 1)
+        return stored.block if stored and stored.block.header.digest == context.parent_digest else None
 
     def _get_partial_bytes(self, peer: int) -> int:
         connection = self.connections.get(peer)
@@ -202,7 +231,7 @@ class PeerLinks:
     def _set_owed_count(self, peer: int, count: int) -> None:
         self._owed_response_counts[peer] = count
         if connection := self.connections.get(peer):
-            max_bytes = self._node.catch_up.get_max_response_bytes()
+            self._max_response_bytes = max_bytes = self._node.catch_up.get_max_response_bytes()
             connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
 
 

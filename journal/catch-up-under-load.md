@@ -1,0 +1,32 @@
+# Catching up while solves never pause
+
+A restart, a laggard and a wiped validator all depended on idle time, which [nothing guaranteed](bugs/bug-restart-replays-all-solves.md). On slow links a [laggard also slowed the rounds](bugs/bug-catch-up-slower-than-ledger.md).
+The figures are from a ledger of 400 sites with solves of 200 rounds, on one core.
+
+## The size of a page
+
+| Three rounds, late in a solve | kB |
+| --- | --- |
+| As stored | 1,066 |
+| zstd | 736 |
+| Differences within the page, with a bit for each byte | 421 |
+| The same, with the parent block, which the receiver holds | 234 |
+| The same, with the mask's zeros removed too (chosen) | 137 |
+
+The first guess was that the changed bytes dominate. The mask did, with 131 kB. Early in a solve, a page has about 260 kB.
+zstd over the differences was ruled out, since one site's entry would then affect the size of another's. The live stream's codec keeps 4 MB of history per connection, which neither holds a large district's round nor survives a change of the peer.
+
+## The rate
+
+Requesting the next page during the execution would have gained the execution's share of a cycle. That fell from 36 to 7 ms a block once it trusted the signed outcome on signatures, so requests stayed serial.
+Instead the page grows with the ledger's gain per cycle. That also covers a peer that answers late, which one more request in flight does not. Its limit is four of the largest blocks, or about nine full rounds.
+A first version doubled the last page's duration for the timeout, so one slow peer could raise it without end and stay the source.
+
+With a checkpoint due after 65,536 entries, only every second solve of 100 rounds had one, and a validator that had missed 160 blocks fetched them all, in 17 s at 20 Mbit/s. It is now due after 16,384.
+
+A checkpoint within a solve would bound the replay and the catch-up by less than one solve. It needs a canonical encoding of the solve's state, and would put a checkpoint's time into a round, so it was not built.
+
+## The log
+
+The unsealed log holds up to about 1,750 blocks, which is 6 GB of full rounds at 4,000 sites, and a restart read all of it. Smaller archive segments would have differed between old and new data directories, which exchange them.
+So a restart now skips the large bodies, except in the last two log segments. Damage to one shows when its block is executed, served or sealed, as it does in a running validator.
