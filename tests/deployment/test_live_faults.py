@@ -284,6 +284,17 @@ def test_overrides_that_a_restored_broker_has_queued(setup, inputs, queued_count
     run_with_site(setup, check)
 
 
+def test_mqtt_session_outlasts_the_bidding_key(setup):
+    async def get_client_identifier(site):
+        identifier = MqttGateway(site, MqttConfig())._session._client._client_id
+        await site.wait_until_saved()
+        return identifier
+
+    rotated = dataclasses.replace(setup, key=SigningKey.generate())
+    expected = f"gridquorum{setup.key.public_key[:6].hex()}".encode()
+    assert [run_with_site(item, get_client_identifier) for item in (setup, rotated)] == [expected] * 2
+
+
 # A key that is not in the genesis gets an InputError if no validator answers.
 @pytest.mark.parametrize("error_type", [None, ServiceError, InputError])
 def test_agent_starts_within_its_card_while_a_higher_limit_awaits_approval(setup, monkeypatch, error_type):

@@ -186,6 +186,8 @@ class SiteRecord(msgspec.Struct):
     correction_offset: tuple[int, float] | None = None
     # Of the site's meters that the agent has read from the ledger.
     meter_keys: set[PublicKey] = set()
+    # The bidding key that has first named the site's MQTT session, which outlasts that key.
+    session_key: PublicKey | None = None
     # The time from which the clock has stepped back, and by device index the state and elapsed fraction then.
     rewound: tuple[int, dict[int, tuple[State, float]]] | None = None
     # By interval of the last day, and by device: its state and elapsed fraction when the time left that.

@@ -39,7 +39,12 @@ class MqttGateway:
         self._ended_overrides: dict[str, TimedControls] = {}
         deliveries = DeliveryLog(setup.state_directory / DELIVERY_FILE_NAME)
         self._session = MqttSession(
-            config, setup.config_path, setup.key.public_key, inputs, is_persistent=True, deliveries=deliveries
+            config,
+            setup.config_path,
+            site.ensure_session_key(),
+            inputs,
+            is_persistent=True,
+            deliveries=deliveries,
         )
         self._session.on_refusal_change = self._changed.set
         site.problem_sources.append(self._session.list_problems)

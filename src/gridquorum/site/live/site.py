@@ -131,6 +131,13 @@ class LiveSite:
     def removed_device_names(self) -> list[str]:
         return self._record.removed_names
 
+    def ensure_session_key(self) -> PublicKey:
+        """Return the key that names the MQTT session, in which the broker queues the site's inputs."""
+        if self._record.session_key is None:
+            self._record.session_key = self.setup.key.public_key
+            self._saver.request_save()
+        return self._record.session_key
+
     def get_override(self, device_name: str) -> TimedControls | None:
         device = self._record.devices.get(device_name)
         return None if device is None else device.override
