@@ -95,6 +95,11 @@ def test_plant_changes_only_units_and_adds_batches(tmp_path):
     assert [type(device) for device in devices if not isinstance(device, BatchLoad)] == plain_types
 
 
+@pytest.mark.parametrize("site_count", range(4, 8))
+def test_smallest_districts_can_have_nested_feeders(tmp_path, site_count):
+    assert len(generate_and_load(tmp_path, site_count, is_nested=True).sites) == site_count
+
+
 def test_nested_feeders_have_four_levels_with_limits_that_bind(tmp_path):
     scenario = generate_and_load(tmp_path, 30, is_nested=True)
     paths = [list_path(scenario, site, 0) for site in scenario.sites[:-1]]

@@ -166,7 +166,7 @@ def estimate_demand_kw(
                 constant_kw += device.conductance_kw_per_k * device.initial_c / device.gain
                 scale_kw_by_column[device.ambient_c] -= device.conductance_kw_per_k / device.gain
     terms = [scale_kw * columns[str(name)] for name, scale_kw in scale_kw_by_column.items()]
-    return np.asarray(constant_kw + np.sum(terms, axis=0))
+    return np.asarray(constant_kw + sum(terms, np.zeros(len(next(iter(columns.values()))))))
 
 
 def _size_connection(
