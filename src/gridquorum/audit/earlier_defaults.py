@@ -104,7 +104,10 @@ class _Refunds:
         if write_offs_micros.any() or not recovered_micros.any():
             # One line cannot be split into a charge and a refund, so such a refund counts as right.
             self._allocations = record_allocation(
-                self._allocations, Allocation(write_offs_micros, borne_micros + shares_micros)
+                self._allocations,
+                Allocation(
+                    write_offs_micros, borne_micros + shares_micros, 0 * shares_micros, 0 * shares_micros
+                ),
             )
             self._has_earlier_default |= bool(
                 interval.rules_version == _RULES_VERSION and write_offs_micros.any()

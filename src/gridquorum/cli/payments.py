@@ -166,4 +166,7 @@ def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Ite
     if bill.held_micros:
         yield "held for an open case", bill.held_micros
     if account.blocked_micros:
-        yield "blocked from payouts by an open case, at most", account.blocked_micros
+        yield (
+            "blocked from payouts by an open case or a leaver's last period, at most",
+            account.blocked_micros,
+        )

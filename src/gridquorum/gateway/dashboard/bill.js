@@ -67,7 +67,8 @@ function createHeldNote({ account, held }, currency) {
 
 function createBlockedNote({ account }, currency) {
   const amount = formatTransfer(account.blocked, currency, account.transfer_digit_count, "halfExpand");
-  return createNote(`An open case keeps up to ${amount} of your money from being paid out. You do not owe it.`);
+  const cause = "An open case, or your last billing period if you have left,";
+  return createNote(`${cause} keeps up to ${amount} of your money from being paid out. You do not owe it.`);
 }
 
 function explainLines(lines, prices) {

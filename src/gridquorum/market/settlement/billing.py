@@ -24,7 +24,11 @@ from gridquorum.market.settlement.interval_terms import (
 )
 from gridquorum.market.settlement.late_corrections import cancel_late_trade
 from gridquorum.market.settlement.open_days import record_interval
-from gridquorum.market.settlement.payout_blocks import block_payouts, find_released_sites
+from gridquorum.market.settlement.payout_blocks import (
+    block_payouts,
+    block_released_collateral,
+    find_released_sites,
+)
 from gridquorum.market.settlement.peak_charges import record_peaks
 from gridquorum.market.settlement.penalties import post_penalties, post_surcharges
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, sum_by_site
@@ -149,14 +153,15 @@ def bill_interval(
     excess_micros = (gaps.gaps_micros - gaps.losses_micros + gaps.premiums_micros).sum(1) * is_in_doubt
     days = record_interval(old.days, network, terms, fixed_postings, time_ms, excess_micros)
     cases = replace(cases, resolutions=())
+    is_released = find_released_sites(topology, days, cases, clearing)
     clearing = clearing_rules.book_provisional_bills(
         topology,
-        block_payouts(network, days, cases, clearing),
+        block_released_collateral(topology, block_payouts(network, days, cases, clearing), is_released),
         interval,
         days.days[-1].first_interval > interval,
         totals_micros,
         run.weights_qwh,
-        find_released_sites(topology, days, cases, clearing),
+        is_released,
         time_ms,
     )
     price_history = old.price_history

@@ -1,4 +1,4 @@
-"""What an open case keeps a site from withdrawing. Amounts are in micros.
+"""What an open case, or an uncleared period, keeps a site from withdrawing. Amounts are in micros.
 
 A suspect may be honest, so a case asks it to pay nothing. It only blocks its payouts, up to the value of the
 gap. A ruling moves the money in the final run of its own day, so the liable site's block lasts until then.
@@ -15,10 +15,9 @@ from gridquorum.market.credit.cases import (
     Cases,
     has_gap_account,
     list_flags,
-    list_gap_nodes,
 )
 from gridquorum.market.metering.network import MeterNetwork
-from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
 from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
@@ -58,6 +57,14 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
     return replace(old, blocked_micros=blocks_micros, inherited_gaps_micros=inherited_micros)
 
 
+def block_released_collateral(topology: Topology, clearing: Clearing, is_released: Mask) -> Clearing:
+    """A period's default falls on every site with energy in it. The collateral may still pay the invoice."""
+    periods = (*clearing.closed_periods, clearing.open_period)
+    is_exposed = is_released & np.any([period.energy_qwh > 0 for period in periods], 0)
+    blocks_micros = np.maximum(clearing.blocked_micros, get_base_collateral(topology) * is_exposed)
+    return replace(clearing, blocked_micros=blocks_micros)
+
+
 def find_released_sites(topology: Topology, days: OpenDays, cases: Cases, clearing: Clearing) -> Mask:
     """Return the sites that have left, whose days are all final, and that no ruling can charge any more."""
     has_left = np.zeros(topology.site_count, np.bool_)
@@ -66,7 +73,14 @@ def find_released_sites(topology: Topology, days: OpenDays, cases: Cases, cleari
         return has_left
     ruled_nodes = (node for terms in days.terms.values() for node in terms.plan.ruled_nodes)
     tree = topology.tree
-    has_gap = np.isin(np.arange(tree.node_count), [*list_gap_nodes(cases), *ruled_nodes])
+    flags = (*list_flags(cases), *(item.flag for item in cases.resolutions))
+    # Another site's silence ends with its readings, and charges nobody else.
+    gap_nodes = (
+        get_node(flag.feeder)
+        for flag in flags
+        if has_gap_account(flag) and flag.clearance != Clearance.COMPLETE_READINGS
+    )
+    has_gap = np.isin(np.arange(tree.node_count), [*gap_nodes, *ruled_nodes])
     has_gap = tree.inherit_values(has_gap, ~has_gap & (tree.parents != ROOT))
     is_involved = np.asarray(has_gap[tree.site_nodes].any(1))
     is_involved[[flag.site for flag in list_flags(cases) if flag.site is not None]] = True

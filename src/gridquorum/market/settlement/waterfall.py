@@ -12,6 +12,7 @@ that surplus goes to nobody: it stays in a fund, which pays for later defaults b
 from typing import Annotated, Final
 
 import numpy as np
+from msgspec.structs import astuple
 
 from gridquorum.market.core.columns import BY_SITE
 from gridquorum.market.settlement.amounts import scale_amounts, split_amount, sum_amounts
@@ -51,6 +52,9 @@ class Allocation(Record, frozen=True):
 
     write_offs_micros: Annotated[Int64Array, BY_SITE]
     charges_micros: Annotated[Int64Array, BY_SITE]
+    # The part of the charges that is shared by energy, and that energy, also of the defaulters.
+    shares_micros: Annotated[Int64Array, BY_SITE]
+    energy_qwh: Annotated[Int64Array, BY_SITE]
 
 
 def record_results(exposure: Exposure, results: TradingResults, refundable_micros: Int64Array) -> Exposure:
@@ -115,18 +119,16 @@ def allocate_default(
     is_defaulter = shortfalls_micros > 0
     write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
     rest_micros = max(sum_amounts(write_offs_micros) - sum_amounts(charges_micros) - fund_micros, 0)
-    return Allocation(
-        write_offs_micros, charges_micros + split_amount(rest_micros, energy_qwh * ~is_defaulter)
-    )
+    shares_micros = split_amount(rest_micros, energy_qwh * ~is_defaulter)
+    return Allocation(write_offs_micros, charges_micros + shares_micros, shares_micros, energy_qwh)
 
 
 def limit_allocation(allocation: Allocation, max_micros: int) -> Allocation:
     """Scale `allocation` down until its write-offs sum to at most `max_micros`."""
     total_micros = sum_amounts(allocation.write_offs_micros)
-    return Allocation(
-        scale_amounts(allocation.write_offs_micros, max_micros, total_micros),
-        scale_amounts(allocation.charges_micros, max_micros, total_micros),
-    )
+    *amounts, energy_qwh = astuple(allocation)
+    write_offs, charges, shares = (scale_amounts(item, max_micros, total_micros) for item in amounts)
+    return Allocation(write_offs, charges, shares, energy_qwh)
 
 
 def record_allocation(allocations: tuple[Allocation, ...], new: Allocation) -> tuple[Allocation, ...]:
@@ -135,27 +137,34 @@ def record_allocation(allocations: tuple[Allocation, ...], new: Allocation) -> t
         return (*allocations, new)
     if not allocations:
         return allocations
-    last = allocations[-1]
-    merged = Allocation(
-        last.write_offs_micros + new.write_offs_micros, last.charges_micros + new.charges_micros
-    )
-    return (*allocations[:-1], merged)
+    return (*allocations[:-1], Allocation(*map(np.add, astuple(allocations[-1]), astuple(new))))
 
 
 def reverse_allocations(
     allocations: tuple[Allocation, ...], recovered_micros: Int64Array
 ) -> tuple[tuple[Allocation, ...], Int64Array]:
-    """Recover each site's oldest write-offs first. Return what remains, and the refunds of the charges."""
+    """Recover each site's oldest write-offs first. Return what remains, and the refunds of the charges.
+
+    A defaulter that has paid takes its share of the others' defaults, so paying late gains nothing.
+    """
     remaining, refunds_micros = [], np.zeros_like(recovered_micros)
     for item in allocations:
         paid_micros = np.minimum(item.write_offs_micros, recovered_micros)
         recovered_micros = recovered_micros - paid_micros
-        parts_micros = scale_amounts(
-            item.charges_micros, sum_amounts(paid_micros), sum_amounts(item.write_offs_micros)
-        )
+        fraction = sum_amounts(paid_micros), sum_amounts(item.write_offs_micros)
+        parts_micros = scale_amounts(item.charges_micros, *fraction)
+        shares_micros = item.shares_micros - scale_amounts(item.shares_micros, *fraction)
+        unpaid_micros = item.write_offs_micros - paid_micros
+        has_paid = (paid_micros > 0) & (unpaid_micros == 0)
+        if (item.energy_qwh * has_paid).any():
+            weights_qwh = item.energy_qwh * ((unpaid_micros == 0) | (shares_micros > 0))
+            old_micros, shares_micros = shares_micros, split_amount(sum_amounts(shares_micros), weights_qwh)
+            parts_micros = parts_micros + old_micros - shares_micros
         refunds_micros += parts_micros
-        if (unpaid_micros := item.write_offs_micros - paid_micros).any():
-            remaining.append(Allocation(unpaid_micros, item.charges_micros - parts_micros))
+        if unpaid_micros.any():
+            remaining.append(
+                Allocation(unpaid_micros, item.charges_micros - parts_micros, shares_micros, item.energy_qwh)
+            )
     return tuple(remaining), refunds_micros
 
 

@@ -3,10 +3,12 @@
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
+from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.final_run import History
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.members import Members
 
 
@@ -20,5 +22,15 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         Settlement,
         days=copy_record(days, OpenDays, history=history),
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
+        clearing=_migrate_clearing(old.settlement.clearing),
         invoices=migrate_invoices(old.settlement),
     )
+
+
+def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
+    """Rules 4 have not kept the energy by which a default was shared, so its shares stay as they are."""
+    zeros = 0 * old.arrears_micros
+    allocations = (
+        copy_record(item, Allocation, shares_micros=zeros, energy_qwh=zeros) for item in old.allocations
+    )
+    return copy_record(old, Clearing, allocations=tuple(allocations))
