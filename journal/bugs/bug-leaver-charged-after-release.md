@@ -6,7 +6,7 @@
 
 **Cause:** Collateral was released with the last final day, about 45 days before a default shows.
 
-**Fix:** Its base collateral is blocked from payouts until every period with its energy is cleared. I first kept it required instead, but it could then not pay the last invoice, and that period waited for its grace period. Giving a leaver no share would let anyone who foresees a default escape it.
+**Fix:** Its deposit is blocked from payouts until every period with its energy is cleared. I first kept it required instead, but it could then not pay the last invoice, and that period waited for its grace period. Blocking only the connection's collateral left the tester's leaver 514 short. Giving a leaver no share would let anyone who foresees a default escape it.
 
 **Test:** `tests/market/test_default_shares.py`, `test_collateral_stays_until_every_period_with_the_leavers_energy_is_cleared`.
 

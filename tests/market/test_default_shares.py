@@ -55,10 +55,10 @@ def is_released(state, clearing, *flags):
 def test_collateral_stays_until_every_period_with_the_leavers_energy_is_cleared(departed):
     clearing = departed.settlement.clearing
     period = replace(clearing.open_period, energy_qwh=1 + clearing.open_period.energy_qwh)
-    topology, is_leaver = departed.roster.topology, np.arange(len(period.energy_qwh)) == LEAVER
+    is_leaver = np.arange(len(period.energy_qwh)) == LEAVER
     clearing = replace(clearing, required_micros=0 * clearing.required_micros, provisional_days=())
     payables_micros = [
-        compute_payable(block_released_collateral(topology, replace(clearing, **fields), is_leaver))[LEAVER]
+        compute_payable(block_released_collateral(replace(clearing, **fields), is_leaver))[LEAVER]
         for fields in ({}, {"open_period": period}, {"closed_periods": (period,)})
     ]
     assert payables_micros == [clearing.deposits_micros[LEAVER], 0, 0] != [0] * 3

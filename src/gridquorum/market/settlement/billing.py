@@ -156,7 +156,7 @@ def bill_interval(
     is_released = find_released_sites(topology, days, cases, clearing)
     clearing = clearing_rules.book_provisional_bills(
         topology,
-        block_released_collateral(topology, block_payouts(network, days, cases, clearing), is_released),
+        block_released_collateral(block_payouts(network, days, cases, clearing), is_released),
         interval,
         days.days[-1].first_interval > interval,
         totals_micros,

@@ -17,7 +17,7 @@ from gridquorum.market.credit.cases import (
     list_flags,
 )
 from gridquorum.market.metering.network import MeterNetwork
-from gridquorum.market.settlement.clearing import Clearing, get_base_collateral
+from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.open_days import OpenDays, sum_open_gaps
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.market.topology.topology import Topology
@@ -57,11 +57,11 @@ def block_payouts(network: MeterNetwork, days: OpenDays, cases: Cases, old: Clea
     return replace(old, blocked_micros=blocks_micros, inherited_gaps_micros=inherited_micros)
 
 
-def block_released_collateral(topology: Topology, clearing: Clearing, is_released: Mask) -> Clearing:
+def block_released_collateral(clearing: Clearing, is_released: Mask) -> Clearing:
     """A period's default falls on every site with energy in it. The collateral may still pay the invoice."""
     periods = (*clearing.closed_periods, clearing.open_period)
     is_exposed = is_released & np.any([period.energy_qwh > 0 for period in periods], 0)
-    blocks_micros = np.maximum(clearing.blocked_micros, get_base_collateral(topology) * is_exposed)
+    blocks_micros = np.maximum(clearing.blocked_micros, clearing.deposits_micros * is_exposed)
     return replace(clearing, blocked_micros=blocks_micros)
 
 
