@@ -54,6 +54,8 @@ class MqttInput(NamedTuple):
     has_time: bool = True
     # Whether to use a payload that has the packet identifier and the content of an earlier delivery.
     accepts_duplicate: Callable[[bytes], bool] = lambda _: False
+    # If set, it takes such a repetition instead of `handle`.
+    handle_repetition: InputHandler | None = None
 
 
 class AbsoluteTopic(str):
@@ -285,7 +287,8 @@ class MqttSession:
         if is_duplicate and not mqtt_input.accepts_duplicate(bytes(message.payload)):
             return f"the broker delivered this {name} a second time, and only the first delivery counts"
         try:
-            return mqtt_input.handle(f"topic {message.topic}", bytes(message.payload))
+            handle = (message.retain and mqtt_input.handle_repetition) or mqtt_input.handle
+            return handle(f"topic {message.topic}", bytes(message.payload))
         except InputError as error:
             return str(error)
 

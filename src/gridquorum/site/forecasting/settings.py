@@ -1,6 +1,6 @@
 """The `[forecast]` table of a site's config."""
 
-from typing import Annotated, Final
+from typing import Annotated, ClassVar, Final, Literal
 
 from msgspec import Meta, field
 
@@ -31,6 +31,8 @@ class SolarArray(Table, frozen=True, kw_only=True):
     # The air's temperature, or its column.
     ambient_c: Annotated[float, Meta(ge=-60, le=60)] | Name = 15.0
     loss_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.14
+    # Of the files that have `irradiance`, instead of `forecast.time_marks`.
+    time_marks: Literal["start", "end"] | None = None
 
     @property
     def source_names(self) -> set[str]:
@@ -38,6 +40,7 @@ class SolarArray(Table, frozen=True, kw_only=True):
 
 
 class ForecastSettings(ProfileFormat, frozen=True, kw_only=True):
+    is_shared: ClassVar[bool] = True
     # Both are by the name of the column that they derive.
     prices: Annotated[dict[Name, PriceTerms], Meta(max_length=2 * MAX_DEVICE_COUNT)] = field(
         default_factory=dict

@@ -2,7 +2,7 @@
 
 import re
 import unicodedata
-from typing import Annotated, Final, Literal
+from typing import Annotated, ClassVar, Final, Literal
 
 import msgspec
 
@@ -20,6 +20,8 @@ def normalize_name(name: str) -> str:
 
 
 class ProfileFormat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    # Whether it serves the files of several senders, so that what a file states about itself comes first.
+    is_shared: ClassVar[bool] = False
     time_column: Name | None = None
     time_marks: Literal["start", "end"] | None = None
     date_order: DateOrder | None = None

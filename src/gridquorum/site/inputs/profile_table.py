@@ -25,7 +25,14 @@ from gridquorum.site.inputs.profile_cells import (
 )
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profile_times import TimeColumn, TimeParser, choose_time_column, is_date
-from gridquorum.site.inputs.profile_units import Unit, find_fahrenheit, find_named_unit, parse_unit
+from gridquorum.site.inputs.profile_units import Unit, find_fahrenheit
+from gridquorum.site.inputs.stated_units import (
+    Statement,
+    choose_unit,
+    find_unit_columns,
+    is_name_with_unit,
+    list_title_statements,
+)
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 MAX_PROFILE_FILE_MIB = 256
@@ -43,6 +50,7 @@ _LABEL = re.compile(r"\D*$|\W*[^\W\d]{2}")
 _NUMBER_START = re.compile(r"\s*[-+.,]*\d")
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
 _MAX_ROW_SECONDS = 3600
+_MAX_UNIT_CELL_COUNT = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -55,7 +63,7 @@ class ProfileTable:
     """The requested names that the file has, in the order of the columns of `values`."""
     declared_units: list[Unit | None]
     stated_units: list[Unit | None]
-    """What the file itself says of the columns that have no declared unit."""
+    """What the file itself says of the columns that no declared unit applies to."""
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
     is_end_stamped: bool
@@ -136,6 +144,13 @@ def read_profile_table(
     time_names = group_column_names([layout.time_column or TIMESTAMP_COLUMN])
     named_index = next(iter(_match_columns(location, header, time_names).values()), None)
 
+    statements = [
+        statement
+        for number, line in enumerate(first_lines[: header_line_number - 1], start=1)
+        for statement in list_title_statements(f"{path}, line {number}", line)
+    ]
+    # By a column of units and its cell: where that first occurs.
+    unit_columns, unit_cells = find_unit_columns(header, indexes), dict[tuple[int, str], str]()
     line_numbers: list[int] = []
     time_cells: list[str] = []
     end_cells: list[str] = []
@@ -180,6 +195,8 @@ def read_profile_table(
             raise InputError(f"{path}: the file has more than {MAX_ROW_COUNT:,} rows")
         shapes.append((len(cells), any(map(str.strip, cells[len(header) :]))))
         line_numbers.append(line_number)
+        for index in unit_columns if len(unit_cells) < _MAX_UNIT_CELL_COUNT else ():
+            unit_cells.setdefault((index, "".join(cells[index : index + 1]).strip()), location)
         time_cells.append(time_cell)
         end_cells.append(end_cell)
         zone_cells.append(zone_cell)
@@ -213,16 +230,23 @@ def read_profile_table(
             row_values[list(map(has_ambiguous_mark, row.split(_CELL_SEPARATOR, len(indexes) - 1)))] = np.nan
     missing_values = tuple(filter(None, layout.missing_values))
     values[np.isin(values, missing_values)] = np.nan
-    declared_units = [layout.get_unit(header[index].strip()) for index in indexes.values()]
+    if unit_row is not None:
+        statements += (
+            Statement(unit_row[0], *item)
+            for item in zip(unit_row[1], map(normalize_name, header), strict=False)
+        )
+    statements += (
+        Statement(location, cell, unit_columns[index]) for (index, cell), location in unit_cells.items()
+    )
+    units = [
+        choose_unit(layout, header[index].strip(), statements, len(indexes)) for index in indexes.values()
+    ]
     return ProfileTable(
         path,
         header,
         list(indexes),
-        declared_units,
-        [
-            None if declared_unit else _find_stated_unit(header[index].strip(), index, unit_row)
-            for index, declared_unit in zip(indexes.values(), declared_units, strict=True)
-        ],
+        [None if is_stated else unit for unit, is_stated in units],
+        [unit if is_stated else None for unit, is_stated in units],
         np.array(line_numbers),
         unix_seconds,
         parser.is_end,
@@ -238,6 +262,14 @@ def read_profile_table(
     )
 
 
+def has_column(path: Path, name: str) -> bool:
+    """Whether a line that may be the header has a cell with `name`."""
+    text = read_text(path, MAX_PROFILE_FILE_MIB, errors="replace")
+    lines = itertools.islice(_iterate_lines(path, text), MAX_HEADER_LINE_NUMBER)
+    rows = (_split_line(line, delimiter) for line in lines for delimiter in _DELIMITERS)
+    return any(normalize_name(name) in map(normalize_name, row) for row in rows)
+
+
 def _find_fahrenheit_line(lines: list[str], line_numbers: list[int]) -> int | None:
     numbered_lines = enumerate(lines, start=1)
     return next(
@@ -249,25 +281,6 @@ def _is_unit_row(cells: list[str], time_index: int) -> bool:
     """A row of data whose time is misspelled or missing still has a digit at the start of a cell."""
     is_label = _LABEL.match("".join(cells[time_index : time_index + 1]))
     return bool(is_label) and not any(_NUMBER_START.match(cell) and cell.strip() != "1" for cell in cells)
-
-
-def _find_stated_unit(name: str, index: int, unit_row: tuple[str, list[str]] | None) -> Unit | None:
-    named_unit = find_named_unit(name)
-    if unit_row is None:
-        return named_unit
-    location, cell = f"{unit_row[0]}, column {name!r}", unit_row[1][index]
-    try:
-        unit = parse_unit(cell)
-    except ValueError:
-        raise InputError(
-            f"{location}: the row has no timestamp, and {quote_cell(cell)} is not a known unit; "
-            "declare the column's `units`, or remove the row"
-        ) from None
-    if unit and named_unit and unit != named_unit:
-        raise InputError(
-            f"{location}: {quote_cell(cell)} contradicts the unit in the name; declare its `units`"
-        )
-    return unit or named_unit
 
 
 def _find_other_mark(
@@ -319,11 +332,27 @@ def _find_header(
                 return index + 1, delimiter, cells
     for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS):
         _check_encoding(f"{path}, line {index + 1}", _split_line(line, delimiter), [time_key, *names_by_key])
+        check_unit_suffixes(f"{path}, line {index + 1}", _split_line(line, delimiter), names_by_key)
     raise InputError(
         f"{path}: no CSV header with a `{time_name or TIMESTAMP_COLUMN}` column in the first "
         f"{MAX_HEADER_LINE_NUMBER} lines{'' if time_name else ', nor one with a column that a device uses'}; "
         "fields are separated by commas, semicolons, tabs or bars"
     )
+
+
+def check_unit_suffixes(location: str, header: list[str], names_by_key: Mapping[str, list[str]]) -> None:
+    """Refuse a column that is a missing one but for the unit in its name, since it would be ignored."""
+    keys = set(map(normalize_name, header))
+    for key, cell in itertools.product(sorted(names_by_key.keys() - keys), header):
+        if (
+            key[:2] == normalize_name(cell)[:2]
+            and normalize_name(cell) not in names_by_key
+            and is_name_with_unit(cell, key)
+        ):
+            raise InputError(
+                f"{location}: no device uses {quote_cell(cell)}; name it {names_by_key[key][0]!r}, "
+                "and put its unit into a row below the header or into `units`"
+            )
 
 
 def _check_encoding(location: str, header: list[str], keys: Iterable[str]) -> None:

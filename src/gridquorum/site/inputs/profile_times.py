@@ -34,6 +34,18 @@ _OFFSET = re.compile(r":\d\d(?:\.\d+)? ?(?:Z|([+-])(\d\d):?(\d\d)?)$")
 _DAY_MINUTES = 24 * 60
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _END_WORDS |= {"endtime", "enddate", "enddatetime", "stop", "stoptime", "till", "finish", "expires", "expiry"}
+_START_WORDS = {
+    "start",
+    "starting",
+    "starttime",
+    "startdate",
+    "begin",
+    "beginning",
+    "from",
+    "von",
+    "beginn",
+    "van",
+}
 # These distinguish a date's column from that of its time of day.
 _PART_WORDS = {"date", "time", "day", "datum", "zeit", "uhrzeit", "tijd", "enddate", "endtime"}
 _WORD_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])")
@@ -109,16 +121,19 @@ def choose_time_column(
         times.sort(key=lambda other: not words[other] <= _TIME_WORDS)
         indexes += tuple(sorted(times, key=lambda other: bool(words[other] & _END_WORDS))[:1])
     name_words = set().union(*(words[index] for index in indexes))
-    is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
-    zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
-    timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
-    end_indexes = () if is_end else _find_end_indexes(row, words, indexes)
+    is_end, end_indexes = bool(name_words & _END_WORDS), _find_end_indexes(row, words, indexes)
+    states_marks = is_end or end_indexes or name_words & _START_WORDS
+    if layout.time_marks and not (layout.is_shared and states_marks):
+        is_end = layout.time_marks == "end"
+    zone = _find_zone(" ".join(header[index] for index in indexes), name_words)
     zone_indexes = tuple(
-        index
-        for index, cell in enumerate(row[: len(header)])
-        if not zone and _is_zone_column(words[index], cell)
+        index for index, cell in enumerate(row[: len(header)]) if _is_zone_column(words[index], cell)
     )
-    return TimeColumn(indexes, is_end, bool(layout.time_marks), timezone, end_indexes, zone_indexes[:1])
+    if layout.timezone and not (layout.is_shared and (zone or zone_indexes)):
+        zone = layout.timezone
+    timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
+    end_indexes, zone_indexes = () if is_end else end_indexes, () if zone else zone_indexes[:1]
+    return TimeColumn(indexes, is_end, bool(layout.time_marks), timezone, end_indexes, zone_indexes)
 
 
 def _is_zone_column(words: set[str], cell: str) -> bool:

@@ -12,7 +12,12 @@ import numpy as np
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_SECONDS
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
-from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
+from gridquorum.site.inputs.profile_table import (
+    ProfileTable,
+    check_unit_suffixes,
+    group_column_names,
+    read_profile_table,
+)
 from gridquorum.site.inputs.profiles import Profiles, RowMap, check_unit_names
 
 # `limt` has 0.89 with `limit`, and `export_price` 0.83 with `import_price`.
@@ -44,6 +49,7 @@ def read_update(
     table = read_profile_table(path, layout, names_by_key, timezone, first_interval * INTERVAL_SECONDS)
     check_unit_names(path, layout, [*table.header, *column_names])
     _check_spelling(table, names_by_key)
+    check_unit_suffixes(str(path), table.header, names_by_key)
     if not table.column_names:
         return Profiles({}, {path: table.header}, [])
     # Without any value, the first empty cell is the error.

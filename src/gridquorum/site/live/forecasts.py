@@ -38,6 +38,7 @@ from gridquorum.site.inputs.input_checks import (
     list_non_negative_names,
 )
 from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.inputs.profile_table import has_column
 from gridquorum.site.inputs.profile_updates import KnownColumn, read_update
 from gridquorum.site.inputs.profiles import (
     Column,
@@ -70,6 +71,8 @@ class _StoredForecast(msgspec.Struct, frozen=True):
     row_spacings: dict[str, int] = {}
     # The columns whose plan repeats past rows of their file.
     repeated_names: list[str] = []
+    # Of the latest file.
+    warnings: list[str] = []
 
 
 class _Update(NamedTuple):
@@ -81,6 +84,7 @@ class _Update(NamedTuple):
     current_values: dict[str, float]
     row_spacings: dict[str, int]
     repeated_names: list[str]
+    warnings: list[str]
 
 
 class ForecastStore:
@@ -115,7 +119,7 @@ class ForecastStore:
         # Both are None before the first, and lack the columns that are unknown. One has no predicted loads.
         self._own: Forecast | None = None
         self.forecast = self._loads.extend_forecast(None, {})
-        self.end_interval: int | None = None
+        self._file_warnings: list[str] = []
         self._column_ends: dict[str, int] = {}
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
@@ -129,18 +133,30 @@ class ForecastStore:
         return self._column_names.difference(self.forecast.columns if self.forecast else ())
 
     @property
+    def end_interval(self) -> int | None:
+        """The first interval in which a column is only repeated; None if the agent derives them all."""
+        derived_names = self._list_replaced_names() | self._loads.predicted_names
+        return min(
+            (end for name, end in self._column_ends.items() if name not in derived_names), default=None
+        )
+
+    @property
     def warnings(self) -> list[str]:
         short_names = self._loads.list_short_histories()
-        return [
-            f"the load {name!r} is predicted from less than a week of measurements; send its `history`"
-            for name in short_names
-            if self._column_ends.get(name, 0) < self._loads.interval + HORIZON // 2
-        ] + [
-            f"the forecast of {name!r} ends within the plan, which repeats that file's past rows; if a "
-            "number there stands for an unknown value, declare it in `forecast.missing_values`"
-            for name in self._repeated_names
-            if name not in self._loads.predicted_names and name not in self._list_replaced_names()
-        ]
+        return (
+            self._file_warnings
+            + [
+                f"the load {name!r} is predicted from less than a week of measurements; send its `history`"
+                for name in short_names
+                if self._column_ends.get(name, 0) < self._loads.interval + HORIZON // 2
+            ]
+            + [
+                f"the forecast of {name!r} ends within the plan, which repeats that file's past rows; if a "
+                "number there stands for an unknown value, declare it in `forecast.missing_values`"
+                for name in self._repeated_names
+                if name not in self._loads.predicted_names and name not in self._list_replaced_names()
+            ]
+        )
 
     def list_own_names(self, interval: int) -> set[str]:
         """Return the columns for which the user has sent a value of `interval`."""
@@ -169,11 +185,14 @@ class ForecastStore:
                     devices.setdefault(name, item)
         return msgspec.structs.replace(site, devices=tuple(devices.values())), list(devices)
 
-    def accept(self, source: str, data: bytes, interval: int, baseline: Forecast | None = None) -> bool:
+    def accept(
+        self, source: str, data: bytes, interval: int, baseline: Forecast | None = None, is_old: bool = False
+    ) -> bool:
         """Replace the cells that `data` has after `interval`, and its limits. Return whether to re-solve.
 
         `baseline` is the forecast of the latest solve, by default the previous one. An InputError leaves the
-        previous forecast in force.
+        previous forecast in force. A file that `is_old` may be older than the stored ones, so it replaces
+        only the columns that have ended.
         """
         if not self._column_names:
             raise InputError(f"{source}: no device of this site uses a forecast column")
@@ -183,8 +202,15 @@ class ForecastStore:
                 raise InputError(f"{source}: an XML price document needs `forecast.prices` in the config")
             data, layout = convert_price_document(source, data), ProfileFormat()
         with write_input_file(self._setup.state_directory, source, data) as path:
-            update = self._read_forecast(path, layout, interval + 1)
-        new, ends, current_values, row_spacings, repeated_names = update
+            profiles = self._read_profiles(path, layout, interval + 1)
+            if is_old and profiles.columns:
+                names = profiles.columns.keys() - self.list_own_names(interval + 1)
+                if not names:
+                    return False
+                profiles = replace(profiles, columns={name: profiles.columns[name] for name in sorted(names)})
+            update = self._merge_profiles(path, profiles, interval + 1)
+        new, ends, current_values, row_spacings, repeated_names, warnings = update
+        _log_warnings(warnings := [item.replace(str(path), source) for item in warnings])
         try:
             # Once stored, a forecast that defeats the solver would stop the agent at every start.
             complete = self._loads.extend_forecast(add_derived_columns(self._settings, new, ends), ends)
@@ -211,7 +237,7 @@ class ForecastStore:
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
         stored = _StoredForecast(
-            interval, min(ends.values()), columns, None, ends, row_spacings, repeated_names
+            interval, min(ends.values()), columns, None, ends, row_spacings, repeated_names, warnings
         )
         self._start_write(
             partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
@@ -219,12 +245,15 @@ class ForecastStore:
         self._use(stored)
         return is_material
 
-    def _read_forecast(self, path: Path, layout: ProfileFormat, first_interval: int) -> _Update:
-        setup, missing_names = self._setup, self.missing_names
+    def _read_profiles(self, path: Path, layout: ProfileFormat, first_interval: int) -> Profiles:
+        setup = self._setup
+        for array in self._settings.solar.values() if layout.is_shared else ():
+            if array.time_marks and has_column(path, array.irradiance):
+                layout = msgspec.structs.replace(layout, time_marks=array.time_marks)
         known = {
             name: KnownColumn(end, self._row_spacings.get(name)) for name, end in self._column_ends.items()
         }
-        profiles = read_update(
+        return read_update(
             path,
             layout,
             self._input_names,
@@ -234,7 +263,10 @@ class ForecastStore:
             self._limit_names,
             list_column_names([setup.specification], LEVEL_KEYS),
         ).clip_noise(list_non_negative_names([setup.specification]))
-        new_columns = profiles.columns
+
+    def _merge_profiles(self, path: Path, profiles: Profiles, first_interval: int) -> _Update:
+        setup, missing_names, new_columns = self._setup, self.missing_names, profiles.columns
+        known = self._column_ends
         row_spacings = self._row_spacings | {
             name: column.row_spacing
             for name, column in new_columns.items()
@@ -263,7 +295,7 @@ class ForecastStore:
             name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
-        _log_warnings(self._check_devices(profiles, forecast, ends))
+        warnings = self._check_devices(profiles, forecast, ends)
         check_irradiances(self._settings, new_columns, first_interval)
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
@@ -283,7 +315,7 @@ class ForecastStore:
                 or np.isfinite(profiles.columns[name].values[end - first_interval : HORIZON - 1]).any()
             )
         ]
-        return _Update(forecast, ends, current_values, row_spacings, repeated_names)
+        return _Update(forecast, ends, current_values, row_spacings, repeated_names, warnings)
 
     def _accepts_values(
         self,
@@ -340,19 +372,17 @@ class ForecastStore:
         pending_names = self._column_names - forecast.columns.keys() if forecast.columns else ()
         checker.check_site(setup.specification, pending_names)
         _check_grid_prices(setup.specification, self.parameters, profiles, forecast)
-        return [] if pending_names else checker.warnings
+        return checker.warnings
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
-        self._repeated_names = stored.repeated_names
+        self._repeated_names, self._file_warnings = stored.repeated_names, stored.warnings
         common_spacings = dict.fromkeys(columns, stored.row_spacing) if stored.row_spacing else {}
         self._row_spacings = common_spacings | stored.row_spacings
         self._column_ends = dict.fromkeys(columns, stored.end_interval) | stored.column_ends
         own = RepeatingForecast(stored.first_interval, columns, self._setup.timezone, self._solar_names)
         self._own = add_derived_columns(self._settings, own, self._column_ends)
         self.forecast = self._loads.extend_forecast(self._own, self._column_ends)
-        replaced_names = self._list_replaced_names()
-        self.end_interval = min(end for name, end in self._column_ends.items() if name not in replaced_names)
 
     def _list_replaced_names(self) -> set[str]:
         return list_replaced_names(self._settings, self._column_ends)

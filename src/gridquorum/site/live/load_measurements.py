@@ -24,7 +24,12 @@ from gridquorum.site.forecasting.load_model import HISTORY_DAY_COUNT
 from gridquorum.site.forecasting.load_store import HISTORY_LENGTH
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names, list_non_negative_names
-from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
+from gridquorum.site.inputs.profile_table import (
+    ProfileTable,
+    check_unit_suffixes,
+    group_column_names,
+    read_profile_table,
+)
 from gridquorum.site.inputs.profiles import Profiles, RowMap
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.device_powers import DevicePowers
@@ -137,6 +142,7 @@ class LoadMeasurements:
                 interval * INTERVAL_SECONDS,
                 HISTORY_LENGTH,
             )
+            check_unit_suffixes(str(path), table.header, group_column_names(names))
             if not table.column_names:
                 raise InputError(f"{path}: has none of the load columns {', '.join(map(repr, names))}")
             # A row within these bounds is all that is required.

@@ -29,6 +29,7 @@ class MqttGateway:
                 partial(site.accepts_old_input, kind),
                 kind is not InputKind.OVERRIDE,
                 has_time=kind in (InputKind.HISTORY, InputKind.READING, InputKind.STATE),
+                handle_repetition=partial(site.save_input, kind, is_old=True),
             )
             for kind in InputKind
         }

@@ -175,21 +175,26 @@ class LiveSite:
         event.set()
         return event
 
-    def save_input(self, kind: InputKind, source: str, data: bytes) -> Coroutine[Any, Any, None]:
+    def save_input(
+        self, kind: InputKind, source: str, data: bytes, is_old: bool = False
+    ) -> Coroutine[Any, Any, None]:
         """Apply the input at once. Await the result to know that it is durable and in force."""
-        self.accept_input(kind, source, data)
+        self.accept_input(kind, source, data, is_old)
         return self.wait_until_saved()
 
     async def wait_until_saved(self) -> None:
         """Return once every accepted input is durable and in force."""
         await self._saver.wait_until_saved()
 
-    def accept_input(self, kind: InputKind, source: str, data: bytes) -> None:
-        """Apply the input, and start saving it. After an InputError nothing has changed."""
+    def accept_input(self, kind: InputKind, source: str, data: bytes, is_old: bool = False) -> None:
+        """Apply the input, and start saving it. After an InputError nothing has changed.
+
+        One that `is_old` has an unknown age.
+        """
         try:
             if len(data) > MAX_INPUT_BYTES:
                 raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
-            self._apply_input(kind, source, data, self._advance_time())
+            self._apply_input(kind, source, data, self._advance_time(), is_old)
         except InputError as error:
             self.record_refusal(kind, error)
             raise
@@ -222,7 +227,7 @@ class LiveSite:
         self._input_errors[kind] = str(error)
 
     def accepts_old_input(self, kind: InputKind) -> bool:
-        """Whether an input of unknown age cannot undo a newer one. Measurements have their time."""
+        """Whether an input of unknown age can be of use. Measurements have their time."""
         if kind is InputKind.FORECAST:
             end_interval = self._forecasts.end_interval
             return end_interval is None or end_interval <= self._clock.get_time_ms() // INTERVAL_MS + 1
@@ -339,7 +344,7 @@ class LiveSite:
             problems.append(Problem.from_code(ProblemCode.SITE_HELD))
         return problems
 
-    def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
+    def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int, is_old: bool) -> None:
         if kind is InputKind.READING:
             setup = dataclasses.replace(
                 self.setup, meter_keys=self.setup.meter_keys | self._record.meter_keys
@@ -350,7 +355,7 @@ class LiveSite:
         elif kind is InputKind.FORECAST:
             baseline = self._controller.frozen_forecast if self._controller else None
             had_all_columns = not self._forecasts.missing_names
-            is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS, baseline)
+            is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS, baseline, is_old)
             self._use_forecast(had_all_columns, is_material)
         elif kind is InputKind.HISTORY:
             measurements = self._loads.read_history(source, data, time_ms // INTERVAL_MS)

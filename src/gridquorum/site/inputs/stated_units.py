@@ -1,0 +1,106 @@
+"""Finds the units that a profile file states for its columns: in names, a row, a column or a title."""
+
+import re
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+from gridquorum.config.text_files import quote_cell
+from gridquorum.protocol.errors import InputError
+from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
+from gridquorum.site.inputs.profile_units import CONVERSIONS, Unit, find_named_unit, parse_unit
+
+_UNIT_COLUMN: Final = re.compile(r"(?:(.+)_)?(?:units?|uom|einheit|eenheid|unité)")
+_TITLE_UNIT: Final = re.compile(
+    r"(?:\bin |[(\[]|\b(?:unit|einheit|eenheid)\W+)([^\s,;|()\[\]\"]+)", re.IGNORECASE
+)
+# A title's other units, such as `W` or `%`, are as likely to be words or labels.
+_TITLE_UNITS: Final = ("wh", "kwh", "mwh", "mw", "per_mwh", "cent_per_kwh")
+_UNIT_SUFFIX: Final = re.compile(r"(?:_?(?:[km]?wh?|eur|usd|gbp|chf|ct|cent|per|in|m2|pct|percent))+")
+
+
+class Statement(NamedTuple):
+    """A cell that states a unit."""
+
+    location: str
+    cell: str
+    # The normalized name of its column; None if the file does not say which one it concerns.
+    column_key: str | None = None
+
+
+def find_unit_columns(header: Sequence[str], value_indexes: Mapping[str, int]) -> dict[int, str | None]:
+    """Return by index each column of units, with the `column_key` of its statements."""
+    matches = {index: _UNIT_COLUMN.fullmatch(normalize_name(name)) for index, name in enumerate(header)}
+    return {
+        index: match[1] for index, match in matches.items() if match and index not in value_indexes.values()
+    }
+
+
+def list_title_statements(location: str, line: str) -> list[Statement]:
+    return [
+        Statement(location, text) for text in _TITLE_UNIT.findall(line) if _parse_cell(text) in _TITLE_UNITS
+    ]
+
+
+def choose_unit(
+    layout: ProfileFormat, name: str, statements: Sequence[Statement], column_count: int
+) -> tuple[Unit | None, bool]:
+    """Return the unit of `name`, one of `column_count` used columns, and whether the file states it."""
+    if (declared := layout.get_unit(name)) is None:
+        return (unit := _find_stated_unit(name, statements, column_count)), unit is not None
+    if layout.is_shared:
+        # The declaration has seen the name. It also settles what the file leaves unclear.
+        with suppress(InputError):
+            if (unit := _find_stated_unit(name, statements, column_count)) not in (
+                None,
+                find_named_unit(name),
+            ):
+                return unit, True
+    return declared, False
+
+
+def is_name_with_unit(header_name: str, name: str) -> bool:
+    """Whether `header_name` is `name` followed by a unit, in any spelling."""
+    stem, bracket, _ = header_name.replace("[", "(").partition("(")
+    stem_key, header_key, key = (
+        "_".join(re.findall(r"[^\W_]+", normalize_name(item))) for item in (stem, header_name, name)
+    )
+    if bracket and stem_key == key:
+        return _parse_cell(header_name[len(stem) :]) is not None
+    return (
+        header_key.startswith(f"{key}_")
+        and _UNIT_SUFFIX.fullmatch(header_key[len(key) :]) is not None
+        and header_key != f"{key}_w"
+    )
+
+
+def _parse_cell(cell: str) -> Unit | None:
+    with suppress(ValueError):
+        return parse_unit(cell)
+    return None
+
+
+def _find_stated_unit(name: str, statements: Sequence[Statement], column_count: int) -> Unit | None:
+    unit, source = find_named_unit(name), "the name"
+    own = [item for item in statements if item.column_key == normalize_name(name)]
+    has_own_unit = unit or any(_parse_cell(item.cell) for item in own)
+    for item in own + [item for item in statements if item.column_key is None and not has_own_unit]:
+        location, cell = f"{item.location}, column {name!r}", quote_cell(item.cell)
+        try:
+            stated = parse_unit(item.cell)
+        except ValueError:
+            raise InputError(
+                f"{location}: the cell {cell} is not a known unit; declare the column's `units`, or remove it"
+            ) from None
+        if stated and item.column_key is None and column_count > 1:
+            # The checks of the devices know which columns are temperatures.
+            if CONVERSIONS[stated].quantity == "temperature":
+                continue
+            raise InputError(
+                f"{location}: it is unclear which column has the unit {cell}; declare its `units`"
+            )
+        if stated and unit and stated != unit:
+            raise InputError(f"{location}: {cell} contradicts the unit in {source}; declare its `units`")
+        if stated and not unit:
+            unit, source = stated, item.location.rpartition(", ")[2]
+    return unit

@@ -1,0 +1,121 @@
+"""One sender's file or format changes nothing that another sender has stated."""
+
+import numpy as np
+import pytest
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.live.forecasts import ForecastStore
+from tests.deployment import founders
+from tests.deployment.founders import INTERVAL_S, format_time
+from tests.deployment.test_derived_forecasts import MIDSUMMER as START
+from tests.deployment.test_derived_forecasts import PV, SOLAR, create_file, load_site
+
+ENGINE = '[[devices]]\ntype = "generator"\nmarket = "electricity"\nmax_kw = 9\ncost_per_kwh = "buy"\n'
+STEP_INTERVAL = START + 40
+
+
+def load_store(root, config="", devices=founders.STORE_DEVICES):
+    return ForecastStore(load_site(root, devices=devices, config=config), START)
+
+
+def create_step(header, format_row):
+    """The value rises from 0.5 to 1 in STEP_INTERVAL. `format_row` takes a start, an end and a value."""
+    rows = (
+        format_row(*(format_time(item * INTERVAL_S) for item in (n, n + 1)), 0.5 + 0.5 * (n >= STEP_INTERVAL))
+        for n in range(START - 8, START + 2 * HORIZON)
+    )
+    return "\n".join([header, *rows]).encode()
+
+
+def read_step(store, data):
+    store.accept("test", data, START)
+    return store.forecast.get_series("base", STEP_INTERVAL - 1, 2).tolist()
+
+
+@pytest.mark.parametrize(
+    ("config", "header", "row"),
+    [
+        ('time_marks = "end"', "start,end,base", "{0},{1},{2}"),
+        ('time_marks = "end"', "timestamp,until,base", "{0},{1},{2}"),
+        ('time_marks = "end"', "interval_start,base", "{0},{2}"),
+        ('time_marks = "end"', "From (UTC);base", "{0};{2}"),
+        ('time_marks = "end"', "timestamp,base", "{1},{2}"),
+        ('time_marks = "start"', "end,base", "{1},{2}"),
+        ('timezone = "Asia/Tokyo"', "Time (UTC),base", "{0:.19},{2}"),
+        ('units = { base = "kwh" }', "timestamp,base\n,kW", "{0},{2}"),
+        ('units = { base = "kwh" }', "timestamp,base,unit", "{0},{2},kW"),
+    ],
+)
+def test_what_a_file_states_comes_before_the_declared_format(root, config, header, row):
+    assert read_step(load_store(root, f"[forecast]\n{config}\n"), create_step(header, row.format)) == [0.5, 1]
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("timestamp;base;Unit", "{0};{2};kWh"),
+        ("timestamp,Einheit,base", "{0},kWh,{2}"),
+        ("timestamp,base,base unit,other,other unit", "{0},{2},kWh,7,bar"),
+        ("Consumption in kWh\ntimestamp,base", "{0},{2}"),
+        ("Unit:;kWh\ntimestamp;base", "{0};{2}"),
+    ],
+)
+def test_unit_in_a_column_or_a_title_is_applied(root, header, row):
+    devices = founders.STORE_DEVICES.replace("scale_kw = ", "scale_kw = 1 #")
+    assert read_step(load_store(root, devices=devices), create_step(header, row.format)) == [2, 4]
+
+
+def test_column_of_changing_units_is_refused(root):
+    data = create_step(
+        "timestamp,base,unit", lambda start, _, value: f"{start},{value},{'kWh' if value < 1 else 'kW'}"
+    )
+    with pytest.raises(InputError, match="'kW' contradicts the unit in line 2"):
+        read_step(load_store(root), data)
+
+
+@pytest.mark.parametrize("name", ["buy (EUR/MWh)", "Buy [ct/kWh]", "buy_eur_mwh", "buy in ct per kWh"])
+def test_used_name_with_a_unit_is_not_ignored(root, name):
+    store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)
+    store.accept("test", create_file(START, base=[0.5] * 200, buy=[0.2] * 200), START)
+    with pytest.raises(InputError, match="name it 'buy'"):
+        store.accept("test", create_file(START, base=[0.5] * 200, **{name: [90] * 200}), START)
+    store.accept("test", create_file(START, base=[0.5] * 200, **{"buy (old)": [90] * 200}), START)
+
+
+def test_time_marks_of_the_weather_shift_no_other_file(root):
+    store = load_store(root, SOLAR.format(30, 180) + 'time_marks = "end"\n', founders.STORE_DEVICES + PV)
+    store.accept("test", create_file(START, ghi=[0] * 44 + [500] * 4 + [0] * 150), START)
+    assert store.forecast.get_series("ghi", START + 42, 2).tolist() == [0, 500]
+    assert read_step(store, create_step("timestamp,base", "{0},{2}".format)) == [0.5, 1]
+
+
+@pytest.fixture
+def predicting_store(root):
+    store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)
+    history = Forecast(START - 14 * HORIZON, {"base": np.full(14 * HORIZON, 0.5)}, store._setup.timezone)
+    store.update_predictions(START, history)
+    return store
+
+
+def test_end_of_a_predicted_column_is_no_expiry(predicting_store):
+    predicting_store.accept("test", create_file(START, buy=[0.2] * 200), START)
+    predicting_store.accept("test", create_file(START + 1, base=[0.7]), START)
+    assert predicting_store.end_interval == START + 200
+
+
+def test_file_of_unknown_age_replaces_only_the_columns_that_have_ended(root):
+    store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)
+    store.accept("test", create_file(START, buy=[0.2] * 200), START)
+    store.accept("test", create_file(START, base=[0.5] * 4), START)
+    store.accept("test", create_file(START, buy=[0.9] * 300, base=[0.7] * 300), START + 3, is_old=True)
+    assert [store.forecast.get_series(name, START + 50, 1)[0] for name in ("buy", "base")] == [0.2, 0.7]
+
+
+def test_warning_about_a_file_lasts_in_the_status_beside_a_predicted_load(root, predicting_store):
+    predicting_store.accept("test", create_file(START, buy=[90.25] * 200), START)
+    restarted = ForecastStore(predicting_store._setup, START)
+    assert any("'buy'" in warning for warning in restarted.warnings)
+    restarted.accept("test", create_file(START, buy=[0.2] * 200), START)
+    assert restarted.warnings == []
