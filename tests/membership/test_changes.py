@@ -150,7 +150,8 @@ def test_deposit_of_a_site_that_has_left_waits_for_its_case():
     district.commit([district.sign_with(Ruling(1, 1, Verdict.DISMISSED), "holder", i) for i in range(3)])
     district.finish_day()
     bill = district.bills[-1][1]
-    assert (bill.account.blocked_micros, bill.account.required_collateral_micros) == (0, 0)
+    assert bill.account.required_collateral_micros == 0
+    assert bill.account.blocked_micros == bill.deposit_micros  # until its last period is cleared
     assert bill.salt != derive_salt(encode((b"", bill.interval)))
 
 

@@ -45,7 +45,8 @@ def test_leaver_is_billed_for_every_reading_up_to_the_end_of_its_final_interval(
     district.finish_day()
     account = district.bills[-1][1].account
     assert account.required_collateral_micros == 0
-    assert account.payable_micros == 2000 * 1_000_000 - max(account.uninvoiced_micros, 0) > 0
+    # The period with its energy is not cleared yet.
+    assert (account.blocked_micros, account.payable_micros) == (2000 * 1_000_000, 0)
 
 
 @pytest.mark.parametrize("later_count", [1, 4])
