@@ -1,6 +1,6 @@
 """The part of the market's state that follows the meters' power, and the targets that it sets."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import field
@@ -20,12 +20,17 @@ from gridquorum.market.credit.credit import CreditState
 from gridquorum.market.metering.metering import Metering, get_metered_rows_w
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.usage import END_MS, METER, list_spans
-from gridquorum.market.topology.limit_flows import compute_feeder_flows
+from gridquorum.market.topology.limit_flows import GRID_LIMIT, compute_feeder_flows, list_limit_meters
 from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
+
+# Several readings in one block that all end this long before it are a flight of a backlog.
+MIN_BACKLOG_AGE_MS: Final = 15_000
+# The next flight follows within this time.
+BACKLOG_TIMEOUT_MS: Final = 3_000
 
 
 class Balancing(Record, frozen=True):
@@ -39,6 +44,8 @@ class Balancing(Record, frozen=True):
     after_failure_ms: int = 0
     # Each limit, market and direction whose last correction in this interval had only a rough estimate.
     estimated_limits: tuple[tuple[int, ...], ...] = ()
+    # By limit: until when the rest of its own meter's backlog is awaited.
+    backlog_deadlines_ms: dict[int, int] = field(default_factory=dict)
 
 
 class BalancingInput(NamedTuple):
@@ -112,8 +119,9 @@ def stack_shifts_w(positions: Positions, first_interval: int) -> Int64Array:
 def count_spans(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Balancing:
     """Count the drift in the `spans` that a block's readings have added to `inputs.metering`."""
     topology, metering, positions = inputs.topology, inputs.metering, inputs.positions
+    balancing = _record_backlogs(topology, inputs.balancing, spans, time_ms)
     if not len(spans := spans[topology.is_member_meter[spans[:, METER]]]):
-        return inputs.balancing
+        return balancing
     parts = divide_spans(spans, inputs.list_row_intervals(), inputs.read_rows)
     flagged_sites, drift = get_flagged_sites(inputs.credit.cases), inputs.balancing.drift
     if (is_late := parts.intervals < inputs.unsettled_interval).any():
@@ -122,7 +130,27 @@ def count_spans(inputs: BalancingInput, spans: Int64Array, time_ms: int) -> Bala
     drift = drift_rules.count_drift(
         topology, drift, metering.table, spans, parts, positions, flagged_sites, time_ms
     )
-    return replace(inputs.balancing, drift=drift)
+    return replace(balancing, drift=drift)
+
+
+def _record_backlogs(topology: Topology, balancing: Balancing, spans: Int64Array, time_ms: int) -> Balancing:
+    is_old = spans[:, END_MS] < time_ms - MIN_BACKLOG_AGE_MS
+    if not (balancing.backlog_deadlines_ms or is_old.any()):
+        return balancing
+    meters, meter_count = list_limit_meters(topology), len(topology.meter_cards)
+    old_counts, new_counts = (
+        np.bincount(spans[mask, METER], minlength=meter_count)[meters] for mask in (is_old, ~is_old)
+    )
+    deadlines_ms = {
+        limit: deadline_ms
+        for limit, deadline_ms in balancing.backlog_deadlines_ms.items()
+        if deadline_ms > time_ms and not new_counts[limit]
+    }
+    # Single old readings come from a slow clock, which must not suspend the corrections.
+    is_behind = (old_counts > 1) & (new_counts == 0)
+    is_behind[GRID_LIMIT] &= bool(topology.grid_sites)
+    deadlines_ms |= dict.fromkeys(np.flatnonzero(is_behind).tolist(), time_ms + BACKLOG_TIMEOUT_MS)
+    return replace(balancing, backlog_deadlines_ms=dict(sorted(deadlines_ms.items())))
 
 
 def record_correction(

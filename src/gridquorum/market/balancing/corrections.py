@@ -5,6 +5,7 @@
    bound first rises by the sites' deviation, at most to the estimate. The estimate sizes the relief.
    Until that meter shows a correction, it is taken to have had effect.
    If the meter has signed no step by READING_TIMEOUT_MS, a load step may have cancelled it.
+   While it sends a backlog, its latest reading is not its present power, so the next flight is awaited.
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
    deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift. A
@@ -152,7 +153,11 @@ def get_reading_deadline_ms(balancing: Balancing) -> int:
 def list_check_times_ms(balancing: Balancing, time_ms: int) -> list[int]:
     """Return the future times at which rule 1 can begin to apply without a new entry."""
     times_ms = [get_reading_deadline_ms(balancing), balancing.after_failure_ms]
-    for by_limit in (balancing.correction_times_ms, *balancing.lost_limits_ms):
+    for by_limit in (
+        balancing.correction_times_ms,
+        balancing.backlog_deadlines_ms,
+        *balancing.lost_limits_ms,
+    ):
         times_ms += by_limit.values()
     return [item for item in times_ms if item > time_ms]
 
@@ -314,6 +319,9 @@ def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMet
         return None
     limits_w = list_watched_limits(inputs, interval)
     limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
+    for limit, deadline_ms in inputs.balancing.backlog_deadlines_ms.items():
+        if deadline_ms > time_ms:
+            limits_w[limit] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
     return project_limit_meters(inputs, time_ms), limits_w
