@@ -6,7 +6,7 @@
 
 **Cause.** Whole calls were validated against the library's schemas.
 
-**Fix.** Only the fields that a handler names are checked, and a malformed sampled value is skipped.
+**Fix.** Only the fields that a handler names are checked, and a malformed sampled value is skipped. Three refusals of one action in a row are a problem.
 
 **Test.** `test_unused_fields_a_placeholder_id_and_inlet_values_hide_no_power` in `tests/chargers/test_quirks.py`.
 

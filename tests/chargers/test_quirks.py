@@ -111,6 +111,21 @@ def test_unused_fields_a_placeholder_id_and_inlet_values_hide_no_power(tmp_path)
     run_depot(tmp_path, check)
 
 
+def test_calls_that_are_all_refused_are_a_problem(tmp_path):
+    async def check(site, client):
+        a, _ = await start_charging(client)
+        for _ in range(3):
+            assert (
+                await a.send_call("MeterValues", connectorId="one", meterValue=[])
+                == "TypeConstraintViolation"
+            )
+        assert "a sends only malformed MeterValues" in await wait_for_problem(site, "charger_uncontrolled")
+        await a.send_power(100)
+        assert site.get_status().problems == {}
+
+    run_depot(tmp_path, check)
+
+
 def test_late_sample_revives_no_transaction(tmp_path):
     async def check(site, client):
         a, _ = await start_charging(client)

@@ -1,6 +1,6 @@
 """What is known of one charger and its connectors. It has no clock, socket or file."""
 
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
@@ -189,6 +189,8 @@ class Charger:
     has_cleared_profiles: bool | None = None
     # Whether it has sent a meter value of its outlet, so that those of its inlet are not the vehicle's.
     has_outlet_values: bool = False
+    # By action: its latest calls in a row that had a malformed field which the agent needs.
+    refused_call_counts: Counter[str] = field(default_factory=Counter)
     stopped_ids: deque[int] = field(default_factory=lambda: deque(maxlen=MAX_STOPPED_ID_COUNT))
 
     @property

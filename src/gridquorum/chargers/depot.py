@@ -16,6 +16,7 @@ from gridquorum.protocol.errors import InputError
 
 MAX_NAMED_CHARGER_COUNT: Final = 5
 MAX_TEXT_LENGTH: Final = 64
+MAX_REFUSED_CALL_COUNT: Final = 3
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -164,6 +165,12 @@ class Depot:
             f"{name} draws {session.measured_kw:.1f} kW at a limit of {session.accepted.power_kw:.1f} kW"
             for name, item in self.connectors.items()
             if (session := item.session) and session.is_above_limit and session.accepted
+        ]
+        disobedient += [
+            f"{item.id} sends only malformed {action} calls"
+            for item in self.chargers.values()
+            for action, count in item.refused_call_counts.items()
+            if count >= MAX_REFUSED_CALL_COUNT
         ]
         problems = []
         if unreachable:

@@ -52,7 +52,9 @@ def _handle_action(action: str) -> Callable[[Callable[..., Any]], Any]:
             try:
                 fields = {key: msgspec.convert(payload[key], types[key]) for key in types.keys() & payload}
             except msgspec.ValidationError as error:
+                link._charger.refused_call_counts[action] += 1
                 raise TypeConstraintViolationError(str(error)) from error
+            del link._charger.refused_call_counts[action]
             return handler(link, **fields)
 
         return on(action, skip_schema_validation=True)(check_fields)
