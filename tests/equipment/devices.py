@@ -5,6 +5,7 @@ import select
 import socket
 import struct
 import threading
+import time
 import tty
 
 POLL_S = 0.005
@@ -26,7 +27,7 @@ class Server:
 
     def __init__(self, is_serial=False):
         self.connection_count, self.is_dropping, self._is_closed = 0, False, False
-        self._listener, self._descriptors = None, []
+        self._listener, self._descriptors, self.connected_s = None, [], 0.0
         if is_serial:
             master, self._slave = os.openpty()
             tty.setraw(self._slave)
@@ -65,7 +66,7 @@ class Server:
                     os.close(descriptor)
             if self._listener in ready:
                 self._descriptors.append(self._listener.accept()[0].detach())
-                self.connection_count += 1
+                self.connection_count, self.connected_s = self.connection_count + 1, time.monotonic()
 
 
 class ModbusServer(Server):
@@ -85,11 +86,18 @@ class ModbusServer(Server):
         self.tables = {(1, 3): self.holding}
         # Takes each response's PDU, and returns the one to send, or None.
         self.alter_response = lambda pdu: pdu
+        # It ignores requests to these units, and those within `connect_delay_s` of a connection.
+        self.silent_unit_ids, self.connect_delay_s = set(), 0.0
+        # Each request's unit, and its time since the previous response.
+        self.requests, self._response_s = [], 0.0
 
     def exchange(self, data):
         if not data:
             return b""
         unit_id, function, address, count = struct.unpack_from(">BBHH", data, 0 if self._is_rtu else 6)
+        self.requests.append((unit_id, time.monotonic() - self._response_s))
+        if unit_id in self.silent_unit_ids or time.monotonic() < self.connected_s + self.connect_delay_s:
+            return b""
         words = [self.tables.get((unit_id, function), {}).get(address + index) for index in range(count)]
         if function in (6, 16):
             pdu = self._write_registers(data[1:-2] if self._is_rtu else data[7:])
@@ -99,7 +107,7 @@ class ModbusServer(Server):
             pdu = struct.pack(f">BB{count}H", function, 2 * count, *words)
         if (pdu := self.alter_response(pdu)) is None:
             return b""
-        frame = bytes([unit_id]) + pdu
+        frame, self._response_s = bytes([unit_id]) + pdu, time.monotonic()
         if self._is_rtu:
             return frame + compute_crc(frame, 0xFFFF).to_bytes(2, "little")
         return data[:4] + len(frame).to_bytes(2) + frame

@@ -1,6 +1,7 @@
 """A user's register map, over each Modbus transport."""
 
 import asyncio
+import time
 from decimal import Decimal
 
 import pytest
@@ -62,6 +63,26 @@ def test_map_with_gaps_and_both_tables_is_read(transport):
         server.tables = {(7, 3): {10: 1, 11: 2, 900: 1}, (7, 4): {10: 0xFFFF}}
         snapshot = read_snapshot(server, "modbus", unit_id=7, points=points)
     assert snapshot.values == {"drawn_wh": 655_380, "power_w": -1, "supplied_wh": 0}
+
+
+@pytest.mark.parametrize("transport", ["rtu_over_tcp", "serial"])
+def test_rtu_frames_are_separated_by_three_and_a_half_characters(transport):
+    points = {"drawn_wh": {"address": 0, "data_type": "uint16", "scale_factor_address": 9}}
+    with ModbusServer(transport, {0: 5, 9: 0}) as server:
+        read_snapshot(server, "modbus", points=points, baud_rate=1200)
+    assert min(gap_s for _, gap_s in server.requests[1:]) >= 3.5 * 11 / 1200
+
+
+def test_gateway_that_ignores_a_new_connections_requests_is_read():
+    async def read_twice():
+        with pytest.raises(UnreachableError):
+            await driver.read_snapshot()
+        server.connect_delay_s = time.monotonic() - server.connected_s
+        return await driver.read_snapshot()
+
+    with ModbusServer(holding={0: 0, 1: 5}) as server:
+        server.connect_delay_s, driver = 600, create_driver(server, "modbus", points=POINTS, timeout_s=2)
+        assert run_with_driver(driver, read_twice).values == {"drawn_wh": 5}
 
 
 @pytest.mark.parametrize("request_count", [1, 2])

@@ -2,11 +2,14 @@
 
 import asyncio
 import time
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
 from gridquorum.equipment import poller as poller_module
-from gridquorum.equipment.driver import UnreachableError
+from gridquorum.equipment.driver import Snapshot, UnreachableError
+from gridquorum.equipment.factory import create_drivers
 from gridquorum.equipment.poller import Poller
 from tests.equipment.devices import (
     ModbusServer,
@@ -15,7 +18,7 @@ from tests.equipment.devices import (
     create_sunspec_image,
     create_telegram,
 )
-from tests.equipment.support import create_driver, run_with_driver
+from tests.equipment.support import create_config, create_driver, read_snapshot, run_with_driver
 from tests.network.support import wait_until
 
 
@@ -51,6 +54,60 @@ def test_outage_is_a_problem_until_the_poller_has_reconnected(device_type, monke
     set_register(5)
     with server:
         run_with_driver(driver := create_driver(server, device_type, **settings), interrupt_device)
+
+
+@pytest.mark.parametrize("device_type", ["modbus", "sunspec", "p1"])
+def test_transformer_ratio_multiplies_any_meters_values(device_type):
+    image = create_sunspec_image(create_meter_model(5, 0))
+    points = {"points": {"drawn_wh": {"address": 40_048, "data_type": "uint32"}}}
+    with P1Server() if device_type == "p1" else ModbusServer(holding=image) as server:
+        server.data, settings = create_telegram("1-0:1.8.0(5*Wh)"), points if device_type == "modbus" else {}
+        snapshot = read_snapshot(server, device_type, transformer_ratio=40, **settings)
+    assert snapshot.values["drawn_wh"] == 200
+    assert snapshot.moduli.get("drawn_wh") == (None if device_type == "p1" else 40 << 32)
+
+
+def test_silent_units_do_not_delay_each_request_of_another(monkeypatch):
+    monkeypatch.setattr(poller_module, "RETRY_DELAY_S", 0.01)
+    points = {"drawn_wh": {"address": 0, "data_type": "uint16"}}
+
+    async def count_timeouts():
+        task = asyncio.create_task(Poller(drivers, lambda *_: None).run())
+        await wait_until(lambda: len(server.requests) >= 10)
+        first_index = len(server.requests)
+        for _ in range(10):
+            with suppress(UnreachableError):  # On a loaded machine.
+                await answering_driver.read_snapshot()
+        task.cancel()
+        await asyncio.wait([task])
+        return sum(unit_id > 1 for unit_id, _ in server.requests[first_index:])
+
+    with ModbusServer(holding={0: 5}) as server:
+        server.silent_unit_ids = set(range(2, 7))
+        configs = {
+            f"{unit_id}": create_config(
+                server, "modbus", unit_id=unit_id, points=points, timeout_s=0.5, period_s=0.1
+            )
+            for unit_id in range(1, 7)
+        }
+        drivers = create_drivers("test", configs)
+        answering_driver = drivers.pop("1")
+        assert run_with_driver(answering_driver, count_timeouts) < 10
+
+
+def test_set_point_that_is_not_renewed_in_time_is_a_problem():
+    async def stall_reads():
+        reads = asyncio.Queue()
+        reads.put_nowait(Snapshot({}, {}))
+        driver = SimpleNamespace(description="test", period_s=0.1, revert_timeout_s=0.3, close=lambda: None)
+        driver.read_snapshot, driver.write_set_point = reads.get, lambda _: asyncio.sleep(0)
+        poller = Poller({"battery": driver}, lambda *_: None, lambda _: 1000.0)
+        task = asyncio.create_task(poller.run())
+        await wait_until(poller.list_problems)
+        task.cancel()
+        assert "too slow to renew its set-point" in poller.list_problems()[0].cause
+
+    asyncio.run(stall_reads())
 
 
 def test_cancellation_ends_the_poller_at_any_point_of_a_request():

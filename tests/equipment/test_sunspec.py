@@ -30,6 +30,24 @@ def test_meter_is_found_after_unknown_models(base_address, model):
     assert (snapshot.identity["manufacturer"], snapshot.identity["serial_number"]) == ("Maker", "S1")
 
 
+@pytest.mark.parametrize("end", ["zero", "exception", "silence"])
+def test_list_without_the_end_model_keeps_its_models(end):
+    image = create_sunspec_image(create_common_model(), create_meter_model(12, 7))
+    image[max(image)] = 0 if end == "zero" else None
+    with ModbusServer(holding=image) as server:
+        server.alter_response = lambda pdu: None if end == "silence" and pdu[0] == 0x83 else pdu
+        assert (
+            read_snapshot(server, "sunspec", timeout_s=2 if end == "silence" else 30).values["drawn_wh"] == 12
+        )
+
+
+def test_one_failed_response_hides_no_second_meter():
+    image = create_sunspec_image(create_meter_model(1, 1), create_meter_model(2, 2))
+    with ModbusServer(holding=image) as server, pytest.raises(DeviceError, match="`model_address`"):
+        server.alter_response = lambda pdu: b"\x83\x06" if len(server.requests) == 4 else pdu
+        read_snapshot(server, "sunspec")
+
+
 def test_one_of_two_meters_must_be_selected():
     first = create_common_model(), create_meter_model(1, 1)
     image = create_sunspec_image(*first, create_common_model(serial_number=b"S2"), create_meter_model(2, 2))
@@ -47,7 +65,7 @@ def test_one_of_two_meters_must_be_selected():
         (create_sunspec_image(create_common_model()), "no meter model; its models are 1 at 40002"),
         (create_sunspec_image(create_model(203, 20, {})), "only 20 registers"),
         (create_sunspec_image([5, 0xFFFF]), "no end after 1 models"),
-        (create_sunspec_image([0] * 1000), "no end after 128 models"),
+        (create_sunspec_image([5, 0] * 500), "no end after 128 models"),
     ],
 )
 def test_unusable_image_names_its_cause(image, expected):

@@ -15,6 +15,8 @@ WRITES_PER_TIMEOUT: Final = 3
 
 Seconds = Annotated[float, Meta(ge=0.1, le=60)]
 BaudRate = Annotated[int, Meta(ge=300, le=1_000_000)]
+# Of a meter that counts its transformers' secondary values: the product of their ratios.
+TransformerRatio = Annotated[float, Meta(ge=1, le=1_000_000)]
 Parity = Literal["none", "even", "odd"]
 RevertTimeout = Annotated[int, Meta(ge=1, le=900)]
 Constants = Annotated[tuple[Constant, ...], Meta(max_length=MAX_CONSTANT_COUNT)]
@@ -125,12 +127,14 @@ class ControlTable(Table, frozen=True, kw_only=True):
 
 class ModbusConfig(ModbusLinkConfig, frozen=True, kw_only=True, tag="modbus"):
     points: Points
+    transformer_ratio: TransformerRatio = 1.0
     serial_registers: RegisterRange | None = None
 
 
 class SunSpecConfig(ModbusLinkConfig, frozen=True, kw_only=True, tag="sunspec"):
     # Selects one of several devices behind one unit.
     model_address: Address | None = None
+    transformer_ratio: TransformerRatio = 1.0
 
 
 class _ControlledConfig(ModbusLinkConfig, frozen=True, kw_only=True):
@@ -178,6 +182,7 @@ class P1Config(LinkConfig, frozen=True, kw_only=True, tag="p1"):
     baud_rate: BaudRate = 115_200
     # For a valid telegram. A DSMR 4 meter sends one every 10 s.
     timeout_s: Seconds = 25.0
+    transformer_ratio: TransformerRatio = 1.0
 
     def __post_init__(self) -> None:
         super().__post_init__()

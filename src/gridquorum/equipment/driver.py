@@ -21,6 +21,14 @@ class Snapshot(NamedTuple):
     # By point name, if it is an unsigned integer: the value at which it overflows.
     moduli: Mapping[str, Decimal] = {}
 
+    def multiply_values(self, factor: float) -> "Snapshot":
+        exact_factor = Decimal(repr(factor).removesuffix(".0"))
+        return Snapshot(
+            {name: value and value * exact_factor for name, value in self.values.items()},
+            self.identity,
+            {name: modulus * exact_factor for name, modulus in self.moduli.items()},
+        )
+
 
 class Driver(Protocol):
     # The address, for messages.

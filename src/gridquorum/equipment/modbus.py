@@ -16,6 +16,7 @@ class ModbusDriver:
         self.revert_timeout_s: int | None = None
         self._points, self._serial_registers = config.points.get_points(), config.serial_registers
         self._absent_names = sorted(config.points.absent) if isinstance(config, ModbusConfig) else []
+        self._ratio = config.transformer_ratio if isinstance(config, ModbusConfig) else 1.0
         self._bus, self._read_registers = bus, partial(bus.read_registers, config.unit_id)
         self._control: tuple[SetPointWriter, SetPointMap] | None = None
         if isinstance(config, ModbusEquipmentConfig) and config.control:
@@ -30,7 +31,9 @@ class ModbusDriver:
             words = await self._read_registers(serial.table, serial.addresses)
             identity["serial_number"] = "".join(f"{word:04X}" for word in words)
         values, _, moduli = await read_points(self._read_registers, self._points)
-        return Snapshot(values | dict.fromkeys(self._absent_names, Decimal(0)), identity, moduli)
+        return Snapshot(
+            values | dict.fromkeys(self._absent_names, Decimal(0)), identity, moduli
+        ).multiply_values(self._ratio)
 
     async def write_set_point(self, power_w: float) -> None:
         if self._control is None:

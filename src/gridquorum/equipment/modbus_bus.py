@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import termios
+import time
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import Any, Final
 
@@ -24,6 +26,13 @@ _EXCEPTION_NAMES: Final = {
     11: "gateway target device failed to respond",
 }
 _GATEWAY_EXCEPTION_CODES: Final = (10, 11)
+# After this many unanswered requests in a row, a unit has not merely lost a response, as when it sleeps.
+SILENT_FAILURE_COUNT: Final = 3
+# A Modbus TCP connection that has worked is replaced after this many timeouts in a row.
+MAX_TIMEOUT_COUNT: Final = 2
+# RTU frames are separated by 3.5 characters of 11 bits, and by at least the second value.
+FRAME_GAP_BITS: Final = 38.5
+MIN_FRAME_GAP_S: Final = 0.00175
 
 # It logs every failed attempt, whereas a problem is logged at its start and its end.
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
@@ -33,13 +42,21 @@ class ModbusBus:
     def __init__(self, config: ModbusLinkConfig) -> None:
         self._config, self._lock = config, asyncio.Lock()
         self._client: Any = None
+        self._is_rtu = config.serial_port is not None or config.rtu_over_tcp
+        self._frame_gap_s = max(FRAME_GAP_BITS / config.baud_rate, MIN_FRAME_GAP_S) * self._is_rtu
+        # By unit id: its unanswered requests in a row.
+        self._failure_counts: dict[int, int] = {}
+        # One retry at a time waits for the bus, and one silent unit at a time waits for that.
+        self._retry_lock, self._silent_lock = asyncio.Lock(), asyncio.Lock()
+        # Monotonic: the end of the latest request, and the time from which a unit that has failed may retry.
+        self._request_end_s = self._retry_s = 0.0
+        # Since the connection's latest response. None before its first.
+        self._timeout_count: int | None = None
 
     async def read_registers(self, unit_id: int, table: RegisterTable, addresses: range) -> list[int]:
         request = f"{table} registers {addresses[0]} to {addresses[-1]}"
         method = "read_holding_registers" if table == "holding" else "read_input_registers"
-        response = await self._execute(
-            request, method, addresses.start, count=len(addresses), device_id=unit_id
-        )
+        response = await self._execute(request, unit_id, method, addresses.start, count=len(addresses))
         if len(response.registers) != len(addresses):
             raise DeviceError(f"the response for {request} has {len(response.registers)} registers")
         return list(response.registers)
@@ -48,28 +65,58 @@ class ModbusBus:
         """`function` is the one for a single register, since several always need function 16."""
         request = f"the write of registers {address} to {address + len(words) - 1}"
         if function == 6 and len(words) == 1:
-            await self._execute(request, "write_register", address, words[0], device_id=unit_id)
+            await self._execute(request, unit_id, "write_register", address, words[0])
         else:
-            await self._execute(request, "write_registers", address, words, device_id=unit_id)
+            await self._execute(request, unit_id, "write_registers", address, words)
 
     def create_writer(self, config: EquipmentConfig) -> SetPointWriter:
         read_registers = partial(self.read_registers, config.unit_id)
         write_registers = partial(self.write_registers, config.unit_id, config.write_function)
         return SetPointWriter(read_registers, write_registers, config.revert_timeout_s)
 
-    async def _execute(self, request: str, method: str, *arguments: object, **options: object) -> Any:
-        """Call `method` of the client. `request` describes that in errors."""
-        async with self._lock:
-            if self._client is None or not self._client.connected:
-                await self._connect()
+    async def _execute(
+        self, request: str, unit_id: int, method: str, *arguments: object, **options: object
+    ) -> Any:
+        """Call `method` of the client. `request` describes that in errors.
+
+        Units that do not answer get at most half of the bus's time, however many they are.
+        """
+        failure_count = self._failure_counts.get(unit_id, 0)
+        async with AsyncExitStack() as locks:
+            if failure_count >= SILENT_FAILURE_COUNT:
+                await locks.enter_async_context(self._silent_lock)
+            if failure_count:
+                await locks.enter_async_context(self._retry_lock)
+                if 0 in self._failure_counts.values():
+                    await _sleep_until(self._retry_s)
+            await locks.enter_async_context(self._lock)
+            start_s, self._failure_counts[unit_id] = time.monotonic(), 0
             try:
-                response = await getattr(self._client, method)(*arguments, **options)
-            except (ModbusException, OSError) as error:
-                # Discards a late response, which RTU cannot tell from that to the next request.
+                return await self._send_request(request, method, *arguments, device_id=unit_id, **options)
+            except UnreachableError:
+                self._failure_counts[unit_id] = failure_count + 1
+                self._retry_s = 2 * time.monotonic() - start_s
+                raise
+
+    async def _send_request(self, request: str, method: str, *arguments: object, **options: object) -> Any:
+        await _sleep_until(self._request_end_s + self._frame_gap_s)
+        if self._client is None or not self._client.connected:
+            await self._connect()
+        try:
+            response = await getattr(self._client, method)(*arguments, **options)
+        except (ModbusException, OSError) as error:
+            if self._timeout_count is not None:
+                self._timeout_count += 1
+            # RTU cannot tell a late response from that to the next request. Some TCP gateways ignore a
+            # connection's first seconds, so a new one stays until pymodbus ends it, after five timeouts.
+            if self._is_rtu or self._timeout_count == MAX_TIMEOUT_COUNT:
                 self.close()
-                raise UnreachableError(
-                    f"no valid response for {request} within {self._config.timeout_s:g} s"
-                ) from error
+            raise UnreachableError(
+                f"no valid response for {request} within {self._config.timeout_s:g} s"
+            ) from error
+        finally:
+            self._request_end_s = time.monotonic()
+        self._timeout_count = 0
         if response.isError():
             code = response.exception_code
             error_type = UnreachableError if code in _GATEWAY_EXCEPTION_CODES else DeviceError
@@ -79,7 +126,7 @@ class ModbusBus:
     def close(self) -> None:
         if self._client is not None:
             self._client.close()
-        self._client = None
+        self._client = self._timeout_count = None
 
     async def _connect(self) -> None:
         self.close()
@@ -108,6 +155,12 @@ class ModbusBus:
         # Another device's driver may have closed the bus meanwhile.
         if not is_connected or self._client is None:
             raise UnreachableError(cause)
+
+
+async def _sleep_until(time_s: float) -> None:
+    """uvloop rounds a delay to milliseconds, so one sleep can end early."""
+    while (delay_s := time_s - time.monotonic()) > 0:
+        await asyncio.sleep(delay_s)
 
 
 def _discard_undecodable_frames(protocol: Any) -> None:

@@ -28,7 +28,7 @@ class P1Driver:
                 while True:
                     data = await reader.readuntil(b"\n!") + await reader.readuntil(b"\n")
                     try:
-                        return decode_telegram(data)
+                        return decode_telegram(data).multiply_values(self._config.transformer_ratio)
                     except DeviceError as error:
                         failure = error
                     # A read of buffered data does not yield to other tasks.

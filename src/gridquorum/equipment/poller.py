@@ -31,6 +31,8 @@ class Poller:
         self.problems: dict[str, Problem] = {}
         # By device name: the latest set-point since a failure, and the time at which it is written again.
         self._writes: dict[str, tuple[float, float]] = {}
+        # By device name: the timer that reports the end of its latest set-point, if a poll is still waiting.
+        self._revert_timers: dict[str, asyncio.TimerHandle] = {}
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -59,6 +61,7 @@ class Poller:
                     self.problems[name] = describe_error(name, driver, error)
                     # The device may have restarted without its set-point.
                     self._writes.pop(name, None)
+                    self._cancel_revert_timer(name)
                     if snapshot is None or isinstance(error, UnreachableError):
                         due_s = max(due_s, loop.time() + RETRY_DELAY_S)
                 # pymodbus uses `wait_for`, which in Python 3.11 drops a cancellation that meets a response.
@@ -68,12 +71,25 @@ class Poller:
 
     async def _write_set_point(self, name: str, driver: Driver, next_poll_s: float) -> None:
         if driver.revert_timeout_s is None or (power_w := self._get_set_point_w(name)) is None:
+            self._cancel_revert_timer(name)
             return
         written_w, refresh_s = self._writes.get(name, (None, 0.0))
         if power_w != written_w or next_poll_s > refresh_s:
             refresh_s = asyncio.get_running_loop().time() + driver.revert_timeout_s / WRITES_PER_TIMEOUT
             await driver.write_set_point(power_w)
             self._writes[name] = power_w, refresh_s
+            self._cancel_revert_timer(name)
+            self._revert_timers[name] = asyncio.get_running_loop().call_later(
+                driver.revert_timeout_s, self._report_missed_refresh, name, driver
+            )
+
+    def _cancel_revert_timer(self, name: str) -> None:
+        if timer := self._revert_timers.pop(name, None):
+            timer.cancel()
+
+    def _report_missed_refresh(self, name: str, driver: Driver) -> None:
+        cause = f"its link is too slow to renew its set-point within {driver.revert_timeout_s} s"
+        self.problems[name] = describe_error(name, driver, UnreachableError(cause))
 
 
 def describe_error(name: str, driver: Driver, error: DeviceError) -> Problem:

@@ -87,6 +87,13 @@ class Point(Table, frozen=True, kw_only=True):
         encoded = struct.unpack(f">{len(self.addresses)}H", struct.pack(struct_format, number))
         return dict(zip(self._ordered_addresses, encoded, strict=True))
 
+    def compute_range(self) -> tuple[float, float]:
+        """Return the lowest and the highest value that can be written, at a scale factor of 0."""
+        point = replace(self, scale_factor_address=None, not_available=())
+        words = (point.encode_value(sign * _MAX_FLOAT32, {}) or {} for sign in (-1, 1))
+        lowest, highest = (float(point.decode_value(item) or 0) for item in words)
+        return lowest, highest
+
     def compute_modulus(self, words: Mapping[int, int]) -> Decimal | None:
         """Return the value at which it overflows, if it is an unsigned integer."""
         if not self.data_type.startswith("uint") or (exponent := self.decode_exponent(words)) is None:

@@ -1,7 +1,7 @@
 """The driver of a SunSpec meter, inverter or store, which finds its register map on the device.
 
 A device has the marker "SunS" at one of three base addresses. Models follow it, each with an ID register, a
-length register and that many further registers, until the ID 0xFFFF.
+length register and that many further registers, until the ID 0xFFFF. Some end with 0, or with no register.
 """
 
 import math
@@ -27,6 +27,8 @@ from gridquorum.equipment.sunspec_models import (
 
 HEADER_LENGTH: Final = 2
 MAX_MODEL_COUNT: Final = 128
+# The list has ended if an ID's register fails this often while the marker can be read.
+END_FAILURE_COUNT: Final = 2
 ACCUMULATOR_NAMES: Final = ("drawn_wh", "supplied_wh")
 
 
@@ -59,6 +61,7 @@ class SunSpecDriver:
         self._writer: SetPointWriter | None = None
         if isinstance(config, SunSpecEquipmentConfig) and self._role.controls and not config.read_only:
             self.revert_timeout_s, self._writer = config.revert_timeout_s, bus.create_writer(config)
+        self._ratio = config.transformer_ratio if isinstance(config, SunSpecConfig) else 1.0
         self._layout: _Layout | None = None
         # Of the latest snapshot, at their addresses, and the largest set-point that they can express.
         self._control: tuple[SetPointMap, float] | None = None
@@ -83,7 +86,9 @@ class SunSpecDriver:
             model_id, self._control = await self._select_control(layout)
             identity["control_model"] = str(model_id)
         self._layout = layout
-        return Snapshot(values | self._mask_false_zeros(values), identity, moduli)
+        return Snapshot(values | self._mask_false_zeros(values), identity, moduli).multiply_values(
+            self._ratio
+        )
 
     async def write_set_point(self, power_w: float) -> None:
         if self._writer is None or self._control is None:
@@ -179,11 +184,11 @@ class SunSpecDriver:
         return _Layout(devices[0], listing)
 
     async def _list_models(self) -> list[Model]:
-        address, models = await self._find_base_address() + len(MARKER), list[Model]()
+        base_address = await self._find_base_address()
+        address, models = base_address + len(MARKER), list[Model]()
         while len(models) < MAX_MODEL_COUNT:
             # Some devices have no length register after the end ID.
-            (model_id,) = await self._read_registers(range(address, address + 1))
-            if model_id == END_MODEL_ID:
+            if (model_id := await self._read_model_id(address, base_address)) in (END_MODEL_ID, 0):
                 return models
             if address + HEADER_LENGTH >= ADDRESS_COUNT:
                 break
@@ -192,6 +197,15 @@ class SunSpecDriver:
             if (address := address + HEADER_LENGTH + length) >= ADDRESS_COUNT:
                 break
         raise DeviceError(f"the list of SunSpec models has no end after {len(models)} models")
+
+    async def _read_model_id(self, address: int, base_address: int) -> int:
+        """Return the end ID if `address` is unmapped. A single failure must not hide a model."""
+        for _ in range(END_FAILURE_COUNT):
+            try:
+                return (await self._read_registers(range(address, address + 1)))[0]
+            except DeviceError:
+                await self._read_registers(range(base_address, base_address + len(MARKER)))
+        return END_MODEL_ID
 
     async def _find_base_address(self) -> int:
         errors = []

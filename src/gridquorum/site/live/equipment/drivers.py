@@ -12,6 +12,7 @@ from gridquorum.equipment.config import (
     ModbusConfig,
     ModbusEquipmentConfig,
     RoleName,
+    SunSpecEquipmentConfig,
 )
 from gridquorum.equipment.driver import DeviceError, Driver, Snapshot
 from gridquorum.equipment.factory import create_drivers
@@ -24,6 +25,8 @@ from gridquorum.site.live.config import SiteConfig, SiteSetup
 
 LOCAL_METER_TABLE: Final = "local_meter"
 PINS_FILE_NAME: Final = "serial-numbers.json"
+# A set-point register may round the rating down by this fraction.
+RATING_TOLERANCE: Final = 0.01
 
 # Any other device's SunSpec model is that of its own meter.
 _ROLE_NAMES: Final[dict[type, RoleName]] = {
@@ -87,6 +90,8 @@ class SiteEquipment(NamedTuple):
             role_names[format_table_name(name)] = get_role_name(device)
             if isinstance(table, ModbusEquipmentConfig):
                 _check_map(location, table, device)
+            elif isinstance(device, spec.Pv):
+                self._check_hybrid_inverter(location, table)
         if isinstance(config.local_meter, ModbusConfig) and config.local_meter.points.power_w is None:
             raise InputError(f"{path}: [{LOCAL_METER_TABLE}.points] needs `power_w`")
         if config.fallback_limit and not config.local_meter:
@@ -94,6 +99,18 @@ class SiteEquipment(NamedTuple):
                 f"{path}: [fallback_limit] needs [{LOCAL_METER_TABLE}], which shows the site's power"
             )
         return create_drivers(str(path), self.list_tables(), role_names)
+
+    def _check_hybrid_inverter(self, location: str, solar: SunSpecEquipmentConfig) -> None:
+        """Two devices behind one unit are separate only if each is selected by its `model_address`."""
+        for name, table in self.config.equipment.items():
+            is_selected = None not in (solar.model_address, getattr(table, "model_address", None))
+            is_same_unit = (table.endpoint, table.unit_id) == (solar.endpoint, solar.unit_id)
+            if isinstance(self.devices.get(name), spec.Storage) and is_same_unit and not is_selected:
+                raise InputError(
+                    f"{location}: [{format_table_name(name)}] is the same unit, and SunSpec's power and "
+                    "limit of a hybrid inverter include its battery; give the solar plant a register map "
+                    "with the solar power alone, or remove its table"
+                )
 
     def load_pins(self, is_read_only: bool = False) -> IdentityPins:
         path = resolve_path(self.config_path, self.config.state_directory) / PINS_FILE_NAME
@@ -117,3 +134,13 @@ def _check_map(location: str, table: ModbusEquipmentConfig, device: spec.Device)
         raise InputError(f"{location}: a fixed_load takes no set-point; make it a curtailable_load")
     if isinstance(device, spec.Storage) and table.control.set_point_w.data_type.startswith("uint"):
         raise InputError(f"{location}: a store's `set_point_w` is negative for discharge, so it needs a sign")
+    point = table.control.set_point_w
+    # A rating that is a column, or a scale factor in the device, is not known yet.
+    rating_kw = getattr(device, "max_kw", getattr(device, "power_kw", getattr(device, "peak_kw", None)))
+    if isinstance(rating_kw, int | float) and point.scale_factor_address is None:
+        highest_kw = point.compute_range()[1] / 1000
+        if highest_kw < (1 - RATING_TOLERANCE) * rating_kw:
+            raise InputError(
+                f"{location}: `set_point_w` holds at most {highest_kw:zg} kW, but the device has "
+                f"{rating_kw:g} kW; check its `data_type` and `scale`"
+            )
