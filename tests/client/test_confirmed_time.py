@@ -54,3 +54,27 @@ async def test_time_needs_an_honest_validator_or_all_that_answer(
     assert confirmation.done() == (expected_lag_ms is not None)
     assert abs(monitor.get_time_ms() - clock.get_time_ms() - (expected_lag_ms or 0)) < 1000
     confirmation.cancel()
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected_lead_ms"),
+    [
+        ([(-300_000, -300_000)] * 2 + [(0, 0)], 0),
+        ([(300_000, 300_000)] * 2 + [(0, 0)], 0),
+        ([(0, -300_000)] * 2 + [(300_000, 0)], 300_000),
+        ([(0, 300_000)] * 4, 0),
+    ],
+    ids=["slow minority", "fast minority", "as wrong as the minority", "common step"],
+)
+@run_in_loop
+async def test_client_leaves_its_clock_only_for_the_median_of_all_validators(
+    tmp_path, reports, expected_lead_ms
+):
+    """`reports` has each answer's lead over the local clock, and the skew that its validator states."""
+    clock, verifier = BootClock(), Verifier((await start_cluster()).genesis)
+    monitor = DistrictMonitor(verifier, SigningKey(bytes(32)), clock, tmp_path / "clock")
+    offset_ms = clock.get_time_ms() - clock.get_monotonic_ms()
+    monitor._apply_samples(
+        [_Sample(offset_ms + lead_ms, 0.0, LedgerStatus(), skew_ms) for lead_ms, skew_ms in reports]
+    )
+    assert abs(monitor.get_time_ms() - clock.get_time_ms() - expected_lead_ms) < 1000

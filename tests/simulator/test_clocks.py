@@ -81,3 +81,26 @@ def test_minority_of_wrong_clocks_does_not_move_the_ledger_while_others_are_down
     cluster.start_next_interval()
     wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)
     assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS
+
+
+def check_district_time(cluster, hosts):
+    """A block is finalized at the right time, and each of the `hosts` knows its own clock's skew."""
+    height = cluster.ledger.height
+    cluster.sites[0].submit_reading()
+    wait_until(cluster, "a block", 30_000, lambda: cluster.ledger.height > height)
+    for host in hosts:
+        assert host.node.clock.get_time_ms() == pytest.approx(cluster.scheduler.time_ms, abs=500)
+        skew_ms = HealthTracker(host.node).get_clock_skew_ms()
+        assert skew_ms == pytest.approx(host.clock.skew_ms, abs=500)
+
+
+@pytest.mark.parametrize("skew_ms", [-30_000, 30_000])
+@pytest.mark.parametrize("round_trip_ms", [1200, 2900])
+def test_wrong_clock_is_corrected_at_any_supported_round_trip(create_cluster, skew_ms, round_trip_ms):
+    cluster = start_idle_cluster(create_cluster)
+    cluster.hosts[3].crash(restart_delay_ms=FOREVER_MS)
+    cluster.network.conditions.append(lambda *_: round_trip_ms / 2)
+    cluster.scheduler.run_for(15_000)
+    set_skew(cluster.hosts[2:3], skew_ms)
+    cluster.scheduler.run_for(6000)
+    check_district_time(cluster, cluster.hosts[:3])

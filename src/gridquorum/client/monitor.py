@@ -41,6 +41,11 @@ class _Sample(NamedTuple):
     offset_ms: float
     error_ms: float
     ledger: LedgerStatus
+    # That clock's lead over the median of all validators' clocks, as the validator knows it.
+    skew_ms: int = 0
+
+    def subtract_skew(self) -> "_Sample":
+        return self._replace(offset_ms=self.offset_ms - self.skew_ms, skew_ms=0)
 
 
 class DistrictMonitor:
@@ -190,10 +195,10 @@ class DistrictMonitor:
     def _create_sample(self, report: StatusReport, start_ms: float) -> _Sample:
         """`report` has just arrived, and was requested at `start_ms`."""
         error_ms = (self.get_monotonic_ms() - start_ms) / 2
-        return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger)
+        return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger, report.clock_skew_ms)
 
     def _is_expected(self, sample: _Sample) -> bool:
-        difference_ms = self.get_time_ms() - self.get_monotonic_ms() - sample.offset_ms
+        difference_ms = self.get_time_ms() - self.get_monotonic_ms() - sample.subtract_skew().offset_ms
         has_same_problems = list_ledger_codes(sample.ledger) == [
             item.code for item in self._district_problems
         ]
@@ -206,6 +211,7 @@ class DistrictMonitor:
         self._district_problems = diagnose_district(
             statuses, committee, error_counts[KeyRefusedError], error_counts[ReadTimeoutError]
         )
+        samples = _correct_samples(samples, committee.size)
         district_ms, error_ms = self._district_offset_ms, 0.0
         counted, min_count = samples, committee.quorum
         if self._is_confirmation_awaited and 0 < len(samples) < committee.quorum:
@@ -224,6 +230,17 @@ class DistrictMonitor:
         if agreeing_count > committee.max_faulty or agreeing_count == len(samples) > 0:
             self._is_confirmation_awaited = False
             self._is_time_confirmed.set()
+
+
+def _correct_samples(samples: list[_Sample], validator_count: int) -> list[_Sample]:
+    """A minority of wrong clocks can be most of the answers, but each validator knows its skew.
+
+    Clocks on which most validators agree are taken as they are: after their common step, the skews lag.
+    """
+    agreeing_counts = (len(_find_agreeing_samples(samples, sample.offset_ms)) for sample in samples)
+    if 2 * max(agreeing_counts, default=0) > validator_count:
+        return samples
+    return [sample.subtract_skew() for sample in samples]
 
 
 def _find_agreeing_samples(samples: list[_Sample], offset_ms: float) -> list[_Sample]:

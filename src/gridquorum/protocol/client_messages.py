@@ -8,7 +8,7 @@ from msgspec import Meta, field
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, Authenticator
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batches, Header
 from gridquorum.protocol.change_rules import MAX_SITE_COUNT
-from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
+from gridquorum.protocol.encoding import MAX_COUNTER, Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.keys import SIGNATURE_SIZE
@@ -219,10 +219,12 @@ class StatusReport(Record, frozen=True, tag=5):
     # Of the data directory's file system; the free bytes are the archive's if that has fewer.
     disk_used_bytes: Counter = 0
     disk_free_bytes: Counter = 0
-    # Its own clock, from which clients take the median.
+    # Its own clock.
     clock_ms: Counter = 0
     ledger: LedgerStatus = LedgerStatus()
     problem_codes: Annotated[tuple[Name, ...], Meta(max_length=MAX_PROBLEM_COUNT)] = ()
+    # The lead of `clock_ms` over the median of all validators' clocks, as last known.
+    clock_skew_ms: Annotated[int, Meta(ge=-MAX_COUNTER, le=MAX_COUNTER)] = 0
 
 
 class WitnessRequest(Record, frozen=True, tag=7):

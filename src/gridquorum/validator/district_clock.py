@@ -10,14 +10,16 @@ from typing import Final, NamedTuple
 
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS
 from gridquorum.network.clock import Clock
+from gridquorum.network.tcp import MAX_ROUND_TRIP_S
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.messages import Status
 
 MAX_CLOCK_SKEW_MS: Final = 2 * CLOCK_TOLERANCE_MS
 # Any slower, and the timeouts in block time would stretch a solve past its limit.
 CATCH_UP_RATE: Final = 0.5
-# A status that has waited in a buffer says little about its sender's present time.
-MAX_SAMPLE_ROUND_TRIP_MS: Final = 1000.0
+# A status that has waited in a buffer says little about its sender's present time. This is the most by
+# which its round trip may exceed the link's.
+MAX_SAMPLE_DELAY_MS: Final = 1000.0
 MAX_SAMPLE_AGE_MS: Final = 5000.0
 
 
@@ -78,6 +80,11 @@ class DistrictClock:
             return None
         return self._clock_median.get_time_ms(self.local.get_time_ms(), now_ms)
 
+    def estimate_skew_ms(self) -> int:
+        """Return the own clock's lead over the median, or 0 without a quorum."""
+        median_ms = self.get_median_clock_ms()
+        return 0 if median_ms is None else self.local.get_time_ms() - median_ms
+
     def list_peer_clocks_ms(self) -> list[int]:
         now_ms = self._update_medians()
         return [round(now_ms + sample.clock_offset_ms) for sample in self._samples.values()]
@@ -87,9 +94,10 @@ class DistrictClock:
         offset_ms = time_ms - MAX_CLOCK_SKEW_MS - CATCH_UP_RATE * self.local.get_monotonic_ms()
         self._floor_offset_ms = max(self._floor_offset_ms, offset_ms)
 
-    def record_status(self, peer: int, status: Status, now_ms: float) -> None:
+    def record_status(self, peer: int, status: Status, link_round_trip_ms: float, now_ms: float) -> None:
         round_trip_ms = float("inf") if status.echo_us is None else now_ms - status.echo_us / 1000
-        if abs(round_trip_ms) <= MAX_SAMPLE_ROUND_TRIP_MS:
+        max_round_trip_ms = min(link_round_trip_ms, 1000 * MAX_ROUND_TRIP_S) + MAX_SAMPLE_DELAY_MS
+        if -MAX_SAMPLE_DELAY_MS <= round_trip_ms <= max_round_trip_ms:
             sent_ms = now_ms - round_trip_ms / 2
             self._samples[peer] = self._latest_samples[peer] = _Sample(
                 now_ms + MAX_SAMPLE_AGE_MS, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms

@@ -212,7 +212,7 @@ class Node:
                     self._speculator.receive(self.committee.get_leader(message.context.view), message)
             case messages.Status():
                 self._record_status(peer, message, now_ms)
-                self.clock.record_status(peer, message, now_ms)
+                self.clock.record_status(peer, message, self.peers.by_index[peer].round_trip_ms, now_ms)
                 self.simplex.set_complaint(peer, message.complaint_terms)
                 self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():

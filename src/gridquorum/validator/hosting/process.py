@@ -218,6 +218,7 @@ class ValidatorProcess:
             status.is_voting,
             status.connected_peer_count,
             clock_ms=self.node.clock.local.get_time_ms(),
+            clock_skew_ms=self.node.clock.estimate_skew_ms(),
             ledger=self.health.get_ledger_status(),
         )
         if is_brief:
