@@ -119,3 +119,33 @@ def test_warning_about_a_file_lasts_in_the_status_beside_a_predicted_load(root, 
     assert any("'buy'" in warning for warning in restarted.warnings)
     restarted.accept("test", create_file(START, buy=[0.2] * 200), START)
     assert restarted.warnings == []
+
+
+def test_days_between_own_files_stay_predicted(predicting_store):
+    store, day_count = predicting_store, 5
+    for day, value in ((3, 0.2), (1, 0.1)):
+        store.accept("test", create_file(START + day * HORIZON, base=[value] * HORIZON), START)
+    store.accept("test", create_file(START, buy=[0.2] * 200), START)
+    history = Forecast(START - 14 * HORIZON, {"base": np.full(14 * HORIZON, 0.7)}, store._setup.timezone)
+    store.update_predictions(START, history)
+    for item in (store, ForecastStore(store._setup, START)):
+        values = item.forecast.get_series("base", START + 1, day_count * HORIZON)[::HORIZON]
+        assert values == pytest.approx([0.7, 0.1, 0.7, 0.2, 0.7], abs=0.01)
+        own_days = [
+            day for day in range(day_count) if "base" in item.list_own_names(START + 1 + day * HORIZON)
+        ]
+        assert own_days == [1, 3]
+
+
+def test_hours_before_an_own_file_follow_their_source(root):
+    store = load_store(root, "[forecast.prices.buy]\nfactor = 2\n", founders.STORE_DEVICES + ENGINE)
+    store.accept("test", create_file(START, base=[0.5] * 300, day_ahead_price=[0.1] * 300), START)
+    store.accept("test", create_file(START + HORIZON, buy=[0.05] * HORIZON), START)
+    store.accept("test", create_file(START, day_ahead_price=[0.2] * 300), START)
+    values = store.forecast.get_series("buy", START + 1, 3 * HORIZON)[::HORIZON]
+    assert values == pytest.approx([0.4, 0.05, 0.4])
+
+
+def test_file_that_leaves_unknown_rows_before_it_is_refused(root):
+    with pytest.raises(InputError, match="the plan needs"):
+        load_store(root).accept("test", create_file(START + HORIZON, base=[0.5] * HORIZON), START)

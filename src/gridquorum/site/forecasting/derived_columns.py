@@ -52,13 +52,21 @@ def list_replaced_names(settings: ForecastSettings, ends: Mapping[str, int]) -> 
     }
 
 
-def add_derived_columns(settings: ForecastSettings, forecast: Forecast, ends: Mapping[str, int]) -> Forecast:
-    """The user's own values apply until their end."""
-    columns = dict(forecast.columns)
-    for name in sorted(list_replaced_names(settings, ends)):
+def list_derivable_names(settings: ForecastSettings, ends: Mapping[str, int]) -> set[str]:
+    return {name for name, sources in settings.sources_by_name.items() if ends.keys() >= set(sources)}
+
+
+def add_derived_columns(
+    settings: ForecastSettings, forecast: Forecast, ends: Mapping[str, int], gaps: Mapping[str, list[int]]
+) -> Forecast:
+    """The user's own values apply until their end, except in the intervals of `gaps`."""
+    columns, replaced_names = dict(forecast.columns), list_replaced_names(settings, ends)
+    for name in sorted(replaced_names | (list_derivable_names(settings, ends) & gaps.keys())):
         derived = _derive_column(settings, name, forecast)
-        own = columns[name][: ends[name] - forecast.first_interval] if name in ends else derived[:0]
-        columns[name] = np.concatenate((own, derived[len(own) :]))
+        intervals = forecast.first_interval + np.arange(len(derived))
+        is_derived = (intervals >= ends.get(name, 0)) & (name in replaced_names)
+        is_derived |= np.isin(intervals, gaps.get(name, ()))
+        columns[name] = np.where(is_derived, derived, columns.get(name, derived))
     return replace(forecast, columns=columns)
 
 

@@ -51,20 +51,22 @@ class _StoredLoads(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True, eq=False)
 class PredictedForecast(Forecast):
-    """Each column of `predictions` replaces that of `own` from its interval in `own_ends` on."""
+    """Each column of `predictions` replaces that of `own` in `own_gaps`, and from `own_ends` on."""
 
     own: Forecast
     own_ends: Mapping[str, int]
+    own_gaps: Mapping[str, list[int]]
     predictions: Forecast
 
     def get_series(self, series: float | str, first_interval: int, count: int) -> FloatArray:
         if not isinstance(series, str) or series not in self.predictions.columns:
             return self.own.get_series(series, first_interval, count)
-        own_count = min(max(self.own_ends.get(series, first_interval) - first_interval, 0), count)
-        predicted = self.predictions.get_series(series, first_interval + own_count, count - own_count)
-        if not own_count:
+        predicted = self.predictions.get_series(series, first_interval, count)
+        if (own_end := self.own_ends.get(series, 0)) <= first_interval:
             return predicted
-        return np.concatenate((self.own.get_series(series, first_interval, own_count), predicted))
+        intervals = first_interval + np.arange(count)
+        is_own = (intervals < own_end) & ~np.isin(intervals, self.own_gaps.get(series, ()))
+        return np.where(is_own, self.own.get_series(series, first_interval, count), predicted)
 
 
 class LoadStore:
@@ -104,7 +106,9 @@ class LoadStore:
         is_current = abs(interval - self._stored.interval) <= PREDICTION_LENGTH - MIN_PREDICTION_LENGTH
         return bool(names - self.predicted_names if is_current else names)
 
-    def extend_forecast(self, own: Forecast | None, own_ends: Mapping[str, int]) -> Forecast | None:
+    def extend_forecast(
+        self, own: Forecast | None, own_ends: Mapping[str, int], own_gaps: Mapping[str, list[int]]
+    ) -> Forecast | None:
         if not self.predicted_names:
             return own
         columns = {}
@@ -115,7 +119,9 @@ class LoadStore:
         predictions = RepeatingForecast(self._stored.interval, columns, self._timezone)
         own = own or replace(predictions, columns={})
         all_columns = columns | dict(own.columns)
-        return PredictedForecast(own.first_interval, all_columns, own.timezone, own, own_ends, predictions)
+        return PredictedForecast(
+            own.first_interval, all_columns, own.timezone, own, own_ends, own_gaps, predictions
+        )
 
     def update_predictions(
         self, interval: int, measurements: Forecast | None, own: Forecast | None, previous: Forecast | None

@@ -2,6 +2,7 @@
 
 import logging
 import operator
+import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -23,6 +24,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.forecasting.derived_columns import (
     add_derived_columns,
     check_irradiances,
+    list_derivable_names,
     list_replaced_names,
 )
 from gridquorum.site.forecasting.load_attribution import find_load_columns
@@ -73,6 +75,8 @@ class _StoredForecast(msgspec.Struct, frozen=True):
     repeated_names: list[str] = []
     # Of the latest file.
     warnings: list[str] = []
+    # By column, the intervals before its end that the agent predicts or derives.
+    column_gaps: dict[str, list[int]] = {}
 
 
 class _Update(NamedTuple):
@@ -85,6 +89,7 @@ class _Update(NamedTuple):
     row_spacings: dict[str, int]
     repeated_names: list[str]
     warnings: list[str]
+    column_gaps: dict[str, list[int]]
 
 
 class ForecastStore:
@@ -118,9 +123,10 @@ class ForecastStore:
         self.parameters = setup.members.parameters
         # Both are None before the first, and lack the columns that are unknown. One has no predicted loads.
         self._own: Forecast | None = None
-        self.forecast = self._loads.extend_forecast(None, {})
+        self.forecast = self._loads.extend_forecast(None, {}, {})
         self._file_warnings: list[str] = []
         self._column_ends: dict[str, int] = {}
+        self._column_gaps: dict[str, list[int]] = {}
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
             _log_warnings(self._check_devices(Profiles({}, {}, []), self.forecast, {}))
@@ -160,14 +166,18 @@ class ForecastStore:
 
     def list_own_names(self, interval: int) -> set[str]:
         """Return the columns for which the user has sent a value of `interval`."""
-        return {name for name, end in self._column_ends.items() if interval < end}
+        return {
+            name
+            for name, end in self._column_ends.items()
+            if interval < end and interval not in self._column_gaps.get(name, ())
+        }
 
     def update_predictions(self, interval: int, measurements: Forecast | None = None) -> bool:
         """Predict the loads anew if there are `measurements` or the plan needs it. Return whether it did."""
         if measurements is None and not self._loads.is_expiring(interval):
             return False
         self._loads.update_predictions(interval, measurements, self._own, self.forecast)
-        self.forecast = self._loads.extend_forecast(self._own, self._column_ends)
+        self.forecast = self._loads.extend_forecast(self._own, self._column_ends, self._column_gaps)
         return True
 
     def select_devices(self, record: SiteRecord) -> tuple[SiteSpecification, list[str]]:
@@ -204,16 +214,17 @@ class ForecastStore:
         with write_input_file(self._setup.state_directory, source, data) as path:
             profiles = self._read_profiles(path, layout, interval + 1)
             if is_old and profiles.columns:
-                names = profiles.columns.keys() - self.list_own_names(interval + 1)
+                names = {name for name in profiles.columns if self._column_ends.get(name, 0) <= interval + 1}
                 if not names:
                     return False
                 profiles = replace(profiles, columns={name: profiles.columns[name] for name in sorted(names)})
             update = self._merge_profiles(path, profiles, interval + 1)
-        new, ends, current_values, row_spacings, repeated_names, warnings = update
+        new, ends, current_values, row_spacings, repeated_names, warnings, gaps = update
         _log_warnings(warnings := [item.replace(str(path), source) for item in warnings])
         try:
             # Once stored, a forecast that defeats the solver would stop the agent at every start.
-            complete = self._loads.extend_forecast(add_derived_columns(self._settings, new, ends), ends)
+            derived = add_derived_columns(self._settings, new, ends, gaps)
+            complete = self._loads.extend_forecast(derived, ends, gaps)
             if complete and self._column_names <= complete.columns.keys():
                 SitePlanner(self._setup.specification, complete, interval + 1).compute_fallback(interval + 1)
         except ArithmeticError as error:
@@ -237,7 +248,7 @@ class ForecastStore:
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
         stored = _StoredForecast(
-            interval, min(ends.values()), columns, None, ends, row_spacings, repeated_names, warnings
+            interval, min(ends.values()), columns, None, ends, row_spacings, repeated_names, warnings, gaps
         )
         self._start_write(
             partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
@@ -253,6 +264,9 @@ class ForecastStore:
         known = {
             name: KnownColumn(end, self._row_spacings.get(name)) for name, end in self._column_ends.items()
         }
+        # The agent supplies the rows before a file of these columns.
+        for name in self._list_supplied_names():
+            known[name] = KnownColumn(sys.maxsize, self._row_spacings.get(name))
         return read_update(
             path,
             layout,
@@ -291,8 +305,11 @@ class ForecastStore:
                 f"{path}: the rows reach {format_interval(first_interval + count)}; the limit is "
                 f"{MAX_FORECAST_DAY_COUNT} days ahead"
             )
+        gaps = {name: self._list_gaps(name, column, ends[name]) for name, column in profiles.columns.items()}
+        gaps = {name: intervals for name, intervals in gaps.items() if intervals}
         columns = {
-            name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
+            name: self._complete_column(name, column, count, gaps.get(name, []))
+            for name, column in profiles.columns.items()
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
         warnings = self._check_devices(profiles, forecast, ends)
@@ -315,7 +332,7 @@ class ForecastStore:
                 or np.isfinite(profiles.columns[name].values[end - first_interval : HORIZON - 1]).any()
             )
         ]
-        return _Update(forecast, ends, current_values, row_spacings, repeated_names, warnings)
+        return _Update(forecast, ends, current_values, row_spacings, repeated_names, warnings, gaps)
 
     def _accepts_values(
         self,
@@ -337,12 +354,26 @@ class ForecastStore:
             return False
         return True
 
-    def _complete_column(self, name: str, column: Column, count: int) -> FloatArray:
+    def _list_supplied_names(self) -> set[str]:
+        return self._loads.predicted_names | list_derivable_names(self._settings, self._column_ends)
+
+    def _list_gaps(self, name: str, column: Column, end_interval: int) -> list[int]:
+        """Return the intervals from the present one that the agent supplies, since no file has had them."""
+        if name not in self._list_supplied_names():
+            return []
+        present = column.first_interval + HORIZON - 1
+        sent_intervals = column.first_interval + np.flatnonzero(np.isfinite(column.values))
+        gaps = {item for item in self._column_gaps.get(name, ()) if item >= present}
+        gaps.update(range(max(self._column_ends.get(name, 0), present + 1), end_interval))
+        return sorted(gaps.difference(sent_intervals[sent_intervals > present].tolist()))
+
+    def _complete_column(self, name: str, column: Column, count: int, gaps: list[int]) -> FloatArray:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
         values = np.full(HORIZON + count, np.nan)
         values[: len(column.values)] = column.values[: len(values)]
-        if self.forecast is not None and name in self._column_ends:
-            known = values[: max(self._column_ends[name] - column.first_interval, HORIZON)]
+        if self.forecast is not None and (gaps or name in self._column_ends):
+            known_end = max(self._column_ends.get(name, 0), gaps[-1] + 1 if gaps else 0)
+            known = values[: max(known_end - column.first_interval, HORIZON)]
             np.copyto(
                 known,
                 self.forecast.get_series(name, column.first_interval, len(known)),
@@ -362,7 +393,7 @@ class ForecastStore:
     def _check_devices(self, profiles: Profiles, forecast: Forecast, ends: Mapping[str, int]) -> list[str]:
         """Return the warnings."""
         setup = self._setup
-        forecast = add_derived_columns(self._settings, forecast, ends)
+        forecast = add_derived_columns(self._settings, forecast, ends, {})
         derived_column = _create_converted_column(setup.config_path, forecast.first_interval)
         columns = dict.fromkeys(forecast.columns, derived_column) | dict(profiles.columns)
         profiles = replace(profiles, columns=columns)
@@ -381,8 +412,9 @@ class ForecastStore:
         self._row_spacings = common_spacings | stored.row_spacings
         self._column_ends = dict.fromkeys(columns, stored.end_interval) | stored.column_ends
         own = RepeatingForecast(stored.first_interval, columns, self._setup.timezone, self._solar_names)
-        self._own = add_derived_columns(self._settings, own, self._column_ends)
-        self.forecast = self._loads.extend_forecast(self._own, self._column_ends)
+        self._column_gaps = stored.column_gaps
+        self._own = add_derived_columns(self._settings, own, self._column_ends, self._column_gaps)
+        self.forecast = self._loads.extend_forecast(self._own, self._column_ends, self._column_gaps)
 
     def _list_replaced_names(self) -> set[str]:
         return list_replaced_names(self._settings, self._column_ends)
