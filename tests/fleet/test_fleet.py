@@ -211,6 +211,23 @@ def test_override_limits_the_chargers_and_the_vehicle_catches_up():
     assert depot.delivered_kwh["a"] == pytest.approx(100, abs=0.02)
 
 
+@pytest.mark.parametrize(
+    ("power_kw", "end_minute"),
+    [(0, 300), (0, 236), (0, 230), (0, 190), (0, 170), (0, 5), (10, 300), (30, 300)],
+)
+def test_override_warns_of_the_energy_that_the_vehicle_then_lacks(power_kw, end_minute):
+    depot = Depot(TRUCKS)
+    depot.report(create_vehicle("a", 0, 235, 100))
+    depot.publish(START, np.linspace(0.3, 0.1, 96))
+    override = Override("ev_fleet", {"power_kw": power_kw}, get_time(end_minute))
+    depot.controller.apply_override("test", override, depot.time_ms)
+    depot.compute_powers_kw()
+    warnings = depot.controller.fleets.describe_shortfalls()
+    warned_kwh = sum(float(item.split("will lack ")[1].split()[0]) for item in warnings)
+    depot.run_until(235)
+    assert warned_kwh == pytest.approx(100 - depot.delivered_kwh.get("a", 0), abs=0.1)
+
+
 def test_outage_stops_the_chargers():
     depot = Depot(TRUCKS)
     depot.report(create_vehicle("a", 0, 60, 100))

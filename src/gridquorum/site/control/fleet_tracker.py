@@ -156,11 +156,17 @@ class FleetTracker:
             period = timeline.present_period
             # Any other shortfall is small, and the next roll plans it.
             is_final = period is self._replanned_periods.get(name) or timeline.exception_kw is not None
-            for stay, kwh in zip(period.stays, is_final * period.division.shortfalls_kwh, strict=True):
+            shortfalls_kwh, limit = is_final * period.division.shortfalls_kwh, "the site's or fleet's limit"
+            if timeline.exception_kw is not None and (override := self._record.devices[name].override):
+                shortfalls_kwh = timeline.compute_override_shortfalls_kwh(
+                    timeline.exception_kw, override.expiry_ms
+                )
+                limit = "the override"
+            for stay, kwh in zip(period.stays, shortfalls_kwh, strict=True):
                 excess_kwh = max(stay.energy_kwh - stay.compute_reachable_kwh(period.state.time_ms), 0.0)
                 is_tracked = stay.charger is not None and not stay.is_uncontrolled
                 if is_tracked and kwh + excess_kwh > device_inputs.DELIVERED_RESOLUTION_KWH:
-                    cause = "the site's or fleet's limit" if kwh > excess_kwh else f"its {stay.max_kw:g} kW"
+                    cause = limit if kwh > excess_kwh else f"its {stay.max_kw:g} kW"
                     warnings.append(
                         f"{timeline.model.label}: the vehicle at {stay.charger!r} will lack "
                         f"{kwh + excess_kwh:.1f} kWh at its departure, because of {cause}"

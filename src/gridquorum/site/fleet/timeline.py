@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.config.times import convert_to_timestamp
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
+from gridquorum.protocol.units import HORIZON, HOUR_MS, INTERVAL_MS, FloatArray
 from gridquorum.site.devices.ev_fleet import EvFleetModel
 from gridquorum.site.devices.model import DeviceModel
 from gridquorum.site.fleet.division import Division
@@ -115,6 +115,30 @@ class FleetTimeline(DeviceTimeline):
         # Past set-points stay readable as planned, so only the period in force needs its division.
         first_ms = max(self.present_ms, first_interval * INTERVAL_MS)
         del self._periods[: self._periods.index(self.find_period(first_ms))]
+
+    def compute_override_shortfalls_kwh(self, power_kw: float, end_ms: int) -> FloatArray:
+        """Return what each stay of the present period lacks, if the fleet charges freely from `end_ms` on."""
+        period = self.present_period
+        state, stays = period.state, period.stays
+        fleet, max_kw = self._get_usable_fleet(state), self.fleet.max_kw
+        intervals = np.arange(state.time_ms // INTERVAL_MS, self.end_interval)
+        stops_ms = (intervals + 1) * INTERVAL_MS
+        free_fractions = ((stops_ms - end_ms) / np.minimum(stops_ms - state.time_ms, INTERVAL_MS)).clip(0, 1)
+        is_in_service = np.array([not self.is_out_of_service(item) for item in intervals.tolist()])
+        # A row is an interval's mean, so a vehicle that leaves before `end_ms` needs one of its own.
+        early_kwh, late_kwh = (
+            Period(fleet, state, stays, row_kw * is_in_service, np.inf).division.shortfalls_kwh
+            for row_kw in (np.full(len(intervals), power_kw), power_kw + (max_kw - power_kw) * free_fractions)
+        )
+        # Within an interval, a vehicle takes at most `power_kw` before `end_ms`, and its rating after it.
+        min_kwh = [
+            min(stay.energy_kwh, stay.compute_reachable_kwh(state.time_ms))
+            - stay.compute_reachable_kwh(end_ms)
+            - power_kw * (min(end_ms, stay.departure_ms) - state.time_ms) / HOUR_MS
+            for stay in stays
+        ]
+        is_early = [stay.departure_ms <= end_ms for stay in stays]
+        return np.maximum(np.where(is_early, early_kwh, late_kwh), min_kwh)
 
     def _divide_from(self, interval: int) -> None:
         start_ms = max(interval * INTERVAL_MS, self.present_ms)
