@@ -6,7 +6,7 @@
 
 **Cause.** The power that tests a slow vehicle was measured against the fleet's `max_kw` alone. The fallbacks ignored the connection and overrides too.
 
-**Fix.** `allocation.grant_limits` has one maximum for all limits: the lowest of the fleet's, an exception's, and what the other devices leave of the connection. The fallbacks are scaled to the connection and `fallback_limit`, and the default profile has a first period that lasts as long as an override or outage.
+**Fix.** `allocation.grant_limits` has one maximum for all limits: the lowest of the fleet's, an exception's, and what the other devices' set-points leave of the connection and, without a schedule, of `fallback_limit`. The fallbacks are scaled to the connection and `fallback_limit`, and the default profile has a first period that lasts as long as an override or outage.
 
 **Test.** `test_override_limits_a_slow_vehicle_and_the_fallbacks` in `tests/chargers/test_quirks.py`. `tests/chargers/test_closed_loop.py`.
 

@@ -11,17 +11,19 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from gridquorum.config.times import format_time
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.ocpp_gateway import TRANSACTION_FILE_NAME
-from tests.chargers.support import OCPP
+from tests.chargers.support import FLEET, OCPP
 from tests.chargers.test_ocpp import get_vehicles, run_depot, wait_for_problem
 from tests.gateway.support import write_certificate
 from tests.network.support import wait_until
 
 POWER = {"measurand": "Power.Active.Import", "unit": "kW"}
+# No test polls it.
+LOCAL_METER = '[local_meter]\ntype = "sunspec"\nhost = "127.0.0.1"'
 
 
-def send_override(site, clock, power_kw, duration_s=600):
+def send_override(site, clock, power_kw, duration_s=600, device="ev_fleet", control="power_kw"):
     until = format_time(clock.get_time_ms() + 1000 * duration_s)
-    message = {"device": "ev_fleet", "controls_kw": {"power_kw": power_kw}, "until": until}
+    message = {"device": device, "controls_kw": {control: power_kw}, "until": until}
     site.accept_input(InputKind.OVERRIDE, "test", json.dumps(message).encode())
 
 
@@ -65,6 +67,27 @@ def test_connection_limits_a_slow_vehicle_and_the_fallbacks(tmp_path):
         assert a.get_limit() <= 50_010
 
     run_depot(tmp_path, check, ocpp=OCPP.replace("fallback_kw = 10", ""), max_draw_kw=50)
+
+
+def test_limits_leave_the_connection_to_another_devices_override(tmp_path):
+    async def check(site, client):
+        a, _ = await start_charging(client)
+        send_override(site, client.clock, 80, device="storage", control="charge_kw")
+        await a.wait_for_limit(70_000)
+
+    store = 'type = "storage"\nmarket = "electricity"\ncapacity_kwh = 200\ninitial_kwh = 0\nmax_kw = 80'
+    run_depot(tmp_path, check, fleet=f"{FLEET}\n[[devices]]\n{store}", max_draw_kw=150)
+
+
+def test_slow_vehicles_limit_stays_within_the_fallback_limit(tmp_path):
+    async def check(site, client):
+        a, _ = await start_charging(client)
+        for _ in range(2):
+            client.clock.time_ms += 31_000
+            await a.send_power(15)
+        await a.wait_for_limit(40_000)
+
+    run_depot(tmp_path, check, ocpp=OCPP + "[fallback_limit]\nmax_draw_kw = 40\n" + LOCAL_METER)
 
 
 def test_full_vehicle_and_its_limit_are_known_after_a_restart(tmp_path):

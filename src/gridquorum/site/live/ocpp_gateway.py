@@ -9,6 +9,7 @@ from contextlib import suppress
 from typing import Final
 from zoneinfo import ZoneInfo
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.chargers.config import RSA_CIPHERS, OcppConfig, TagConfig
@@ -139,8 +140,22 @@ class OcppGateway:
             return power_kw
         if not self._site.is_in_service(self._name):
             return 0.0
-        draw_kw = float(controller.planner.compute_draw_w(controller.interval)[ELECTRICITY, 0]) / 1000
-        return max(controller.planner.specification.limits[ELECTRICITY].max_draw_kw - draw_kw + power_kw, 0.0)
+        planner, interval = controller.planner, controller.interval
+        draw_kw, planned = 0.0, planner.list_controls(range(interval, interval + 1))
+        for name, timeline, controls_kw in zip(
+            controller.record.devices, planner.timelines, planned, strict=True
+        ):
+            if items := set_points.devices.get(name):
+                controls_kw = np.array([*items[0].controls_kw.values()])[:, None]
+            if name != self._name:
+                draw_kw += timeline.model.compute_draw_kw(planner.forecast, interval, controls_kw)[
+                    ELECTRICITY, 0
+                ]
+        max_kw = planner.specification.limits[ELECTRICITY].max_draw_kw - draw_kw
+        if present.source is Source.LOCAL and (limit := self._site.setup.config.fallback_limit):
+            # The limiter decides which device yields, but no limit may go beyond the plan meanwhile.
+            max_kw = min(max_kw, max(limit.max_draw_kw - draw_kw, power_kw))
+        return max(float(max_kw), 0.0)
 
     def _find_lasting_limit(self, time_ms: int) -> Limit | None:
         """Return the outage or the override that must also hold if the agent is gone."""
