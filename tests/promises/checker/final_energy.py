@@ -31,7 +31,7 @@ def check_final_energy(district, meters, documents, days, has_false_meter, verdi
                     text = f"{bill.name} brings its energy to {billed_wh} Wh"
                     verdict.fail("billed", f"{text}, but its registers have advanced by {net_wh} Wh")
             _check_intervals(card, site, readings, day, documents_by_interval, verdict)
-            _check_weights(card, bill, readings, day, verdict)
+            _check_weights(card, bill, verdict)
             _check_late_energy(site, meters[card.meter_key], previous, day, documents_by_interval, verdict)
             previous = day
 
@@ -67,21 +67,12 @@ def _check_intervals(card, site, readings, day, documents_by_interval, verdict):
             verdict.fail("billed", f"{text}, but its readings give {expected_wh} Wh")
 
 
-def _check_weights(card, bill, readings, day, verdict):
-    """A member's weight is its draw plus supply, and at least 1."""
-    steps_wh = readings.measure_steps_wh(day.intervals.start * INTERVAL_MS, day.intervals.stop * INTERVAL_MS)
-    for market, energy in enumerate(bill.energies):
-        min_wh = max(sum(map(abs, energy.metered_wh)), 1)
-        # An estimate has no flow in both directions, unless its meter has had one.
-        max_wh = min_wh + 2 * min(card.bounds[market]) * len(day.intervals) // 4 + ROUNDING_WH
-        if card.is_grid_connection:
-            min_wh = max_wh = 0
-        elif steps_wh is not None and SUBSTITUTED not in energy.qualities:
-            min_wh = max_wh = max(steps_wh[2 * market : 2 * market + 2].sum(), 1)
-        if not min_wh <= energy.weight_wh <= max_wh:
-            verdict.fail(
-                "billed", f"{bill.name} has a weight of {energy.weight_wh}, expected {min_wh} to {max_wh}"
-            )
+def _check_weights(card, bill, verdict):
+    """A member's weight is the sum of the magnitudes of its intervals' net energy, and at least 1."""
+    for energy in bill.energies:
+        expected_wh = 0 if card.is_grid_connection else max(sum(map(abs, energy.metered_wh)), 1)
+        if energy.weight_wh != expected_wh:
+            verdict.fail("billed", f"{bill.name} has a weight of {energy.weight_wh}, expected {expected_wh}")
 
 
 def _check_late_energy(site, readings, previous, day, documents_by_interval, verdict):

@@ -127,7 +127,8 @@ def _create_series(samples: ValidSamples, points: Int64Array, limits_wh: Int64Ar
     is_inexact = (distances_ms[..., 1:] > 0) & is_present & ~is_last
     return Series(
         net_wh=net_wh,
-        gross_wh=np.abs(drawn_wh) + np.abs(supplied_wh),
+        # No other meter confirms an amount that both registers count, so it is no weight and no tolerance.
+        gross_wh=np.abs(net_wh),
         quality=quality,
         is_open=is_inexact & is_far[..., 1:],
         is_inexact=is_inexact,

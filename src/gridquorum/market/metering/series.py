@@ -23,7 +23,7 @@ class Series(NamedTuple):
     """Arrays are by meter, market and interval."""
 
     net_wh: Int64Array
-    # Draw plus supply.
+    # The magnitude of each installation's net energy.
     gross_wh: Int64Array
     quality: Int64Array
     # Whether no valid reading is near the interval's end.

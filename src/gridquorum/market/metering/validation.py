@@ -232,7 +232,7 @@ def _is_on_chain(sample: Int64Array, length: int) -> bool:
 
 
 def _drop_stale_samples(channel: Int64Array, samples: Int64Array) -> None:
-    """A repeated value is current only if it still stands MAX_AGE_MS later."""
+    """A repeated value is current if it still stands MAX_AGE_MS later, or the register has updated since."""
     later, run_end_ms = len(samples), 0
     for index in range(len(samples) - 1, -1, -1):
         if not samples[index, IS_VALID]:
@@ -240,7 +240,9 @@ def _drop_stale_samples(channel: Int64Array, samples: Int64Array) -> None:
         if later == len(samples) or not _has_same_registers(samples[index], samples[later]):
             run_end_ms = samples[index, TIME_MS]
         elif not (channel[HAS_CLOSING] and later == len(samples) - 1):
-            samples[later, IS_VALID] = samples[later, TIME_MS] + channel[MAX_AGE_MS] <= run_end_ms
+            time_ms = samples[later, TIME_MS]
+            distance_ms = max(run_end_ms - time_ms, time_ms - samples[index, TIME_MS])
+            samples[later, IS_VALID] = distance_ms >= channel[MAX_AGE_MS]
         later = index
     # Nothing shows since when the first value has stood.
     if later < len(samples) and not (channel[HAS_OPENING] and later == 0):

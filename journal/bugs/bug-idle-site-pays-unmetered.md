@@ -1,0 +1,13 @@
+# A site that curtails to 0 pays `unmetered`
+
+**Found by:** the money tester, a model, on four validators.
+
+**Symptom:** A depot whose register updates every 10 s kept its row of 0, sent every reading, and paid 65.00.
+
+**Cause:** The last of several equal readings was dropped as a repeat of a slow register, so both intervals beside it were interpolated.
+
+**Fix:** A value is no repeat if the kept reading before it is a sample age older. The register has updated between them, so that value is as current as a changed one.
+
+**Test:** `tests/final_run/test_unconfirmed_energy.py`.
+
+**Cost:** None measured. A register that updates less often than each interval is still interpolated, and pays `unmetered`, since it does not show when the energy flowed.

@@ -1,0 +1,35 @@
+"""What a meter's registers show beyond its net energy, and what an idle one shows."""
+
+import numpy as np
+import pytest
+
+from gridquorum.market.metering.pages import REGISTERS_WH
+from gridquorum.protocol.final_bills import Quality
+from tests.final_run.districts import District, settle_district
+
+
+@pytest.mark.parametrize("gain", [1, 0.75])
+@pytest.mark.parametrize("site", [0, 4], ids=["consumer", "prosumer"])
+def test_amount_in_both_registers_changes_no_bill_and_no_finding(site, gain):
+    district = District(0, is_noisy=True, load_range_wh=(100_000, 100_001))
+    district.gains[site, 0, 40:] *= gain
+    readings = district.sign_all_readings()
+    expected = settle_district(district, readings)
+    assert bool(expected.findings) == (gain < 1)
+    electricity = slice(REGISTERS_WH.start, REGISTERS_WH.start + 2)
+    readings[site][:, electricity] += 150_000 * np.arange(len(readings[site]))[:, None]
+    ledger = settle_district(district, readings)
+    assert ledger.findings == expected.findings
+    assert ledger.sum_lines().tolist() == expected.sum_lines().tolist()
+
+
+@pytest.mark.parametrize("period_minutes", [1, 15])
+@pytest.mark.parametrize("age_ms", [10_000, 60_000, 300_000, 900_000])
+def test_idle_intervals_are_measured_if_the_register_updates_in_each(age_ms, period_minutes):
+    district = District(0)
+    district.true_wh[1, 0, 40:44] = district.true_wh[1, 0, 50] = 0
+    district.ages_ms[1] = age_ms
+    district.update_flows()
+    ledger = settle_district(district, district.sign_all_readings(period_minutes))
+    assert (ledger.stack_energies("qualities")[1, 0] == Quality.MEASURED).all()
+    assert np.array_equal(ledger.stack_energies()[1, 0], district.true_wh[1, 0, :96])
