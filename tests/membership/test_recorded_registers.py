@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.protocol.cases import MeteredService
+from gridquorum.protocol.cases import MeteredService, MeterService
 from gridquorum.protocol.changes import MeteredJoin, SiteExit
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.outcome import Reason
@@ -45,6 +45,53 @@ def test_exchange_bills_both_meters_between_their_records(name, tmp_path):
     skip_intervals(district, 2)
     assert sum_final_wh(district, SITE) - earlier_wh == 7_777 + 5_000 + 2 * DRAWN_WH
     check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
+
+
+@pytest.mark.parametrize(("running_count", "outage_count"), [(0, 0), (2, 0), (0, 3)])
+def test_exchange_bills_the_new_meters_queue_although_the_old_gateway_repeats_its_last_value(
+    running_count, outage_count, tmp_path
+):
+    """The old meter counts for `running_count` intervals beyond the record's time, or after an outage."""
+    district = start_unconfirmed_district()
+    earlier_wh, time_ms = sum_final_wh(district, SITE), district.get_interval() * INTERVAL_MS
+    if running_count:
+        skip_intervals(district, running_count)
+    first_interval, (last_wh, digest) = district.get_interval(), district.meters.pop(SITE)
+    if outage_count:
+        skip_intervals(district, outage_count)
+    unsigned_wh = 100 * (outage_count > 0)
+    district.meters[SITE], district.step_by_meter = (last_wh + unsigned_wh, digest), {SITE: 0}
+    skip_intervals(district, 4)
+    service = MeterService(district.height, SITE, 0, create_meter_card("new"), time_ms)
+    signers = ("owner", SITE), ("feeder", 0)
+    assert district.list_reasons([district.sign_with(service, *signer) for signer in signers]) == []
+    district.meters, district.step_by_meter = {"new": (500, ZERO_DIGEST)}, {"new": 7_000}
+    boundaries = range(first_interval, district.get_interval() + 1)
+    queue = [entry for item in boundaries for entry in district._sign_readings(item * INTERVAL_MS + 1000)]
+    assert not district.commit(queue, elapsed_ms=2000).rejections
+    skip_intervals(district, 1)
+    expected_wh = running_count * DRAWN_WH + unsigned_wh + len(boundaries) * 7_000
+    assert sum_final_wh(district, SITE) - earlier_wh == pytest.approx(expected_wh, abs=20)
+    check_statement(open_reader(tmp_path / "copy", district.seal_ledger(), SITE), SITE)
+
+
+@pytest.mark.parametrize("change_wh", [-1, 50_000_000])
+def test_closing_registers_to_which_no_reading_leads_are_refused(change_wh):
+    district = start_district()
+    last_wh, _ = district.meters[SITE]
+    reasons = submit_service(district, "new", district.time_ms, last_wh + change_wh)
+    assert reasons == [Reason.IMPLAUSIBLE_REGISTER] * 2
+    assert submit_service(district, "new", district.time_ms, last_wh) == []
+
+
+def test_repeated_record_is_a_replay_only_with_the_registers_that_have_applied():
+    district = start_district()
+    (last_wh, _), time_ms = district.meters[SITE], district.time_ms
+    assert submit_service(district, "new", time_ms, last_wh, 500) == []
+    for registers_wh in ((last_wh, 500), (last_wh, None), (None, 500)):
+        assert submit_service(district, "new", time_ms, *registers_wh) == [Reason.REPLAY] * 2
+    for registers_wh in ((last_wh + 1, 500), (last_wh, 501), (500, last_wh)):
+        assert submit_service(district, "new", time_ms, *registers_wh) == [Reason.INVALID_CHANGE] * 2
 
 
 def test_first_reading_must_follow_the_opening_registers():

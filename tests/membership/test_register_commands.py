@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 import pytest
 
 from gridquorum.cli import member, proposals, times
+from gridquorum.cli.submission import RejectedEntryError
 from gridquorum.config.cards import write_card_file
 from gridquorum.config.proposal_file import read_proposal_file
 from gridquorum.config.times import format_time
@@ -49,6 +50,20 @@ def test_rebase_records_both_registers(district):
     installations = district.state.settlement.days.installations
     assert installations.closing_registers_wh[1].ravel().tolist() == [30_005, 0, 0, 0]
     assert installations.opening_registers_wh[-1].ravel().tolist() == [1, 2, 3, 4]
+
+
+def test_repeated_record_is_confirmed_only_with_the_registers_that_have_applied(district, monkeypatch):
+    def submit_payload(_path, _credentials, service, causes):
+        entries = [district.sign_with(service, "owner", 1), district.sign_with(service, "feeder", 0)]
+        for reason in district.list_reasons(entries):
+            raise RejectedEntryError(causes[reason.name], reason.name)
+        return MagicMock(**{"header.context.height": district.height})
+
+    monkeypatch.setattr(member, "submit_payload", submit_payload)
+    time_ms = district.time_ms
+    assert "is saved" in run_exchange(time_ms, "--closing-wh", 30_005, 0, 0, 0)
+    assert "already taken effect" in run_exchange(time_ms, "--closing-wh", 30_005, 0, 0, 0)
+    assert "other registers" in run_exchange(time_ms, "--closing-wh", 30_006, 0, 0, 0, exit_code=1)
 
 
 def test_impossible_record_is_not_submitted(district):

@@ -15,7 +15,7 @@ from gridquorum.cli.district import (
     read_members,
 )
 from gridquorum.cli.registers import ClosingRegisters, OpeningRegisters, check_registers
-from gridquorum.cli.submission import submit_payload
+from gridquorum.cli.submission import RejectedEntryError, submit_payload
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 from gridquorum.protocol.errors import InputError
 
@@ -42,7 +42,21 @@ _SERVICE_CAUSES: Final = {
         "only a quorum can exceed the approved rating, or --time is in the future; a record with registers "
         "also needs a time in a day that is not final, and with the same key, after the last saved reading"
     ),
-    "INVALID_CHANGE": "another meter has the card's serial, so only the validators' owners can install it",
+    "INVALID_CHANGE": (
+        "another meter has the card's serial, so only the validators' owners can install it, "
+        "or a record with other registers has just taken effect"
+    ),
+    "IMPLAUSIBLE_REGISTER": (
+        "the meter's saved readings cannot lead to --closing-wh; give all four registers in Wh and with "
+        "every digit, or leave the option out"
+    ),
+}
+_REPEATED_SERVICE_CAUSES: Final = _SERVICE_CAUSES | {
+    "INVALID_CHANGE": (
+        "the record with this card and time has taken effect with other registers, which stand. Settle the "
+        "difference with `member propose adjustment`. If the meter's readings are rejected, also sign a record "
+        "with a later --time and the --opening-wh of that time"
+    )
 }
 
 app = typer.Typer(help="Change a running district's members, terms and release.", no_args_is_help=True)
@@ -137,17 +151,26 @@ def run_exchange_meter(
     card = card or members.list_meters()[members.get_meter_index(number)]
     _check_metered_time(members, number, time_ms)
     exchanges = (item.change for item in members.changes if isinstance(item.change, TimedMeterExchange))
-    if any((item.meter, item.card, item.time_ms) == (number, card, time_ms) for item in exchanges):
+    applied = [item for item in exchanges if (item.meter, item.card, item.time_ms) == (number, card, time_ms)]
+    if applied and not (closing_wh or opening_wh):
         typer.echo("The record has already taken effect")
         return
-    service_count = members.service_counts.get(number, 0)
+    # The roster has no registers. With the applied record's count, the ledger only compares them.
+    service_count = applied[-1].service_count - 1 if applied else members.service_counts.get(number, 0)
     # The clock orders one owner's records, so that the latest counts.
     service = MeterService(get_time_ms(), number, service_count, card, time_ms)
     if closing_wh or opening_wh:
         service = MeteredService(
             service.sequence, number, service_count, card, time_ms, closing_wh, opening_wh
         )
-    header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES).header
+    causes = _REPEATED_SERVICE_CAUSES if applied else _SERVICE_CAUSES
+    try:
+        header = submit_payload(district_path, credentials, service, causes).header
+    except RejectedEntryError as error:
+        if not (applied and error.reason_name == "REPLAY"):
+            raise
+        typer.echo("The record has already taken effect")
+        return
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
 
 

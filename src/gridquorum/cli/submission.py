@@ -27,6 +27,12 @@ RECEIPT_TIMEOUT_S: Final = 30.0
 MAX_SIGNATURE_COUNT: Final = 4
 
 
+class RejectedEntryError(ServiceError):
+    def __init__(self, message: str, reason_name: str) -> None:
+        super().__init__(message)
+        self.reason_name = reason_name
+
+
 class SavedPayload(NamedTuple):
     # Verified, and of the block that accepted the payload.
     header: "Header"
@@ -103,5 +109,5 @@ async def submit_entry(
     height = result.first_height or result.height
     if result.rejection is not None and not result.is_saved:
         cause = cause_by_reason.get(result.rejection.name, result.rejection.name.lower())
-        raise ServiceError(f"rejected at height {height}: {cause}")
+        raise RejectedEntryError(f"rejected at height {height}: {cause}", result.rejection.name)
     return height

@@ -65,8 +65,10 @@ SKIPPED_NUMBERS: Final = POWER_BOUNDS_W + len(NO_POWER_BOUNDS)
 RUN_MIN_TIME_MS: Final = SKIPPED_NUMBERS + 1
 # The time of a service record that keeps the key, until a reading has reached it; otherwise 0.
 REBASE_MS: Final = RUN_MIN_TIME_MS + 1
+# The earliest time from which the registers can have had the base's values.
+LAST_ADVANCE_MS: Final = REBASE_MS + 1
 # Of a meter that has joined after the founding: the time from which its energy is billed.
-METERING_START_MS: Final = REBASE_MS + 1
+METERING_START_MS: Final = LAST_ADVANCE_MS + 1
 # The lowest sequence number that is not used up, the number of verdicts, and a ring of the latest. Each has
 # 56 bits of a reading's digest, and 8 for the verdict.
 NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(METERING_START_MS + 1, METERING_START_MS + 4)

@@ -158,9 +158,9 @@ def is_reading_pending(row: Int64Array, entry: Entry, time_ms: int) -> bool:
 
 
 def apply_service(
-    metering: Metering, index: int, service: MeterService, time_ms: int, height: int
+    metering: Metering, index: int, service: MeterService, start_ms: int, time_ms: int, height: int
 ) -> Metering:
-    """Forget the base and the chain, but no verdict."""
+    """Forget the base and the chain, but no verdict. The next installation begins at `start_ms`."""
     old, table = metering.meters[index], metering.table.copy()
     meter, row = Meter(service.card, old.service_count + 1, height, old.secret, service.time_ms), table[index]
     (new_row,) = create_rows((meter,), max(service.time_ms, row[LAST_TIME_MS], row[REBASE_MS]))
@@ -170,6 +170,8 @@ def apply_service(
     silent_counts[index] *= not row[IS_SUSPENDED]
     if meter.card.key != old.card.key:
         row[:] = new_row
+        # What the old gateway has signed since then must not make the new meter's queue a replay.
+        row[LAST_TIME_MS] = min(row[LAST_TIME_MS], start_ms)
     else:
         if not meter.card.has_register_facts:  # The upgrade from rules 3 has given it resolutions.
             new_row[CARD_RESOLUTIONS_WH:MAX_AGES_MS] = row[CARD_RESOLUTIONS_WH:MAX_AGES_MS]

@@ -13,6 +13,7 @@ from gridquorum.market.metering.meter_table import (
     EXCESSES_WH,
     IS_EXPLAINED,
     IS_REFUSED,
+    LAST_ADVANCE_MS,
     LATEST,
     METERING_START_MS,
     NO_SAMPLE_MS,
@@ -46,7 +47,7 @@ from gridquorum.protocol.registers import (
     ROUNDING_ALLOWANCE_WH,
     is_within_rating,
 )
-from gridquorum.protocol.units import HOUR_MS, MINUTE_MS, Int64Array
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MINUTE_MS, Int64Array
 
 # The results of `validate_registers`. That of a rollback is ROLLED_BACK plus its register.
 VALID, REFUSED, ROLLED_BACK = range(3)
@@ -79,6 +80,7 @@ def validate_registers(meter: Int64Array, sample: Int64Array, span: Int64Array) 
     if is_valid and sample[TIME_MS] > base[TIME_MS]:
         span[START_MS], span[END_MS] = base[TIME_MS], sample[TIME_MS]
         _record_excesses(meter, span)
+        _record_advance(meter, span)
         for register in range(REGISTER_COUNT):
             span[FIRST_STEP_WH + register] -= _take_overcount_wh(
                 meter, sample, register, span[FIRST_STEP_WH + register]
@@ -110,7 +112,7 @@ def _prepare_base(meter: Int64Array, time_ms: int) -> None:
 def _start_at_sample(meter: Int64Array, sample: Int64Array, is_recorded: bool) -> None:
     copy_columns(sample, meter[BASE:], SAMPLE_SIZE)
     copy_columns(sample, meter[LATEST:], SAMPLE_SIZE)
-    meter[IS_REFUSED] = 0
+    meter[IS_REFUSED], meter[LAST_ADVANCE_MS] = 0, sample[TIME_MS]
     start_histories(meter, is_recorded)
 
 
@@ -150,6 +152,17 @@ def _record_excesses(meter: Int64Array, span: Int64Array) -> None:
         rating_w = get_rating_w(meter, register)
         is_covered = is_within_rating(excess_wh, rating_w, elapsed_ms)
         meter[EXCESSES_WH + register] = 0 if is_covered else excess_wh - rating_w * elapsed_ms // HOUR_MS
+
+
+def _record_advance(meter: Int64Array, span: Int64Array) -> None:
+    """After an outage, the energy may have flowed at the rating from the span's start on."""
+    for register in range(REGISTER_COUNT):
+        step_wh, end_ms = span[FIRST_STEP_WH + register], span[END_MS]
+        if step_wh > 0:
+            if end_ms - span[START_MS] > INTERVAL_MS:
+                duration_ms = step_wh * HOUR_MS // max(get_rating_w(meter, register), 1) + 1
+                end_ms = min(end_ms, span[START_MS] + duration_ms)
+            meter[LAST_ADVANCE_MS] = max(meter[LAST_ADVANCE_MS], end_ms)
 
 
 def _take_overcount_wh(meter: Int64Array, sample: Int64Array, register: int, step_wh: int) -> int:

@@ -5,8 +5,10 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.membership.approvals import add_approval, is_quorum, list_supporters
-from gridquorum.market.metering.meter_table import BASE, TIME_MS
+from gridquorum.market.metering.installations import Anchors, Installations
+from gridquorum.market.metering.meter_table import BASE, LAST_ADVANCE_MS, TIME_MS
 from gridquorum.market.metering.metering import Metering, apply_service
+from gridquorum.market.metering.recorded_registers import are_registers_applied, is_closing_possible
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import MeteredService, MeterService, get_closing_registers_wh
 from gridquorum.protocol.encoding import PublicKey
@@ -22,13 +24,15 @@ MAX_OWNER_SERVICE_COUNT: Final = 32
 def approve_service(
     topology: Topology,
     metering: Metering,
+    installations: Installations,
+    anchors: Anchors,
     open_times_ms: range,
     signer: PublicKey,
     service: MeterService,
     time_ms: int,
     height: int,
 ) -> Metering | Reason:
-    """`open_times_ms` are the times of the meter's installation that no final run has used yet."""
+    """`installations` and `anchors` are the meter's. No final run has used `open_times_ms` yet."""
     number, index = service.meter, topology.members.get_meter_index(service.meter)
     # Only the closing registers of a site that has left can still change a bill.
     is_over = index in topology.get_departed_sites(time_ms // INTERVAL_MS)
@@ -50,7 +54,7 @@ def approve_service(
         meter.service_time_ms,
     )
     if service.service_count != meter.service_count or is_applied:
-        return Reason.REPLAY
+        return Reason.REPLAY if are_registers_applied(installations, service) else Reason.INVALID_CHANGE
     key = service.card.key
     ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
     if key != meter.card.key and (key in metering.meter_by_key or key in topology.members.used_keys):
@@ -63,6 +67,8 @@ def approve_service(
     start_ms = find_start_ms(metering, index, service, open_times_ms)
     if isinstance(service, MeteredService) and (start_ms != service.time_ms or start_ms not in open_times_ms):
         return Reason.OUT_OF_BOUNDS
+    if not is_closing_possible(metering.table[index], anchors, service):
+        return Reason.IMPLAUSIBLE_REGISTER
     serial = service.card.serial
     if serial != meter.card.serial:
         serials = (other.card.serial.casefold() for other in metering.meters)
@@ -76,7 +82,7 @@ def approve_service(
     if not (is_agreed or is_quorum(topology, supporters)):
         return replace(metering, services={**metering.services, number: approvals})
     return replace(
-        apply_service(metering, index, service, time_ms, height),
+        apply_service(metering, index, service, start_ms, time_ms, height),
         services={other: pending for other, pending in metering.services.items() if other != number},
     )
 
@@ -85,10 +91,11 @@ def find_start_ms(metering: Metering, index: int, service: MeterService, open_ti
     """Return when the next installation can begin. Registers in `service` bind it to the record's time."""
     if service.card.key == metering.meters[index].card.key:
         # The accepted readings stay with the old installation, so a new one must begin after them.
-        is_bound = service.time_ms < open_times_ms.stop - 1
+        is_bound, column = service.time_ms < open_times_ms.stop - 1, BASE + TIME_MS
     else:
-        is_bound = not isinstance(service, MeteredService)
-    base_ms = int(metering.table[index, BASE + TIME_MS])
+        # The old meter keeps the energy that it has counted, but not the time in which it stood still.
+        is_bound, column = not isinstance(service, MeteredService), LAST_ADVANCE_MS
+    last_ms = int(metering.table[index, column])
     return max(
-        base_ms + 1 if is_bound and base_ms > service.time_ms else service.time_ms, open_times_ms.start
+        last_ms + 1 if is_bound and last_ms > service.time_ms else service.time_ms, open_times_ms.start
     )

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.metering.installations import NEVER_MS, NO_INDEX, UNKNOWN_REGISTER_WH
+from gridquorum.market.metering.installations import NEVER_MS, NO_INDEX, UNKNOWN_REGISTER_WH, select_rows
 from gridquorum.market.metering.meter_table import (
     CARD_RESOLUTIONS_WH,
     IS_SUSPENDED,
@@ -14,13 +14,14 @@ from gridquorum.market.metering.meter_table import (
     METERING_START_MS,
 )
 from gridquorum.market.metering.metering import AcceptedReadings
+from gridquorum.market.metering.recorded_registers import find_closing_registers_wh
 from gridquorum.market.metering.services import approve_service, find_start_ms
 from gridquorum.market.metering.usage import END_MS, START_MS, cut_spans
 from gridquorum.market.settlement import open_days
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.settlement import describe_meter
 from gridquorum.market.state import State
-from gridquorum.protocol.cases import MeterService, get_closing_registers_wh, get_opening_registers_wh
+from gridquorum.protocol.cases import MeterService, get_opening_registers_wh
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
@@ -55,19 +56,22 @@ def apply_service(
     if service.meter >= len(old.meters):
         return Reason.WRONG_KEY
     meter = topology.members.get_meter_index(service.meter)
-    installation = int(_list_installations(state, meter)[-1])
+    indexes = _list_installations(state, meter)
+    installation = int(indexes[-1])
     first_ms, end_ms = (
         days.installations.starts_ms.item(installation),
         days.installations.ends_ms.item(installation),
     )
     open_times_ms = range(max(first_ms, days.first_open_interval * INTERVAL_MS), end_ms + 1)
-    metering = approve_service(topology, old, open_times_ms, signer, service, time_ms, height)
+    records = select_rows(days.installations, indexes), select_rows(days.history.meters.anchors, indexes)
+    metering = approve_service(topology, old, *records, open_times_ms, signer, service, time_ms, height)
     if isinstance(metering, Reason):
         return metering
     state, start_ms = replace(state, metering=metering), find_start_ms(old, meter, service, open_times_ms)
     if metering.service_count == old.service_count or start_ms > end_ms:
         return state
-    days = open_days.remove_meter(days, installation, start_ms, get_closing_registers_wh(service))
+    closing_wh = find_closing_registers_wh(old.table[meter], service, start_ms)
+    days = open_days.remove_meter(days, installation, start_ms, closing_wh)
     if start_ms == end_ms:
         return _replace_days(state, days)
     state = install_meter(_replace_days(state, days), meter, start_ms, get_opening_registers_wh(service))
