@@ -303,7 +303,7 @@ def test_record_cannot_name_a_time_in_a_final_day():
     district = District(0)
     days = settle_district(district).days
     with pytest.raises(ValueError, match="precedes the first open interval"):
-        open_days.install_meter(days, district.describe_meter(0, DAY_MS - 1))
+        open_days.install_meter(days, district.describe_meter(0, DAY_MS - 1, has_opening=False))
     with pytest.raises(ValueError, match="precedes the first open interval"):
         open_days.remove_meter(days, 0, START_MS + DAY_MS - 1, None)
 

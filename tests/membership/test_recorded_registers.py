@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.settlement.clearing import _compute_term_debts
 from gridquorum.protocol.cases import MeteredService, MeterService
 from gridquorum.protocol.changes import MeteredJoin, SiteExit
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from tests.audit.statements import check_statement, open_reader, shorten_days, skip_intervals
 from tests.market.final_days import finalize_days
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
@@ -180,3 +181,19 @@ def test_join_that_is_repeated_after_its_day_is_billed_in_the_next_one(monkeypat
     district.meters[3] = (40_000 + 6 * DRAWN_WH, ZERO_DIGEST)
     skip_intervals(district, 2)
     assert sum_final_wh(district, 3) == 8 * DRAWN_WH
+
+
+@pytest.mark.parametrize("delay_count", [1, 9, 22])
+def test_joiners_collateral_does_not_depend_on_when_its_join_is_approved(delay_count, monkeypatch):
+    """The last approval is early or late in the first day, or after that day's final run."""
+    shorten_days(monkeypatch, 12)
+    district = start_district()
+    first_interval = district.get_interval()
+    skip_intervals(district, delay_count)
+    apply_change(district, MeteredJoin(create_site_card(3), first_interval * INTERVAL_MS, (0, 0, 0, 0)))
+    clearing = district.state.settlement.clearing
+    period = replace(clearing.open_period, end_interval=first_interval + 24)
+    clearing = replace(clearing, recurring_micros=0 * clearing.recurring_micros + 24_000)
+    parameters = district.members.parameters.billing
+    term_count = (parameters.payment_term_day_count + parameters.payment_grace_day_count) * HORIZON
+    assert _compute_term_debts(district.state.roster.topology, clearing, period)[3] == 1000 * term_count

@@ -54,8 +54,8 @@ _SERVICE_CAUSES: Final = {
 _REPEATED_SERVICE_CAUSES: Final = _SERVICE_CAUSES | {
     "INVALID_CHANGE": (
         "the record with this card and time has taken effect with other registers, which stand. Settle the "
-        "difference with `member propose adjustment`. If the meter's readings are rejected, also sign a record "
-        "with a later --time and the --opening-wh of that time"
+        "difference with `member propose adjustment`. If the meter's readings are rejected, also sign a "
+        "record with a later --time and the --opening-wh of that time"
     )
 }
 

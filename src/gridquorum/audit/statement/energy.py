@@ -15,6 +15,7 @@ from gridquorum.market.metering.measurement import Measurement, combine_series, 
 from gridquorum.market.metering.pages import READING_SIZE, add_readings, limit_pages
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.window import Window
+from gridquorum.market.reconciliation.substitution import find_continued_gaps
 from gridquorum.market.settlement.provisional_run import get_window, reset_anchors
 from gridquorum.protocol.billed_meters import Anchor, BilledMeter
 from gridquorum.protocol.changes import TimedMeterExchange
@@ -105,9 +106,13 @@ class EnergyMeter:
         if self._is_grid:
             return DayEnergy(energy, late_wh, late_prices, 0 * late_wh, {})
         changes_wh, is_added = (energy.net_wh - own_wh).T[None], (qualities == Quality.ESTIMATED).T
-        anchors = record_adjustments(
-            installations, measured.anchors, window, changes_wh * ~is_added, changes_wh * is_added
-        )
+        # The balances may move energy between the late energy and its gap. The next anchors check their sum.
+        own_late_wh, moved_wh = measured.late_wh.sum(0), changes_wh * ~is_added
+        is_gap = find_continued_gaps(series, own_late_wh[None])[0].T
+        is_moved = (is_gap[: window.billed_count] & ~is_own).any(0) | is_gap[window.billed_count]
+        late_wh = np.where(is_moved, late_wh, own_late_wh)
+        moved_wh[..., 0] += late_wh - own_late_wh
+        anchors = record_adjustments(installations, measured.anchors, window, moved_wh, changes_wh * is_added)
         # An estimated interval can have both kinds of change, which the bill does not tell apart.
         is_ambiguous = ((changes_wh * is_added).any(2) & (changes_wh * ~is_added).any(2)).any()
         known_anchors = zip((meter.installation for meter in bill.meters), list_anchors(anchors), strict=True)
@@ -116,7 +121,7 @@ class EnergyMeter:
         greatest = len(bill.meters) - 1 - np.abs(measured.late_wh[::-1]).argmax(0)
         return DayEnergy(
             energy,
-            measured.late_wh.sum(0),
+            late_wh,
             measured.late_prices[greatest, range(MARKET_COUNT)],
             np.maximum(weights_wh, qualities.any(0)),
             {} if is_ambiguous else dict(known_anchors),

@@ -61,7 +61,8 @@ def record_adjustments(
 ) -> Anchors:
     """Add to the new `anchors` what the balances have changed in their meters' series.
 
-    `moved_wh` sums to 0 over `window`, and `added_wh` has the changes of estimated intervals.
+    `moved_wh` sums to 0 over `window`, since its first interval includes the change of the late energy.
+    `added_wh` has the changes of estimated intervals.
     """
     billed = slice(window.billed_count)
     is_current = (installations.starts_ms <= window.end_ms) & (window.end_ms < installations.ends_ms)

@@ -317,8 +317,9 @@ def _identify_chunk(day: DayValidation, history: MeterHistory, inputs: MeterInpu
 def _adjust_chunk(day: DayValidation, history: MeterHistory, inputs: MeterInputs, _: int) -> Step:
     position, window = len(day.chunks) - 1 - day.cursor, day.window
     meters, series = day.chunks[position].meters, unpack_series(day.chunks[position], window.indexes)
+    has_case, late_wh = np.asarray(day.is_in_doubt.any(1)), day.late.energy_wh.copy()
     adjusted = adjust_series(
-        day.network, _get_residuals(day), day.repairs, np.asarray(day.is_in_doubt.any(1)), meters, series
+        day.network, _get_residuals(day), day.repairs, has_case, meters, series, late_wh[meters]
     )
     if not np.array_equal(adjusted.series.quality, series.quality):
         chunks = (*day.chunks[:position], pack_series(meters, adjusted.series), *day.chunks[position + 1 :])
@@ -329,7 +330,10 @@ def _adjust_chunk(day: DayValidation, history: MeterHistory, inputs: MeterInputs
         )
         changes_wh = adjusted.moved_wh[positions], adjusted.added_wh[positions]
         anchors = record_adjustments(installations, anchors, window, *changes_wh)
-        day = replace(day, chunks=chunks, residuals=adjusted.residuals)
+        late_wh[meters] = adjusted.late_wh
+        day = replace(
+            day, chunks=chunks, residuals=adjusted.residuals, late=day.late._replace(energy_wh=late_wh)
+        )
         history = replace(history, anchors=update_rows(history.anchors, indexes, anchors))
     return Step(
         replace(day, cursor=day.cursor + 1) if position else _end_phase(replace(day, residuals=None)), history

@@ -4,6 +4,9 @@ Two readings do not show when the energy between them flowed, so a site could dr
 withhold those between. The next meter up shows that energy. The silent meters of a balance share it by their
 slack, and a gap that readings enclose keeps its total. A silent check meter passes its share on to its own
 balance, so the meters are adjusted from the district downwards.
+
+A gap that began in a final day keeps its total together with its late energy. So the late energy is what the
+balances do not place in the open days.
 """
 
 from collections.abc import Sequence
@@ -30,6 +33,8 @@ class Adjustments(NamedTuple):
     # As `record_adjustments` takes them.
     moved_wh: Int64Array
     added_wh: Int64Array
+    # By meter and market.
+    late_wh: Int64Array
 
 
 def adjust_series(
@@ -39,9 +44,11 @@ def adjust_series(
     has_case: Mask,
     meters: Int64Array,
     series: Series,
+    late_wh: Int64Array,
 ) -> Adjustments:
     """Return the final series of the sorted `meters`. `has_case` is by node. `residuals` lack `repairs`."""
-    moved_wh, added_wh = _share_excess(network, residuals, has_case, meters, series)
+    moved_wh, added_wh = _share_excess(network, residuals, has_case, meters, series, late_wh)
+    taken_wh = moved_wh.sum(2)
     upstream_nodes, changes_wh = network.upstream_nodes[meters], moved_wh + added_wh
     if meters[0] >= network.site_count:
         residuals = replace(residuals, excess_wh=residuals.excess_wh.copy())
@@ -56,13 +63,25 @@ def adjust_series(
             quality[row, repair.market, repair.changes_wh != 0] = Quality.REPAIRED
     net_wh = series.net_wh + moved_wh + added_wh
     gross_wh = series.gross_wh - np.abs(series.net_wh) + np.abs(net_wh)
-    return Adjustments(
-        series._replace(net_wh=net_wh, gross_wh=gross_wh, quality=quality), residuals, moved_wh, added_wh
-    )
+    moved_wh[..., 0] -= taken_wh
+    series = series._replace(net_wh=net_wh, gross_wh=gross_wh, quality=quality)
+    return Adjustments(series, residuals, moved_wh, added_wh, late_wh - taken_wh)
+
+
+def find_continued_gaps(series: Series, late_wh: Int64Array) -> Mask:
+    """Return by meter, market and interval the enclosed gap whose earlier part `late_wh` is."""
+    is_continued = (late_wh != 0) & (series.quality[..., 0] == Quality.INTERPOLATED)
+    is_continued &= ~series.has_reading[..., 0]
+    return np.asarray(is_continued[..., None] & (find_gap_starts(series.is_open).cumsum(2) == 1))
 
 
 def _share_excess(
-    network: MeterNetwork, residuals: Residuals, has_case: Mask, meters: Int64Array, series: Series
+    network: MeterNetwork,
+    residuals: Residuals,
+    has_case: Mask,
+    meters: Int64Array,
+    series: Series,
+    late_wh: Int64Array,
 ) -> tuple[Int64Array, Int64Array]:
     nodes = network.downstream_nodes[meters]
     excess_wh = spread_nodes(residuals.excess_wh, nodes) * ~has_case[nodes, None] * series.is_unmeasured
@@ -82,12 +101,21 @@ def _share_excess(
     is_moved &= sum_gaps((is_large & is_moved).astype(np.int64), series.is_open) > 0
     shares_wh = [item * is_moved for item in shares_wh]
     totals_wh = [sum_gaps(item, series.is_open) for item in shares_wh]
-    rises_wh, falls_wh = (
-        _scale_values(item, np.minimum(*totals_wh), total_wh)
-        for item, total_wh in zip(shares_wh, totals_wh, strict=True)
+    # The late energy takes what the gap's intervals do not offset. Beside another silent meter, whose excess
+    # this may be, it only shrinks.
+    is_shared = (series.slack_wh != np.stack([spread_nodes(item, nodes) for item in residuals.slack_wh])).any(
+        0
     )
-    remainders_wh = sum_gaps(rises_wh - falls_wh, series.is_open) * find_gap_starts(series.is_open)
-    return rises_wh - falls_wh - remainders_wh, added_wh
+    is_sole = sum_gaps((is_shared & is_moved).astype(np.int64), series.is_open) == 0
+    surplus_wh, late_wh = totals_wh[ABOVE] - totals_wh[BELOW], late_wh[..., None]
+    taken_wh = np.where(is_sole, surplus_wh, surplus_wh.clip(late_wh.clip(max=0), late_wh.clip(0)))
+    taken_wh *= find_continued_gaps(series, late_wh[..., 0])
+    rises_wh, falls_wh = (
+        _scale_values(item, np.minimum(*totals_wh) + (sign * taken_wh).clip(0), total_wh)
+        for sign, item, total_wh in zip((1, -1), shares_wh, totals_wh, strict=True)
+    )
+    remainders_wh = sum_gaps(rises_wh - falls_wh, series.is_open) - taken_wh
+    return rises_wh - falls_wh - remainders_wh * find_gap_starts(series.is_open), added_wh
 
 
 def _scale_values(values: Int64Array, parts: Int64Array, wholes: Int64Array) -> Int64Array:

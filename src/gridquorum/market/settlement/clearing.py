@@ -424,18 +424,25 @@ def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Per
     return bool((period.amounts_micros <= surplus_micros).all())
 
 
-def _compute_term_debts(topology: Topology, period: Period, recurring_micros: Int64Array) -> Int64Array:
+def _compute_term_debts(topology: Topology, clearing: Clearing, period: Period) -> Int64Array:
     """A site goes on drawing until its default is known, so its collateral has to cover that time."""
     members, parameters = topology.members, topology.members.parameters.billing
     first_intervals = np.full(topology.site_count, period.first_interval)
     times_ms = {applied.height: applied.time_ms for applied in members.changes}
     for site, height in members.join_heights.items():
-        first_intervals[site] = max(times_ms[height] // INTERVAL_MS, period.first_interval)
+        start_interval = members.metering_starts_ms[site] // INTERVAL_MS
+        # A site's first period also has its late energy from the days that were final at the approval.
+        is_first = (
+            times_ms[height] // INTERVAL_MS >= period.first_interval and not clearing.term_debts_micros[site]
+        )
+        first_intervals[site] = start_interval if is_first else max(start_interval, period.first_interval)
     billed_counts = (period.end_interval - first_intervals).clip(1).tolist()
     term_count = (parameters.payment_term_day_count + parameters.payment_grace_day_count) * HORIZON
     debts_micros = [
         min(amount_micros * term_count // billed_count, MAX_DEPOSIT_MICROS)
-        for amount_micros, billed_count in zip(recurring_micros.clip(0).tolist(), billed_counts, strict=True)
+        for amount_micros, billed_count in zip(
+            clearing.recurring_micros.clip(0).tolist(), billed_counts, strict=True
+        )
     ]
     return np.array(debts_micros, np.int64)
 
@@ -449,7 +456,7 @@ def _close_period(topology: Topology, clearing: Clearing, end_interval: int, iss
         due_ms=due_ms,
         grace_day_count=parameters.payment_grace_day_count,
     )
-    term_debts_micros = _compute_term_debts(topology, period, clearing.recurring_micros)
+    term_debts_micros = _compute_term_debts(topology, clearing, period)
     periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:
         periods, period = periods[:-1], _merge_periods(periods[-1], period)

@@ -47,7 +47,13 @@ from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import GapRuling, IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings, remove_limit_lines, share_pools, sum_postings
 from gridquorum.market.settlement.shown_ranges import ShownRanges, measure_shown_ranges
-from gridquorum.market.settlement.suspense import SuspenseAccounts, select_due_rulings, settle_gaps
+from gridquorum.market.settlement.suspense import (
+    SuspenseAccounts,
+    carry_rulings,
+    resume_rulings,
+    select_due_rulings,
+    settle_gaps,
+)
 from gridquorum.market.settlement.utility_accounts import (
     EnergySpan,
     UtilityAccounts,
@@ -202,11 +208,17 @@ def _charge_intervals(
             late_micros = compute_values(QWH_PER_WH * day.late.energy_wh, day.late.prices)
             values = values._replace(gaps_micros=values.gaps_micros + sum_residuals(network, late_micros))
             postings += (Posting(LineKind.CORRECTION, *item) for item in enumerate(late_micros[sites].T))
+            suspense, rulings = resume_rulings(
+                network, suspense, energy, day.late.energy_wh, day.is_in_doubt[:, 0]
+            )
         rulings += terms[index].rulings
         is_in_doubt = day.is_in_doubt[:, index].copy()
         is_in_doubt[[ruling.node for ruling in rulings]] = True
-        is_last = index + 1 == day.window.billed_count
-        due_rulings = rulings if is_last else select_due_rulings(network, energy, rulings)
+        due_rulings = select_due_rulings(network, energy, rulings)
+        if index + 1 == day.window.billed_count:
+            new_rulings = [item for own in terms[: index + 1] for item in own.rulings if item in rulings]
+            suspense = carry_rulings(network, suspense, energy, new_rulings)
+            due_rulings = list(rulings)
         gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         rents_micros = trades.sum_lines(LineKind.RENT, (ELECTRICITY,))

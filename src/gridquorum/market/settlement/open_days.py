@@ -4,7 +4,7 @@ Days become final in order. A day's run starts once every meter has reported two
 deadline. A reading that arrives after that can still bring late energy into a later day.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 import numpy as np
@@ -16,6 +16,7 @@ from gridquorum.market.core.postings import Posting
 from gridquorum.market.metering import pages as page_rules
 from gridquorum.market.metering.installations import (
     NEVER_MS,
+    Anchors,
     Installations,
     NewMeter,
     append_rows,
@@ -37,9 +38,10 @@ from gridquorum.market.settlement.final_run import (
 )
 from gridquorum.market.settlement.interval_terms import IntervalTerms
 from gridquorum.market.settlement.pools import merge_postings
+from gridquorum.market.topology.feeder_tree import ROOT
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # One more than the window of a run, so that a reading of the window that another has overtaken still counts.
 REPORTED_INTERVAL_COUNT: Final = MAX_GLITCH_INTERVAL_COUNT + 1
@@ -49,6 +51,8 @@ MIN_DEADLINE_MS: Final = DAY_MS
 _SPARE_DAY_COUNT: Final = 2
 # Limits the delay times the number of sites, so that the open days take at most 300 MB.
 MAX_DELAYED_SITE_DAY_COUNT: Final = 80_000
+# Covers the 14 days for which the proposal of a join is open.
+MAX_PAST_PRICE_COUNT: Final = 16 * HORIZON
 _NO_GAPS: Final = np.zeros(0, np.int64)
 
 
@@ -81,6 +85,8 @@ class OpenDays(Record, frozen=True):
     run_gaps_micros: Int64Array = field(default_factory=_NO_GAPS.copy)
     # The installations that have changed since the last provisional run, whose bills then show them.
     changed_installations: tuple[int, ...] = ()
+    # By interval and market: the district's prices up to the first open interval.
+    past_prices: Int64Array = field(default_factory=lambda: np.zeros((0, MARKET_COUNT), np.int64))
 
     @property
     def first_open_interval(self) -> int:
@@ -106,9 +112,12 @@ def create_open_days(
 
 
 def install_meter(old: OpenDays, meter: NewMeter) -> OpenDays:
-    """Add an installation, whose index is the number of earlier ones. It may start in any open day."""
-    _check_open_time(old, meter.start_ms)
+    """Add an installation, with the next index. Only with opening registers can it start in a final day."""
     installations, anchors = create_installations([meter])
+    if meter.opening_registers_wh is None:
+        _check_open_time(old, meter.start_ms)
+    elif (past_count := old.first_open_interval - meter.start_ms // INTERVAL_MS) > 0:
+        anchors = _estimate_final_days(old, anchors, past_count)
     meters = replace(old.history.meters, anchors=append_rows(old.history.meters.anchors, anchors))
     return replace(
         _record_change(old, len(old.reported_until_ms)),
@@ -257,7 +266,32 @@ def _start_day(old: OpenDays, network: MeterNetwork) -> OpenDays:
     validation = start_validation(_rewind_network(old, network, window), old.installations, window, pages)
     open_pages = {interval: page for interval, page in old.pages.items() if interval >= day.end_interval}
     run = start_run(validation, old.history, day.postings)
-    return replace(old, days=old.days[1:], pages=open_pages, run=run, run_gaps_micros=day.gaps_micros)
+    prices = np.vstack((old.past_prices, _read_prices(old, range(day.first_interval, day.end_interval))))
+    return replace(
+        old,
+        days=old.days[1:],
+        pages=open_pages,
+        run=run,
+        run_gaps_micros=day.gaps_micros,
+        past_prices=prices[-MAX_PAST_PRICE_COUNT:],
+    )
+
+
+def _estimate_final_days(days: OpenDays, anchors: Anchors, interval_count: int) -> Anchors:
+    """The last `interval_count` final intervals have billed nothing, so their energy is late energy."""
+    # Rules 4 kept no past prices.
+    prices = days.past_prices[-interval_count:] if len(days.past_prices) else _read_prices(days, days.terms)
+    return replace(
+        anchors,
+        is_estimated=~anchors.is_estimated,
+        price_sums=prices.sum(0)[None],
+        price_counts=anchors.price_counts + len(prices),
+    )
+
+
+def _read_prices(days: OpenDays, intervals: Iterable[int]) -> Int64Array:
+    rows = [read_rows(days.terms[interval].plan.prices, np.array([ROOT])) for interval in intervals]
+    return np.array(rows, np.int64).reshape(-1, MARKET_COUNT)
 
 
 def _rewind_network(days: OpenDays, network: MeterNetwork, window: Window) -> MeterNetwork:

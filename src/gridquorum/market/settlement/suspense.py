@@ -4,7 +4,8 @@ Each balance has a *suspense account*. A ruling empties it in the final run of t
 every reading that the ruling has judged is final. Amounts are in micros.
 
 Interpolated energy is right only in its sum. So if a meter of the balance lacks readings at that time, the
-ruling takes effect with its next reading, or at the end of the day.
+ruling takes effect with its next reading, or at the end of the day. In that case it is *carried*: it also
+settles the late energy and the rest of that gap, which therefore refund whoever has paid for the estimate.
 """
 
 from collections.abc import Sequence
@@ -12,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec import field
+from msgspec.structs import replace
 
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.postings import Posting
@@ -35,6 +37,8 @@ class SuspenseAccounts(Record, frozen=True):
     # By site, market and node on its path, from its own upwards: its energy while that node's gap has been in
     # doubt. None while no gap is.
     weights_wh: Int64Array | None = None
+    # At most one for each node.
+    carried_rulings: tuple[GapRuling, ...] = ()
 
     def get_balances(self, node_count: int) -> Int64Array:
         return np.pad(self.balances_micros, ((0, node_count - len(self.balances_micros)), (0, 0)))
@@ -50,12 +54,39 @@ class GapSettlement(NamedTuple):
 def select_due_rulings(
     network: MeterNetwork, energy: Series, rulings: Sequence[GapRuling]
 ) -> list[GapRuling]:
-    """Return those whose balance has no meter amid an interpolation at the end of `energy`'s interval."""
+    """Return those whose balance has no meter that lacks readings at the end of `energy`'s interval."""
     if not rulings:
         return []
-    is_open = energy.is_open & (energy.quality == Quality.INTERPOLATED)
-    open_nodes = {*network.downstream_nodes[is_open].tolist(), *network.upstream_nodes[is_open].tolist()}
+    is_interpolated = energy.is_open & (energy.quality == Quality.INTERPOLATED)
+    open_nodes = _list_nodes(network, is_interpolated) | _list_silent_nodes(network, energy)
     return [ruling for ruling in rulings if ruling.node not in open_nodes]
+
+
+def carry_rulings(
+    network: MeterNetwork, old: SuspenseAccounts, energy: Series, rulings: Sequence[GapRuling]
+) -> SuspenseAccounts:
+    """`rulings` are of the day whose last interval has `energy`, and have waited until then."""
+    silent_nodes = _list_silent_nodes(network, energy)
+    latest = {item.node: item for item in (*old.carried_rulings, *rulings) if item.node in silent_nodes}
+    return replace(old, carried_rulings=tuple(latest.values()))
+
+
+def resume_rulings(
+    network: MeterNetwork, old: SuspenseAccounts, energy: Series, late_wh: Int64Array, is_in_doubt: Mask
+) -> tuple[SuspenseAccounts, tuple[GapRuling, ...]]:
+    """Return the carried rulings whose gap has ended. `energy` and `is_in_doubt` are of a day's start.
+
+    While the meter stays silent, the balance gives it its energy, and the ruling waits. A new case ends it.
+    """
+    if not old.carried_rulings:
+        return old, ()
+    is_enclosed = (energy.quality > Quality.MEASURED) & (energy.extrapolated_ms == 0)
+    ended_nodes = _list_nodes(network, (late_wh != 0) | is_enclosed)
+    rulings = [ruling for ruling in old.carried_rulings if not is_in_doubt[ruling.node]]
+    return (
+        replace(old, carried_rulings=tuple(ruling for ruling in rulings if ruling.node not in ended_nodes)),
+        tuple(ruling for ruling in rulings if ruling.node in ended_nodes),
+    )
 
 
 def settle_gaps(
@@ -101,7 +132,21 @@ def settle_gaps(
             balances_micros[ruling.node], weights_wh[is_below] = 0, 0
     # The district's gap is part of what the other lines leave over.
     losses_micros[ROOT] = 0
-    return GapSettlement(SuspenseAccounts(balances_micros, weights_wh), losses_micros, postings)
+    return GapSettlement(
+        replace(old, balances_micros=balances_micros, weights_wh=weights_wh), losses_micros, postings
+    )
+
+
+def _list_nodes(network: MeterNetwork, is_selected: Mask) -> set[int]:
+    """Return the nodes whose balance has an item of `is_selected`, which is by meter and market."""
+    is_selected = is_selected & network.limits_wh.any(2)
+    return {*network.downstream_nodes[is_selected].tolist(), *network.upstream_nodes[is_selected].tolist()}
+
+
+def _list_silent_nodes(network: MeterNetwork, energy: Series) -> set[int]:
+    """A slow register of one market is no silence."""
+    is_silent = np.asarray((energy.is_open | ~network.limits_wh.any(2)).all(1))
+    return _list_nodes(network, energy.is_open & is_silent[:, None])
 
 
 def _offset_balances(

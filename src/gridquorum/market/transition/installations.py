@@ -31,9 +31,10 @@ from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 def install_meter(
     state: State, meter: int, start_ms: int, opening_registers_wh: Sequence[int] | None
 ) -> State:
-    """The first open day takes the energy of any earlier time."""
+    """Without opening registers, it starts no earlier than the first open day."""
     days, metering = state.settlement.days, state.metering
-    start_ms = max(start_ms, days.first_open_interval * INTERVAL_MS)
+    if opening_registers_wh is None:
+        start_ms = max(start_ms, days.first_open_interval * INTERVAL_MS)
     new_meter = describe_meter(state.roster.topology, meter, metering.meters[meter].card, start_ms)._replace(
         resolutions_wh=metering.table[meter, CARD_RESOLUTIONS_WH:MAX_AGES_MS].tolist(),
         opening_registers_wh=opening_registers_wh,

@@ -1,26 +1,36 @@
 """Open days, positions and clearing. The total of every account must stay the same."""
 
+import numpy as np
+
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
 from gridquorum.market.settlement.clearing import Clearing
-from gridquorum.market.settlement.final_run import History
+from gridquorum.market.settlement.final_run import FinalRun, History
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
+from gridquorum.market.settlement.suspense import SuspenseAccounts
 from gridquorum.market.settlement.waterfall import Allocation
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import MARKET_COUNT
 
 
 def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
     days = old.settlement.days
     history = copy_record(
-        days.history, History, utility=migrate_utility_accounts(members, days.history.utility)
+        days.history,
+        History,
+        utility=migrate_utility_accounts(members, days.history.utility),
+        suspense=_migrate_suspense(days.history.suspense),
     )
+    run = days.run and copy_record(days.run, FinalRun, suspense=_migrate_suspense(days.run.suspense))
     return copy_record(
         old.settlement,
         Settlement,
-        days=copy_record(days, OpenDays, history=history),
+        days=copy_record(
+            days, OpenDays, history=history, run=run, past_prices=np.zeros((0, MARKET_COUNT), np.int64)
+        ),
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
         clearing=_migrate_clearing(old.settlement.clearing),
         invoices=migrate_invoices(old.settlement),
@@ -34,3 +44,7 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
         copy_record(item, Allocation, shares_micros=zeros, energy_qwh=zeros) for item in old.allocations
     )
     return copy_record(old, Clearing, allocations=tuple(allocations))
+
+
+def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
+    return copy_record(old, SuspenseAccounts, carried_rulings=())

@@ -1,0 +1,107 @@
+"""Late energy belongs to the time at which it flowed, and refunds whoever has paid for it.
+
+Each history is compared with the same physical flows, billed from complete and timely readings.
+"""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.market.settlement import open_days
+from gridquorum.market.settlement.interval_terms import GapRuling
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Verdict
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from tests.final_run.districts import District, Ledger, record_intervals, settle_district, start_ledger
+
+ENERGY_KINDS = (
+    LineKind.TRADE,
+    LineKind.DEVIATION,
+    LineKind.CORRECTION,
+    LineKind.FEEDER_LOSS,
+    LineKind.RESTITUTION,
+)
+LOADS_WH = (100_000, 100_001)
+
+
+def settle_days(district, readings, rulings=(), ruling_index=1):
+    """Each day's run starts as early as it can, or else at its deadline."""
+    ledger = start_ledger(district)
+    ledger.add_readings(readings)
+    record_intervals(ledger, district, ruling_index)
+    record_intervals(ledger, district, ruling_index + 1, rulings=rulings)
+    record_intervals(ledger, district)
+    ledger.finish_runs()
+    return ledger
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_gap_across_the_end_of_a_day_bills_each_interval_its_own_energy(seed):
+    """The site leaves its rows for a part of the gap, before midnight, after it, or across it."""
+    district = District(seed, 6, 2, 1 + seed % 2, 3, load_range_wh=LOADS_WH, error_fraction=0)
+    generator, site = district.generator, seed % 4
+    first, end = (
+        int(generator.integers(60, 94)),
+        int(generator.integers(106, 130)) + HORIZON * (seed % 5 == 4),
+    )
+    start = int(generator.integers(first, HORIZON) if seed % 3 == 0 else generator.integers(HORIZON, end - 6))
+    district.true_wh[site, 0, start : start + 6] += 100_000 if seed % 4 else -35_000
+    district.update_flows()
+    expected = settle_district(district)
+    ledger = settle_days(
+        district, district.sign_all_readings(outages=[(site, range(15 * first + 1, 15 * end))])
+    )
+    assert ledger.findings == []
+    assert np.array_equal(ledger.sum_billed_wh(), expected.sum_billed_wh())
+    assert np.abs(ledger.stack_energies() - expected.stack_energies()).max() <= 100
+    assert ledger.sum_lines() == pytest.approx(expected.sum_lines(), abs=100_000)
+
+
+@pytest.mark.parametrize("silent_site", [0, 2], ids=["liable", "neighbour"])
+@pytest.mark.parametrize("end", [95, 102, 105, 120, 220])
+def test_liable_site_pays_once_for_energy_that_is_reported_after_the_ruling(end, silent_site):
+    district = District(end, day_count=3, load_range_wh=LOADS_WH, error_fraction=0)
+    district.prices[:] = 200_000
+    district.true_wh[silent_site, 0, 80:92] += 75_000
+    district.update_flows()
+    expected = settle_district(district)
+    district.gains[0, 0, 4:12] = 0.5
+    readings = district.sign_all_readings(outages=[(silent_site, range(15 * 80 + 1, 15 * end))])
+    ledger = settle_days(district, readings, [GapRuling(1, Verdict.SITE_LIABLE, 0)], 93)
+    assert ledger.sum_lines(*ENERGY_KINDS) == pytest.approx(expected.sum_lines(*ENERGY_KINDS), abs=1000)
+    suspense = ledger.days.history.suspense
+    assert not suspense.balances_micros.any() and suspense.carried_rulings == ()
+
+
+@pytest.mark.parametrize("has_queue", [False, True])
+@pytest.mark.parametrize(("start", "final_day_count"), [(0, 1), (50, 1), (95, 1), (30, 2)])
+def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
+    start, final_day_count, has_queue
+):
+    """The joiner draws under 1% of its feeder's energy, which opens no case before the approval."""
+    district = District(start, day_count=3, load_range_wh=LOADS_WH, error_fraction=0)
+    site, approval = 5, final_day_count * HORIZON + 10
+    district.rows_wh[site] = district.true_wh[site] = 0
+    district.rows_wh[-1] = -district.rows_wh[:-1].sum(0)
+    district.true_wh[site, 0, start:] = 1_000
+    district.update_flows()
+    expected, readings = settle_district(district), district.sign_all_readings()
+    others = [meter for meter in range(district.meter_count) if meter != site]
+    ledger = Ledger(district.network, [district.describe_meter(meter) for meter in others])
+    ledger.add_readings({index: readings[meter] for index, meter in enumerate(others)})
+    record_intervals(ledger, district, approval)
+    ledger.finish_runs()
+    record_intervals(ledger, district)
+    # It gets the index after the grid connection's.
+    old, joiner = district.network, district.grid + 1
+    rows = np.r_[:joiner, site]
+    ledger.network = replace(old, site_nodes=old.site_nodes[rows], connections_w=old.connections_w[rows])
+    meter = district.describe_meter(site, start * INTERVAL_MS)._replace(site=joiner)
+    ledger.days = open_days.install_meter(ledger.days, meter)
+    ledger.add_readings({len(others): readings[site][start if has_queue else approval :]})
+    ledger.finish_runs()
+    assert ledger.findings == []
+    assert np.array_equal(ledger.sum_billed_wh()[joiner], expected.sum_billed_wh()[site])
+    cost_micros = ledger.sum_lines(*ENERGY_KINDS)[joiner]
+    assert cost_micros == pytest.approx(expected.sum_lines(*ENERGY_KINDS)[site], rel=0.01)
+    assert abs(ledger.sum_lines(LineKind.FEEDER_LOSS).sum()) < 0.01 * cost_micros
