@@ -33,6 +33,8 @@ Its test expected the physical 720 kWh, which no rule can bill, since nothing ha
 `meter/clock_history.py` keeps the clock's offsets from the monotonic clock until a validator has answered, and the queue is then signed again. A submitted reading is never corrected: its copy would follow
 higher registers, and look like a rollback. For the same reason the true offset is durable before the queue changes.
 
+A false step forward that is undone within a first queue moves no reading either (`test_false_step_forward_that_is_undone_within_a_first_queue_moves_no_reading`).
+
 **Inherent.** No monotonic clock dates the readings of an earlier boot, of `meter sign` or of samples with their own old times. They equal those of an idle gap, so their times stand, and only opening registers keep their total.
 Release 0.3.0 billed the 640 kWh there too, so `test_clock_of_the_command_changes_no_total_without_a_record_of_the_opening_registers` is expected to fail.
 

@@ -130,6 +130,19 @@ def test_offline_clock_changes_no_bill_without_a_record_of_the_opening_registers
     gateway.check_true_times(30)
 
 
+@pytest.mark.parametrize("lead_minutes", [3, 45, 100_000])
+def test_false_step_forward_that_is_undone_within_a_first_queue_moves_no_reading(lead_minutes, gateway):
+    service = gateway.start_service()
+    for first_minute, end_minute, lag_minutes in ((30, 50, 0), (50, 70, -lead_minutes), (70, 100, 0)):
+        gateway.send_samples(service, first_minute, end_minute, lag_minutes)
+    service.confirm_clock()
+    readings = [entry.payload for entry in gateway.read_queue()]
+    assert len(readings) >= 70
+    for reading in readings:
+        gateway.minute = (reading.time_ms - gateway.bench.start_ms) / MINUTE_MS
+        assert reading.registers_wh == gateway.read_registers_wh()
+
+
 @pytest.mark.parametrize("function_name", ["_write_files", "_remove_files"])
 def test_correction_of_times_is_completed_after_a_crash_and_a_reboot(function_name, gateway, monkeypatch):
     service, function = gateway.start_service(), getattr(reading_queue, function_name)

@@ -86,12 +86,13 @@ def run_sign(
     import asyncio
 
     from gridquorum.client import Verifier
-    from gridquorum.client.meter import open_chain
+    from gridquorum.client.meter import RegisterHistory, open_chain
     from gridquorum.client.readings import CAUSE_BY_REASON, format_reading
     from gridquorum.config.key_files import KeyRole
     from gridquorum.config.toml_files import read_toml
     from gridquorum.local_io.disk_thread import DiskThread
     from gridquorum.local_io.proof_store import ProofStore
+    from gridquorum.meter.card_check import CardCheck
     from gridquorum.meter.clock_history import ClockHistory
     from gridquorum.meter.config import MeterConfig
     from gridquorum.meter.district_time import read_district_time_ms
@@ -115,8 +116,16 @@ def run_sign(
         if not (history := ClockHistory(base_path.parent)).has_correction:
             history.clear_history()
         last_sample = chain.get_last_sample()
-        offsets_wh = OffsetTracker.from_card(card, last_sample).add_sample(time_ms, registers_wh)
-        entry = chain.sign_reading(time_ms, registers_wh, offsets_wh)
+        offsets = OffsetTracker.from_card(card, last_sample, chain.history.jumps)
+        offsets_wh, card_check = (
+            offsets.add_sample(time_ms, registers_wh),
+            CardCheck(card, chain.history.card_check),
+        )
+        card_check.record_sample(time_ms, registers_wh)
+        register_history = RegisterHistory(offsets.list_jumps(time_ms), card_check=card_check.states)
+        entry = chain.sign_reading(time_ms, registers_wh, offsets_wh, history=register_history)
+    for message in card_check.describe_mismatches().values():
+        typer.echo(f"warning: {message}", err=True)
     for register, name in enumerate(REGISTER_NAMES):
         if last_sample and offsets_wh[register] != last_sample[2][register]:
             typer.echo(

@@ -38,6 +38,19 @@ RENUMBERING_RANGE: Final = 1 << 32
 START_COUNT_PER_MS: Final = 1 << 12
 
 
+class RegisterHistory(msgspec.Struct, frozen=True):
+    """What the gateway has concluded from its samples. Ages count back from the tip's time."""
+
+    # By register: its latest jump, and the ages of the samples before and after that.
+    jumps: tuple[tuple[int, int, int], ...] = ()
+    # The age and the values of the latest sample without a glitch, from which overflows are counted.
+    reference: tuple[int, tuple[int, ...]] | None = None
+    card_check: tuple[tuple[int, ...], ...] = ()
+
+
+NO_HISTORY: Final = RegisterHistory()
+
+
 class _ChainTip(msgspec.Struct, frozen=True):
     sequence: int
     time_ms: int
@@ -47,6 +60,9 @@ class _ChainTip(msgspec.Struct, frozen=True):
     # Of the latest reading. Release 0.3.0 stored neither.
     registers_wh: tuple[int, ...] = ()
     offsets_wh: tuple[int, ...] = NO_OFFSETS
+    # Release 0.4.0 stored neither.
+    key: bytes = b""
+    history: RegisterHistory = NO_HISTORY
 
 
 class ReadingChain:
@@ -57,6 +73,13 @@ class ReadingChain:
         self._key, self._district = credentials.key, credentials.genesis.fingerprint
         self._path = base_path.with_name(f"{base_path.name}.{self._district[:8].hex()}.chain")
         self._tip = _read_tip(self._path) if self._path.exists() else None
+        if self._tip and self._tip.key not in (b"", self._key.public_key):
+            # The registers of an exchanged meter are no reference for its successor.
+            self._tip = replace(self._tip, registers_wh=(), offsets_wh=NO_OFFSETS, history=NO_HISTORY)
+
+    @property
+    def history(self) -> RegisterHistory:
+        return self._tip.history if self._tip else NO_HISTORY
 
     @property
     def last_sequence(self) -> int:
@@ -85,11 +108,13 @@ class ReadingChain:
         registers_wh: Sequence[int],
         offsets_wh: Sequence[int] = NO_OFFSETS,
         power_bounds_w: Sequence[int] = NO_POWER_BOUNDS,
+        history: RegisterHistory = NO_HISTORY,
     ) -> Entry:
         """The new tip is durable before the reading is returned."""
         registers_wh = [value % REGISTER_MODULUS for value in registers_wh]
         reading = create_reading(0, time_ms, registers_wh, ZERO_DIGEST, offsets_wh, power_bounds_w)
-        return self._extend_chain(self._tip or self._create_tip(time_ms), [reading])[0].entry
+        tip = replace(self._tip or self._create_tip(time_ms), history=history)
+        return self._extend_chain(tip, [reading])[0].entry
 
     def is_overtaken(self, next_sequence: int) -> bool:
         """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
@@ -104,7 +129,7 @@ class ReadingChain:
         sequence = max(next_sequence, self.last_sequence)
         sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
         distinct = {(reading.time_ms, reading.registers_wh): reading for reading in readings}
-        tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence)
+        tip = _ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence, history=self.history)
         return self._extend_chain(tip, distinct.values())
 
     def _create_tip(self, time_ms: int) -> _ChainTip:
@@ -121,7 +146,7 @@ class ReadingChain:
             signed.append(SignedReading(entry, reading))
             tip = replace(tip, sequence=reading.sequence, time_ms=reading.time_ms, digest=entry.digest)
             tip = replace(tip, registers_wh=reading.registers_wh, offsets_wh=get_offsets_wh(reading))
-        self._tip = tip
+        self._tip = tip = replace(tip, key=self._key.public_key)
         replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
         return signed
 

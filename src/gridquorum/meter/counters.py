@@ -33,6 +33,18 @@ class CounterTracker:
         # Since when every value has been one to which the reference cannot have advanced.
         self._implausible_ms: float | None = None
 
+    @property
+    def reference(self) -> tuple[float, int] | None:
+        """The monotonic time and the value of the latest plausible sample."""
+        return self._reference
+
+    @property
+    def is_implausible(self) -> bool:
+        return self._implausible_ms is not None
+
+    def forget_reference(self) -> None:
+        self._reference = self._implausible_ms = None
+
     def convert_value(self, time_ms: float, value_wh: Decimal, modulus_wh: Decimal | None) -> int | None:
         """Return the value to sign, or None for a 0 that may mean "not available".
 

@@ -35,6 +35,7 @@ from gridquorum.meter.config import MeterConfig
 from gridquorum.meter.polling import MAX_REGISTER_WH, SampleAssembler, check_devices, load_pins
 from gridquorum.meter.sample_gate import SampleGate, SampleHandler
 from gridquorum.meter.service import MeterService, MeterStatus
+from gridquorum.meter.service_records import RegisterTracker, follow_service_records
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.registers import REGISTER_NAMES
@@ -91,10 +92,14 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             get_status = partial(_get_status, service, monitor, problem_sources)
             tasks = [monitor.run(), gate.run(), service.submit_readings(monitor)]
             tasks += [serve_status(directory, get_status), _log_problems(problem_sources)]
+            trackers: list[RegisterTracker] = [service]
+            tasks.append(follow_service_records(verifier, credentials.key, trackers))
             if devices:
                 assembler = SampleAssembler(
-                    devices, card, clock, gate.add_sample_or_warn, service.get_last_signed()
+                    devices, card, monitor, gate.add_sample_or_warn, service.get_last_signed()
                 )
+                service.get_reference = assembler.get_reference
+                trackers.append(assembler)
                 poller = Poller(
                     drivers, load_pins(chain_base_path, devices).guard_handler(assembler.add_snapshot)
                 )

@@ -21,6 +21,7 @@ from gridquorum.protocol.registers import (
 from gridquorum.protocol.units import HOUR_MS
 
 LastSample = tuple[int, Sequence[int], Sequence[int]]
+Jumps = tuple[tuple[int, int, int], ...]
 
 _NEVER_MS: Final = -MAX_COUNTER
 # Two changes are opposite if their sum is below this fraction of the first.
@@ -39,16 +40,38 @@ class OffsetTracker:
         self._change_times_ms = [_NEVER_MS] * len(resolutions_wh)
         # By register: the latest change of its offset unless that has undone another, and its time.
         self._jumps = [(0, 0)] * len(resolutions_wh)
+        # By register: the time of the sample before that.
+        self._origins_ms = [0] * len(resolutions_wh)
         self._last_ms = 0
         self._last_wh: Sequence[int] = ()
 
     @classmethod
-    def from_card(cls, card: MeterCard, last_sample: LastSample | None = None) -> "OffsetTracker":
-        """Continue from the time, registers and offsets that an earlier process has signed last."""
+    def from_card(
+        cls, card: MeterCard, last_sample: LastSample | None = None, jumps: Jumps = ()
+    ) -> "OffsetTracker":
+        """Continue from the sample that an earlier process has signed last, and its `list_jumps`."""
         tracker = cls(card.rating_w, card.resolutions_wh, card.max_sample_ages_ms)
         if last_sample:
             tracker._last_ms, tracker._last_wh, tracker._offsets_wh[:] = last_sample
+        for register, (jump_wh, origin_age_ms, age_ms) in enumerate(jumps):
+            tracker._jumps[register] = jump_wh, tracker._last_ms - age_ms
+            tracker._origins_ms[register] = tracker._last_ms - origin_age_ms
         return tracker
+
+    def list_jumps(self, time_ms: int) -> Jumps:
+        """Return them as in RegisterHistory, with their ages at `time_ms`."""
+        return tuple(
+            (jump_wh, time_ms - origin_ms, time_ms - jump_ms)
+            for (jump_wh, jump_ms), origin_ms in zip(self._jumps, self._origins_ms, strict=True)
+        )
+
+    def find_fall_origin_ms(self) -> int | None:
+        """Return the time of the last sample before the latest open fall."""
+        return max((self._origins_ms[register] for register in self.find_open_falls()), default=None)
+
+    def forget_registers(self) -> None:
+        """A service record has taken effect. The offsets stay, since a change would look like a glitch."""
+        self._jumps, self._last_wh = [(0, 0)] * len(self._jumps), ()
 
     def add_sample(self, time_ms: int, registers_wh: Sequence[int]) -> tuple[int, ...]:
         """Return the offsets. The last possible power stands in for a step that is impossible."""
@@ -92,5 +115,6 @@ class OffsetTracker:
             offset_wh = self._offsets_wh[register] + excess_wh
             self._offsets_wh[register] = max(min(offset_wh, MAX_COUNTER), -MAX_COUNTER)
             self._jumps[register] = 0 if is_return else excess_wh, time_ms
+            self._origins_ms[register] = self._last_ms
         # After a fall, the return to the true value is no catching up.
         self._change_times_ms[register] = time_ms if step_wh > 0 else _NEVER_MS

@@ -98,6 +98,26 @@ class SampleAssembler:
                     poll_ms, min(card.max_sample_ages_ms[2 * index : 2 * index + 2])
                 )
 
+    def get_reference(self) -> tuple[int, tuple[int, ...]]:
+        """Return the registers' latest plausible values, and the time of the oldest."""
+        references = [counter.reference for counter in self._counters.values()]
+        polled_ms = [
+            item[0]
+            for (market, _), item in zip(self._counters, references, strict=True)
+            if item and market in self._max_ages_ms
+        ]
+        age_ms = self._clock.get_monotonic_ms() - min(polled_ms, default=self._clock.get_monotonic_ms())
+        return self._clock.get_time_ms() - round(age_ms), tuple(item[1] if item else 0 for item in references)
+
+    def find_fall_origin_ms(self) -> int | None:
+        """Return the time of `get_reference` while a register's value cannot follow it."""
+        is_implausible = any(counter.is_implausible for counter in self._counters.values())
+        return self.get_reference()[0] if is_implausible else None
+
+    def forget_registers(self) -> None:
+        for counter in self._counters.values():
+            counter.forget_reference()
+
     def add_snapshot(self, market: str, snapshot: Snapshot) -> None:
         now_ms, registers_wh = self._clock.get_monotonic_ms(), []
         for name, raw_wh in zip(POINT_NAMES, extract_registers_wh(snapshot), strict=True):

@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 from typing import Final
@@ -10,7 +10,7 @@ from typing import Final
 import msgspec
 
 from gridquorum.client import Client, DistrictMonitor, Verifier
-from gridquorum.client.meter import ReadingChain
+from gridquorum.client.meter import ReadingChain, RegisterHistory
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
@@ -68,8 +68,10 @@ class MeterService:
             _logger.warning("completing an interrupted renumbering of the queued readings")
             self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
         self._policy = self._create_policy()
-        self._card_check = CardCheck(card)
-        self._offsets = OffsetTracker.from_card(card, self._chain.get_last_sample())
+        self._card_check = CardCheck(card, self._chain.history.card_check)
+        self._offsets = self._load_offsets()
+        # As `SampleAssembler.get_reference`, if the service polls its meter.
+        self.get_reference: Callable[[], tuple[int, tuple[int, ...]]] | None = None
         # The monotonic time of the latest timely reading, or of the start.
         self._signed_ms = clock.get_monotonic_ms()
         # That of the latest sample.
@@ -100,7 +102,8 @@ class MeterService:
         for selected in self._policy.add_sample(sample):
             if now_ms - time_ms <= MAX_SAMPLE_DELAY_MS:
                 self._signed_ms = self._clock.get_monotonic_ms()
-            previous_time_ms, entry = self._chain.last_time_ms, self._chain.sign_reading(*selected)
+            previous_time_ms, history = self._chain.last_time_ms, self._create_history(selected[0])
+            entry = self._chain.sign_reading(*selected, history=history)
             if not self._is_submitting and now_ms - time_ms <= MAX_CLOCK_SKEW_MS:
                 self._clock_history.record_reading(self._chain.last_sequence, offset_ms, previous_time_ms)
             elif not self._is_submitting:  # The sample has the time of another clock.
@@ -116,7 +119,7 @@ class MeterService:
             self._correct_times()
             # Their earlier samples have the old times.
             self._policy, self._last_sample_ms = self._create_policy(), None
-            self._offsets = OffsetTracker.from_card(self._card, self._chain.get_last_sample())
+            self._offsets = self._load_offsets()
 
     async def submit_readings(self, monitor: DistrictMonitor | None = None) -> None:
         """Run until cancelled. Without a `monitor`, the readings' times are taken as true."""
@@ -135,7 +138,16 @@ class MeterService:
             await self._queue.submit_forever(self._client)
 
     def get_last_signed(self) -> LastSample | None:
-        return self._chain.get_last_sample()
+        """Return the latest signed sample or, if that has a glitch, the values from before it."""
+        sample, reference = self._chain.get_last_sample(), self._chain.history.reference
+        return (sample[0] - reference[0], reference[1], sample[2]) if sample and reference else sample
+
+    def find_fall_origin_ms(self) -> int | None:
+        return self._offsets.find_fall_origin_ms()
+
+    def forget_registers(self) -> None:
+        self._offsets.forget_registers()
+        self._card_check = CardCheck(self._card)
 
     def get_status(self) -> MeterStatus:
         return MeterStatus(
@@ -159,6 +171,17 @@ class MeterService:
             )
             problems.append(Problem(ProblemCode.REGISTER_FALL, falls))
         return problems
+
+    def _load_offsets(self) -> OffsetTracker:
+        return OffsetTracker.from_card(self._card, self._chain.get_last_sample(), self._chain.history.jumps)
+
+    def _create_history(self, time_ms: int) -> RegisterHistory:
+        reference = self.get_reference() if self.get_reference else None
+        return RegisterHistory(
+            self._offsets.list_jumps(time_ms),
+            reference and (time_ms - reference[0], reference[1]),
+            self._card_check.states,
+        )
 
     def _correct_times(self) -> None:
         _logger.warning("the clock was wrong, so %d queued readings are signed again", len(self._queue))
