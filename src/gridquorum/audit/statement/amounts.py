@@ -14,14 +14,19 @@ from gridquorum.market.membership.terms import get_billed_parameters
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.charges import OWN_KINDS, compute_own_lines
 from gridquorum.market.settlement.deviations import create_terms
-from gridquorum.market.settlement.overruns import charge_overruns, charge_unmetered_room, find_unmetered_sites
+from gridquorum.market.settlement.overruns import (
+    charge_overruns,
+    charge_unmetered_room,
+    find_unbilled_joiners,
+    find_unmetered_sites,
+)
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
 
 LineKey = tuple[LineKind, int | None]
 Amounts = dict[LineKey, int]
@@ -101,7 +106,9 @@ def finalize_interval(members: Members, interval: BilledInterval, day: BilledDay
     return BilledInterval(day.height, replace(interval.summary, is_provisional=False), bill)
 
 
-def compute_limit_amounts(members: Members, day: BilledDay, intervals: Sequence[BilledInterval]) -> Amounts:
+def compute_limit_amounts(
+    members: Members, day: BilledDay, own: DayEnergy, intervals: Sequence[BilledInterval]
+) -> Amounts:
     """Return the lines of a shared limit. `intervals` are the day's, with their provisional heights."""
     if members.shared_limit_site is None or not intervals:
         return {}
@@ -127,6 +134,12 @@ def compute_limit_amounts(members: Members, day: BilledDay, intervals: Sequence[
     # The final run has the connections of the day's last provisional run.
     topology = Topology(members.rewind(intervals[-1].height), quorum=1)
     is_unmetered = find_unmetered_sites(qualities, topology.tree.site_nodes[site, ELECTRICITY])
+    if own.is_lost is not None:
+        ends_ms = (
+            item.end_ms for item in day.bill.meters if item.start_ms == members.metering_starts_ms.get(site)
+        )
+        has_joined = INTERVAL_MS * (day.bill.first_interval + np.array(indexes)) < max(ends_ms, default=0)
+        is_unmetered &= ~find_unbilled_joiners(has_joined, own.is_lost[indexes, ELECTRICITY], rows_w)
     unmetered_micros = charge_unmetered_room(topology.connections_w[site, ELECTRICITY], metered_w, prices)
     return {
         (LineKind.OVERRUN, ELECTRICITY): int(charge_overruns(metered_w - rows_w, surcharges) @ has_row),

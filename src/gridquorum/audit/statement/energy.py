@@ -41,6 +41,8 @@ class DayEnergy(NamedTuple):
     weights_wh: Int64Array
     # By installation: those with which the next day must begin. A grid connection has none.
     anchors: dict[int, tuple[Anchor, ...]]
+    # By interval and market, as in Series. None without a member's meter.
+    is_lost: Mask | None = None
 
 
 class EnergyMeter:
@@ -125,6 +127,7 @@ class EnergyMeter:
             measured.late_prices[greatest, range(MARKET_COUNT)],
             np.maximum(weights_wh, qualities.any(0)),
             {} if is_ambiguous else dict(known_anchors),
+            series.is_lost[0].T,
         )
 
     def _measure(

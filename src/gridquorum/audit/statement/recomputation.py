@@ -181,7 +181,7 @@ class _Recomputer:
         if energy is not None:
             expected_amounts |= compute_day_amounts(day, energy)
             expected_amounts |= compute_limit_amounts(
-                self._members, day, self._records.select_intervals(intervals)
+                self._members, day, energy, self._records.select_intervals(intervals)
             )
         interval = intervals.start
         if first and not self._members.has_leaf(self._site, first[0].summary.previous_height):

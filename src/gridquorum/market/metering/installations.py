@@ -65,6 +65,15 @@ class Installations(Record, frozen=True):
         """Return the meter indexes in a district of `site_count` sites, whose check meters follow them."""
         return np.where(self.sites == NO_INDEX, site_count + self.feeders, self.sites)
 
+    def find_joined_sites(self, site_count: int, time_ms: int) -> Mask:
+        """Return by site whether the installation with which it has joined lasts beyond `time_ms`."""
+        rows = np.flatnonzero((self.sites != NO_INDEX) & (self.sites < site_count))
+        sites, first_ms = self.sites[rows], np.full(site_count, NEVER_MS)
+        np.minimum.at(first_ms, sites, self.starts_ms[rows])
+        is_first = (self.starts_ms[rows] == first_ms[sites]) & (self.ends_ms[rows] > time_ms)
+        # Installation 0 is a founder's.
+        return np.isin(np.arange(site_count), sites[is_first]) & (first_ms > self.starts_ms[0])
+
 
 class Anchors(Record, frozen=True):
     """By installation and market: the last valid reading of the final days, and what they billed since."""

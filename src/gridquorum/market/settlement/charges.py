@@ -12,6 +12,7 @@ from gridquorum.market.core.arithmetic import PPM
 from gridquorum.market.core.arrays import Mask
 from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.core.postings import Posting
+from gridquorum.market.metering.installations import Installations
 from gridquorum.market.metering.network import MeterNetwork, add_by_node
 from gridquorum.market.metering.series import Series
 from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
@@ -25,6 +26,7 @@ from gridquorum.market.settlement.overruns import (
     charge_overruns,
     charge_unmetered_room,
     find_overrun,
+    find_unbilled_joiners,
     find_unmetered_sites,
 )
 from gridquorum.market.settlement.positions import Position
@@ -35,7 +37,7 @@ from gridquorum.market.settlement.unused_relief import charge_unused_relief
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.final_bills import Overrun
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # Beside the trades.
 OWN_KINDS: Final = frozenset(
@@ -122,7 +124,7 @@ def charge_interval(
 
 
 def charge_shared_limit(
-    network: MeterNetwork, terms: IntervalTerms, interval: int, energy: Series
+    network: MeterNetwork, terms: IntervalTerms, interval: int, energy: Series, installations: Installations
 ) -> tuple[list[Posting], Overrun | None]:
     """Return the lines of `overruns.py`, which only the final run charges."""
     if (site := network.shared_limit_site) is None or (rent := terms.position.rents.get(site)) is None:
@@ -136,6 +138,10 @@ def charge_shared_limit(
     )
     is_unmetered = find_unmetered_sites(
         energy.quality[sites, ELECTRICITY], network.site_nodes[:, ELECTRICITY]
+    )
+    has_joined = installations.find_joined_sites(network.site_count, interval * INTERVAL_MS)
+    is_unmetered &= ~find_unbilled_joiners(
+        has_joined, energy.is_lost[sites, ELECTRICITY], position.power_w[:, ELECTRICITY]
     )
     unmetered_micros = charge_unmetered_room(network.connections_w[:, ELECTRICITY], metered_w, price)
     overrun_micros = charge_overruns(deviations_w, overrun.price_micros_per_kwh if overrun else 0)

@@ -193,7 +193,9 @@ def _charge_intervals(
     for position, index in enumerate(indexes):
         energy, interval = series.get_interval(position), day.window.first_interval + index
         energy = energy._replace(net_wh=network.add_shared_flow(energy.net_wh))
-        limit_postings, overrun = charge_shared_limit(network, terms[index], interval, energy)
+        limit_postings, overrun = charge_shared_limit(
+            network, terms[index], interval, energy, day.installations
+        )
         overruns += (overrun,) if overrun else ()
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
         history, claims, withdrawals = _charge_penalties(network, history, terms[index], interval, energy)

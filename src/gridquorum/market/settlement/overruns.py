@@ -40,6 +40,11 @@ def find_unmetered_sites(qualities: Int64Array, nodes: Int64Array) -> Mask:
     return np.asarray(np.isin(qualities, (Quality.INTERPOLATED, Quality.ESTIMATED)) & (nodes == ROOT))
 
 
+def find_unbilled_joiners(has_joined: Mask, is_lost: Mask, rows_w: Int64Array) -> Mask:
+    """A joiner is billed from its first reading on, unless it trades before. `is_lost` is as in Series."""
+    return np.asarray(has_joined & is_lost & (rows_w == 0))
+
+
 def charge_unmetered_room(
     connections_w: Int64Array, billed_w: Int64Array, prices: Int64Array | int
 ) -> Int64Array:
