@@ -1,8 +1,14 @@
-# A lost state directory loses a counter's overflows
+# A lost state directory lost a counter's overflows
 
-**Open.** A meter's service continues a counter that overflows at another value than 2^32 Wh, such as one of 0.1 Wh at 429 MWh. It derives the count from its last signed reading.
-Without its state directory it signs the bare register, which the ledger takes for a fall. The meter is then suspended until its owners sign a service record.
+**Found** as a known issue of 0.4.0.
 
-The ledger has the last registers, but no read returns them to a meter's key without searching the blocks. Such a read would fix this.
+**How it showed.** A meter's service continues a counter that overflows at another value than 2^32 Wh, such as one of 0.1 Wh at 429 MWh. Without its state directory it signed the bare register, which the ledger took for a fall. The meter was then suspended until its owners signed a service record.
 
-Test: `tests/meter/test_counters.py::test_count_of_overflows_survives_a_lost_state_directory`.
+**Cause.** The service derived the count from its last signed reading. The ledger had that too, but nothing told the service in which block.
+
+**Fix.** The rejection of an implausible reading names the height of the meter's last accepted one. The service reads its own entries there, and takes the count if the device's value then follows within the rating (`meter/lost_counts.py`). The ledger sees a glitch that has ended.
+Letting the ledger follow such overflows would hide rollbacks: it does not know the modulus, and after a long gap a small one explains any fall.
+
+**Still open.** A gateway that signs bare values for over 90 minutes before it reaches the ledger is still suspended.
+
+**Test.** `tests/meter/test_register_history.py::test_count_of_overflows_survives_a_lost_state_directory_but_hides_no_reset`.

@@ -11,7 +11,6 @@ from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.registers import MAX_GLITCH_MS
 from tests.equipment.devices import ModbusServer, create_meter_model, create_sunspec_image
 from tests.equipment.support import create_config, create_driver, run_with_driver
-from tests.known_bugs import mark_known_bug
 
 # It delivers 1,000 Wh in a second.
 CARD = MeterCard.create("M", bytes(32), (3_600_000, 0), (1,) * 4, (1000,) * 4)
@@ -63,8 +62,3 @@ def test_zero_after_a_restart_is_signed_only_if_it_lasts_or_was_signed_before(re
     assert sign_values([0, 0, 701], 0, last_wh=700, register=register) == [701]
     assert sign_values([0], 0, last_wh=0, register=register) == [0]
     assert sign_values([0, 0, 0], 0, last_wh=700, spacing_ms=MAX_GLITCH_MS, register=register) == [0]
-
-
-@mark_known_bug("the count of overflows is lost with the state directory")
-def test_count_of_overflows_survives_a_lost_state_directory():
-    assert sign_values([3000], -1)[0] > sign_values([TOP, 2000], -1)[-1]

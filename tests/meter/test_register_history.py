@@ -1,5 +1,6 @@
 """What a gateway knows of its registers survives a restart, and ends with the meter's installation."""
 
+import asyncio
 from decimal import Decimal
 from types import SimpleNamespace
 
@@ -9,9 +10,13 @@ from gridquorum.config.client_config import Credentials
 from gridquorum.equipment.config import SunSpecConfig
 from gridquorum.equipment.driver import DeviceError
 from gridquorum.health.problems import ProblemCode
+from gridquorum.market.metering.meter_table import IS_SUSPENDED
+from gridquorum.meter import service as service_module
+from gridquorum.meter.lost_counts import restore_counts
 from gridquorum.meter.polling import SampleAssembler
 from gridquorum.meter.service_records import apply_service_records
 from gridquorum.protocol.changes import AppliedChange, TimedMeterExchange
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.registers import MAX_GLITCH_MS
 from tests.deployment import founders
 from tests.market.district import create_key
@@ -21,15 +26,18 @@ MODULUS_WH = Decimal(2**32) / 10
 
 
 @pytest.fixture
-def bench(tmp_path):
-    return Bench(tmp_path)
+def bench(tmp_path, monkeypatch):
+    bench = Bench(tmp_path)
+    monkeypatch.setattr(service_module, "Client", lambda *_: bench)
+    with asyncio.Runner() as bench.runner:
+        yield bench
 
 
 class Gateway:
     """A service that polls a SunSpec meter. Each snapshot is late enough to be signed."""
 
-    def __init__(self, bench):
-        self.bench, self.service = bench, bench.create_service("gateway")
+    def __init__(self, bench, name="gateway"):
+        self.bench, self.service = bench, bench.create_service(name)
         configs, card = {"electricity": SunSpecConfig(host="meter")}, bench.district.genesis.sites[1].meter
         self.assembler = SampleAssembler(
             configs, card, bench, self.service.add_sample, self.service.get_last_signed()
@@ -59,6 +67,29 @@ def test_count_of_overflows_survives_a_restart_during_a_glitch(glitch_wh, bench)
     for value_wh in (429_496_000, 600, glitch_wh):
         gateway.sign_value(value_wh)
     assert Gateway(bench).sign_value(900) == round(MODULUS_WH + 900)
+
+
+@pytest.mark.parametrize(
+    ("values_wh", "is_restored"), [((429_496_000, 600), True), ((5_000_000, 5_000_600), False)]
+)
+def test_count_of_overflows_survives_a_lost_state_directory_but_hides_no_reset(values_wh, is_restored, bench):
+    entries_by_height, gateway = {}, Gateway(bench)
+    bench.create_blocks = lambda entry: [entries_by_height.setdefault(bench.district.height + 1, [entry])]
+    for value_wh in values_wh:
+        gateway.sign_value(value_wh)
+        bench.drain(gateway.service)
+    (gateway := Gateway(bench, "empty")).sign_value(900)
+    bench.drain(gateway.service)
+    assert bench.reasons[-1] == Reason.IMPLAUSIBLE_REGISTER
+    entries = entries_by_height[gateway.service.get_base_height()]
+    restore_counts(entries, bench.credentials.key.public_key, gateway.service, gateway.assembler)
+    assert gateway.sign_value(1200) == round(MODULUS_WH * is_restored + 1200)
+    for _ in range(3):
+        bench.drain(gateway.service)
+        assert (bench.reasons[-1] is None) == is_restored
+        bench.district.time_ms += MAX_GLITCH_MS // 2
+        gateway.sign_value(1500)
+    assert bench.district.state.metering.table[1, IS_SUSPENDED] == (not is_restored)
 
 
 @pytest.mark.parametrize("is_undone", [False, True])

@@ -90,6 +90,7 @@ async def submit_entry(
     import asyncio
 
     from gridquorum.client import Client
+    from gridquorum.protocol.payloads import Reading
 
     with closing(Client(verifier, key)) as client:
         for remaining_count in reversed(range(MAX_SIGNATURE_COUNT)):
@@ -106,7 +107,8 @@ async def submit_entry(
             ):
                 break
             entry = renumbered
-    height = result.first_height or result.height
+    # A reading's `first_height` is that of another reading.
+    height = result.height if isinstance(entry.payload, Reading) else result.first_height or result.height
     if result.rejection is not None and not result.is_saved:
         cause = cause_by_reason.get(result.rejection.name, result.rejection.name.lower())
         raise RejectedEntryError(f"rejected at height {height}: {cause}", result.rejection.name)

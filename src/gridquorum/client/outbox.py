@@ -54,7 +54,8 @@ class SubmitResult(NamedTuple):
     rejection: Reason | None
     # If the entry's sequence number was used up: a fresh one, with which its payload may be signed again.
     next_sequence: int | None = None
-    # If the entry is a copy, and not of a bid or a reading: the height of its first verdict.
+    # If the entry is a copy, and not of a bid or a reading: the height of its first verdict. If it is an
+    # implausible reading: the height of its meter's last accepted one.
     first_height: int | None = None
     # The ledger calls a bid's copy a DUPLICATE whether or not it has accepted the first one.
     is_bid_copy: bool = False

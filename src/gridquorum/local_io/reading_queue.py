@@ -20,6 +20,7 @@ from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
 
 # Two months of one reading a minute.
@@ -69,6 +70,8 @@ class ReadingQueue:
         # The monotonic time of the latest receipt, or at which the queue stopped being empty.
         self._progress_s = time.monotonic()
         # Gets the ledger's next sequence number after each replay.
+        # Of the last accepted reading before the latest implausible one.
+        self.base_height: int | None = None
         self.on_replay: Callable[[int], None] = lambda _: None
         # Called after each receipt, before the reading's removal is started.
         self.on_receipt: Callable[[], None] = lambda: None
@@ -209,6 +212,8 @@ class ReadingQueue:
 
     def _record_result(self, name: str, result: SubmitResult) -> None:
         self._progress_s = time.monotonic()
+        if result.rejection == Reason.IMPLAUSIBLE_REGISTER:
+            self.base_height = result.first_height or self.base_height
         if result.rejection is None or result.is_saved:
             self.saved_height, self.rejection = result.height, None
         elif (cause := CAUSE_BY_REASON.get(result.rejection.name, result.rejection.name)) != self.rejection:

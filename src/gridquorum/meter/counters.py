@@ -32,6 +32,8 @@ class CounterTracker:
         self._is_zero_a_code, self._reference = is_zero_a_code, last_signed
         # Since when every value has been one to which the reference cannot have advanced.
         self._implausible_ms: float | None = None
+        # The arguments of the latest `convert_value`.
+        self._latest: tuple[float, Decimal, Decimal | None] | None = None
 
     @property
     def reference(self) -> tuple[float, int] | None:
@@ -45,11 +47,25 @@ class CounterTracker:
     def forget_reference(self) -> None:
         self._reference = self._implausible_ms = None
 
+    def restore_count(self, saved: tuple[float, int]) -> bool:
+        """Return whether `saved`, which is like `last_signed`, has shown overflows that this one lacked."""
+        if self._latest is None or self._reference is None or not (modulus_wh := self._latest[2]):
+            return False
+        tracker = CounterTracker(
+            self._rating_w, self._resolution_wh, self._max_age_ms, self._is_zero_a_code, saved
+        )
+        value_wh = tracker.convert_value(*self._latest) or 0
+        if tracker.is_implausible or value_wh - self._reference[1] < modulus_wh / 2:
+            return False
+        self._reference, self._implausible_ms = tracker.reference, None
+        return True
+
     def convert_value(self, time_ms: float, value_wh: Decimal, modulus_wh: Decimal | None) -> int | None:
         """Return the value to sign, or None for a 0 that may mean "not available".
 
         The device's counter overflows at `modulus_wh`, if that is known.
         """
+        self._latest = time_ms, value_wh, modulus_wh
         if self._reference is not None:
             reference_ms, reference_wh = self._reference
             continued_wh, max_fall_wh = value_wh, Decimal(0)

@@ -1,7 +1,7 @@
 """Turns the snapshots of a meter's devices, one for each market, into samples of its four registers."""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from pathlib import Path
 from typing import Final
@@ -108,6 +108,12 @@ class SampleAssembler:
         ]
         age_ms = self._clock.get_monotonic_ms() - min(polled_ms, default=self._clock.get_monotonic_ms())
         return self._clock.get_time_ms() - round(age_ms), tuple(item[1] if item else 0 for item in references)
+
+    def restore_counts(self, time_ms: int, registers_wh: Sequence[int]) -> bool:
+        """Return whether this saved reading has restored a counter's overflows."""
+        saved_ms = self._clock.get_monotonic_ms() - (self._clock.get_time_ms() - time_ms)
+        pairs = zip(self._counters.values(), registers_wh, strict=True)
+        return sum(counter.restore_count((saved_ms, value_wh)) for counter, value_wh in pairs) > 0
 
     def find_fall_origin_ms(self) -> int | None:
         """Return the time of `get_reference` while a register's value cannot follow it."""

@@ -142,6 +142,10 @@ class MeterService:
         sample, reference = self._chain.get_last_sample(), self._chain.history.reference
         return (sample[0] - reference[0], reference[1], sample[2]) if sample and reference else sample
 
+    def get_base_height(self) -> int | None:
+        """Return the height of the reading after which the ledger has last found one implausible."""
+        return self._queue.base_height
+
     def find_fall_origin_ms(self) -> int | None:
         return self._offsets.find_fall_origin_ms()
 

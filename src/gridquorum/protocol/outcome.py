@@ -124,7 +124,8 @@ class Rejection(Record, frozen=True):
     reason: Reason
     # Of a REPLAY: the lowest sequence number that the signer has not used up.
     next_sequence: Counter | None = None
-    # Of a copy, unless it is a bid or a reading: the block that has judged the first one.
+    # Of a copy, unless it is a bid or a reading: the block that has judged the first one. Of an implausible
+    # reading: the block of its meter's last accepted one.
     first_height: Counter | None = None
     # Of a reading that is a REPLAY only by its time: the earliest time that the meter's next one may have.
     min_time_ms: Counter | None = None

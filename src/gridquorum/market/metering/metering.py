@@ -15,6 +15,7 @@ from gridquorum.market.membership.approvals import Approvals
 from gridquorum.market.metering.meter_table import (
     BASE,
     CARD_RESOLUTIONS_WH,
+    HEIGHT,
     IS_SUSPENDED,
     LAST_TIME_MS,
     MAX_AGES_MS,
@@ -45,7 +46,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 NEVER_MS: Final = (1 << 63) - 1
 # For this long after its site's last interval, a meter can still deliver its queue.
 DEPARTED_BACKLOG_INTERVAL_COUNT: Final = HORIZON
-_ORDER_COLUMNS: Final = [NEXT_SEQUENCE, LAST_TIME_MS]
+_DETAIL_COLUMNS: Final = [NEXT_SEQUENCE, LAST_TIME_MS, BASE + HEIGHT]
 
 
 class Metering(Record, frozen=True, dict=True):
@@ -101,7 +102,7 @@ def apply_readings(
     reasons, spans, violations = judge_readings(
         table, meters, readings, time_ms, height, topology.genesis.first_interval
     )
-    rejections = _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][meters])
+    rejections = _list_rejections(topology, readings, meters, reasons, table[:, _DETAIL_COLUMNS][meters])
     # A meter's first accepted reading gives it a base.
     rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
@@ -143,7 +144,7 @@ def apply_backlogs(
     judged = {key: replace(retired[key], table=table[[row]]) for key, row in rows_by_key.items()}
     return (
         replace(metering, retired_meters=metering.retired_meters | judged),
-        _list_rejections(topology, readings, meters, reasons, table[:, _ORDER_COLUMNS][rows]),
+        _list_rejections(topology, readings, meters, reasons, table[:, _DETAIL_COLUMNS][rows]),
         _select_accepted(meters, readings, spans, reasons),
     )
 
@@ -275,13 +276,13 @@ def _list_rejections(
     readings: ReadingColumns,
     meters: Int64Array,
     reasons: Int64Array,
-    minimums: Int64Array,
+    details: Int64Array,
 ) -> list[Rejection]:
-    """The arrays are by reading. `minimums` has its meter's _ORDER_COLUMNS."""
+    """The arrays are by reading. `details` has its meter's _DETAIL_COLUMNS."""
     rows, rejections = reasons != ACCEPTED, []
-    columns = readings.indexes, readings.sequences, meters, reasons, minimums.clip(max=MAX_COUNTER)
+    columns = readings.indexes, readings.sequences, meters, reasons, details.clip(max=MAX_COUNTER)
     refusals = zip(*(column[rows].tolist() for column in columns), strict=True)
-    for index, sequence, meter, reason, (next_sequence, min_time_ms) in refusals:
+    for index, sequence, meter, reason, (next_sequence, min_time_ms, base_height) in refusals:
         is_replay = reason == Reason.REPLAY
         rejections.append(
             Rejection(
@@ -289,6 +290,7 @@ def _list_rejections(
                 topology.get_meter_site(meter),
                 Reason(reason),
                 next_sequence if is_replay else None,
+                (base_height or None) if reason == Reason.IMPLAUSIBLE_REGISTER else None,
                 min_time_ms=min_time_ms if is_replay and sequence >= next_sequence else None,
             )
         )
