@@ -72,7 +72,7 @@ class Installations(Record, frozen=True):
         np.minimum.at(first_ms, sites, self.starts_ms[rows])
         is_first = (self.starts_ms[rows] == first_ms[sites]) & (self.ends_ms[rows] > time_ms)
         # Installation 0 is a founder's.
-        return np.isin(np.arange(site_count), sites[is_first]) & (first_ms > self.starts_ms[0])
+        return np.asarray(np.isin(np.arange(site_count), sites[is_first]) & (first_ms > self.starts_ms[0]))
 
 
 class Anchors(Record, frozen=True):
