@@ -253,14 +253,18 @@ class SiteAudit:
         is_published = np.array([list(item.qualities) for item in bill.energies]) >= Quality.SUBSTITUTED
         changes_wh = (np.array([item.metered_wh for item in bill.energies]) - own_wh) * is_published
         is_added = own_qualities == Quality.ESTIMATED
+        # What they have placed in a gap from the previous day is no late energy.
+        is_continued = np.logical_and.accumulate(own_qualities == Quality.INTERPOLATED, 2)
+        taken_wh, moved_wh = (changes_wh * is_continued).sum(2) * (own.late_wh != 0), changes_wh * ~is_added
+        moved_wh[..., 0] -= taken_wh
         self.anchors = record_adjustments(
-            self.installations, own.anchors, window, changes_wh * ~is_added, changes_wh * is_added
+            self.installations, own.anchors, window, moved_wh, changes_wh * is_added
         )
         net_wh = own_wh + changes_wh
         return (
             net_wh[0],
             (gross_wh - np.abs(own_wh) + np.abs(net_wh))[0].sum(1).clip(1),
-            own.late_wh[0],
+            (own.late_wh - taken_wh)[0],
             own.late_prices[0],
         )
 
