@@ -13,6 +13,7 @@ from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.final_run.districts import District, Ledger, record_intervals, settle_district, start_ledger
+from tests.known_bugs import mark_known_bug
 
 ENERGY_KINDS = (
     LineKind.TRADE,
@@ -105,3 +106,13 @@ def test_join_that_names_a_final_day_refunds_the_neighbours_and_opens_no_case(
     cost_micros = ledger.sum_lines(*ENERGY_KINDS)[joiner]
     assert cost_micros == pytest.approx(expected.sum_lines(*ENERGY_KINDS)[site], rel=0.01)
     assert abs(ledger.sum_lines(LineKind.FEEDER_LOSS).sum()) < 0.01 * cost_micros
+
+
+@mark_known_bug("two silent meters share their balance's residual by their slack")
+def test_silent_neighbour_gets_none_of_the_excess_in_a_gap_across_the_end_of_a_day():
+    district = District(0, day_count=2, load_range_wh=LOADS_WH, error_fraction=0)
+    district.true_wh[0, 0, 96:102] += 100_000
+    district.update_flows()
+    readings = district.sign_all_readings(outages=[(site, range(15 * 72 + 1, 15 * 110)) for site in (0, 2)])
+    expected_micros = settle_district(district).sum_lines()
+    assert settle_days(district, readings).sum_lines() == pytest.approx(expected_micros, abs=100_000)
