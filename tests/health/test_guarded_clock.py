@@ -109,3 +109,13 @@ def test_step_ahead_is_ignored_before_the_districts_start(machine):
     clock = GuardedClock(machine, machine.state_path, START_MS + 30 * DAY_MS)
     machine.error_ms = 60 * DAY_MS
     assert machine.get_error_ms(clock) == 0
+
+
+def test_district_skew_survives_a_reboot_and_is_written_only_when_it_changes(machine):
+    clock = machine.start_clock()
+    clock.set_district_skew(-300_000)
+    clock.save_state()
+    clock.set_district_skew(-300_020)
+    assert clock.prepare_write() is None
+    machine.reboot(HOUR_MS)
+    assert machine.start_clock().district_skew_ms == -300_000

@@ -36,6 +36,8 @@ class Host:
         self.committee = self.initial_committee = cluster.committee
         # The owner's consent to a recovery, which a file keeps.
         self.accepted_height = None
+        # The clock's latest known lead over the district's, which a file keeps too.
+        self.district_skew_ms = None
         self.links = {}
         self.sessions = {}
         # Since the last boot: each greeting with its sender.
@@ -75,6 +77,8 @@ class Host:
     def crash(self, loses_power=True, restart_delay_ms=None):
         cluster = self.cluster
         cluster.coverage["crashes"] += 1
+        if self.node and self.node.clock.get_estimate_ms() is not None:
+            self.district_skew_ms = self.node.clock.estimate_skew_ms()
         self.node, self._step_due_ms = None, NEVER
         if loses_power:
             self.disk.device.crash()
@@ -270,6 +274,8 @@ class Host:
             cluster.genesis, self.index, self.key, store, self.clock, nonce, None, worker_count, lanes
         )
         self.node.loss_recovery.accepted_height = self.accepted_height
+        if self.district_skew_ms is not None:
+            self.node.clock.restore_skew(self.district_skew_ms)
         for record in store.recovered_records:
             self._check_output(record)
 

@@ -94,6 +94,26 @@ def check_district_time(cluster, hosts):
         assert skew_ms == pytest.approx(host.clock.skew_ms, abs=500)
 
 
+@pytest.mark.parametrize("skew_ms", [-5 * MINUTE_MS, 5 * MINUTE_MS])
+@pytest.mark.parametrize("wrong_count", [2, 3])
+@pytest.mark.parametrize(
+    ("restarted_indexes", "loses_file"), [((0,), True), ((0, 4), True), ((0, 1, 2), False), (range(5), False)]
+)
+def test_bare_quorum_keeps_the_time_whichever_validators_restart(
+    create_cluster, skew_ms, wrong_count, restarted_indexes, loses_file
+):
+    cluster = start_idle_cluster(create_cluster, validator_count=7)
+    set_skew(cluster.hosts[:wrong_count], skew_ms)
+    cluster.scheduler.run_for(1000)
+    for host in cluster.hosts[5:]:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    for host in (cluster.hosts[index] for index in restarted_indexes):
+        host.crash(restart_delay_ms=100)
+        host.district_skew_ms = None if loses_file else host.district_skew_ms
+    cluster.scheduler.run_for(6000)
+    check_district_time(cluster, cluster.hosts[:5])
+
+
 @pytest.mark.parametrize("skew_ms", [-30_000, 30_000])
 @pytest.mark.parametrize("round_trip_ms", [1200, 2900])
 def test_wrong_clock_is_corrected_at_any_supported_round_trip(create_cluster, skew_ms, round_trip_ms):

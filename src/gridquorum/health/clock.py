@@ -53,6 +53,7 @@ class _SavedState(msgspec.Struct, frozen=True):
     wall_offset_ms: float
     held_step_ms: int
     hold_start_ms: float
+    district_skew_ms: int | None = None
 
 
 class GuardedClock:
@@ -66,6 +67,8 @@ class GuardedClock:
         self._held_step_ms, self._hold_start_ms = 0, source.get_monotonic_ms()
         # The wall clock minus the monotonic clock, which only a step changes.
         self._wall_offset_ms = source.get_time_ms() - self._hold_start_ms
+        # A validator's lead over the median of all validators' clocks, which it needs after a restart.
+        self.district_skew_ms: int | None = None
         self._saved: _SavedState | None = None
         # Without a readable file, the wall clock is the only evidence.
         with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
@@ -98,19 +101,30 @@ class GuardedClock:
         ):
             self._held_step_ms = 0
 
+    def set_district_skew(self, skew_ms: int) -> None:
+        """A change within the tolerance is not worth a write."""
+        if self.district_skew_ms is None or abs(skew_ms - self.district_skew_ms) > CLOCK_TOLERANCE_MS:
+            self.district_skew_ms = skew_ms
+
     def save_state(self) -> None:
-        """Call periodically. It writes only after a step."""
+        """Call periodically. It writes only after a step, or a change of `district_skew_ms`."""
         if write_state := self.prepare_write():
             write_state()
 
     def prepare_write(self) -> Callable[[], None] | None:
         """Return the write that `save_state` would do, which the caller must run, on any thread."""
         state = _SavedState(
-            self._boot_id, self.get_time_ms(), self._wall_offset_ms, self._held_step_ms, self._hold_start_ms
+            self._boot_id,
+            self.get_time_ms(),
+            self._wall_offset_ms,
+            self._held_step_ms,
+            self._hold_start_ms,
+            self.district_skew_ms,
         )
         if (
             self._saved is None
             or self._saved.held_step_ms != state.held_step_ms
+            or self._saved.district_skew_ms != state.district_skew_ms
             or abs(self._saved.wall_offset_ms - state.wall_offset_ms) > CLOCK_TOLERANCE_MS
         ):
             self._saved = state
@@ -141,6 +155,7 @@ class GuardedClock:
         return self._hold_start_ms + abs(self._held_step_ms) / HOLD_DIVISOR
 
     def _restore_state(self, saved: _SavedState) -> None:
+        self.district_skew_ms = saved.district_skew_ms
         if saved.boot_id == self._boot_id:
             self._wall_offset_ms, self._held_step_ms = saved.wall_offset_ms, saved.held_step_ms
             self._hold_start_ms = saved.hold_start_ms

@@ -1,11 +1,17 @@
 """The time by which a validator proposes and votes.
 
 It is the median of the validators' clocks, so a minority's clocks can neither move nor halt the ledger.
-A peer that is down keeps the clock that it last reported; otherwise a minority could become the majority.
+Among the connected validators alone, that minority could be the majority. So each validator remembers the
+median, and reports it as its *estimate*. An absent validator counts with the clock that is nearest to the
+median of those estimates. All connected validators hold the same reports, and so arrive at one time.
+
 Block times never decrease. If the ledger is ahead of that median, time continues from the latest blocks at
 CATCH_UP_RATE until the clocks have caught up.
 """
 
+from math import inf
+from operator import attrgetter
+from statistics import median_low
 from typing import Final, NamedTuple
 
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS
@@ -29,17 +35,17 @@ class _Sample(NamedTuple):
     expiry_ms: float
     clock_offset_ms: float
     ledger_offset_ms: float
+    # Negative infinity without an estimate, since a step ahead cannot be undone.
+    estimate_offset_ms: float
 
 
 class _Median:
     """The median of this validator's time and its peers', which are offsets from the monotonic clock."""
 
-    def __init__(self, offsets_ms: list[float], validator_count: int = 0) -> None:
+    def __init__(self, offsets_ms: list[float]) -> None:
         bounds_ms = [float("-inf"), *sorted(offsets_ms), float("inf")]
         index = len(offsets_ms) // 2
-        # A step ahead cannot be undone, so it needs half of all validators, including those never heard.
-        lower_index = min(index, len(offsets_ms) + 1 - (validator_count + 1) // 2)
-        self._lower_ms, self._upper_ms = bounds_ms[max(lower_index, 0)], bounds_ms[index + 1]
+        self._lower_ms, self._upper_ms = bounds_ms[index], bounds_ms[index + 1]
 
     def get_time_ms(self, own_time_ms: int, now_ms: float) -> int:
         return round(min(max(own_time_ms, now_ms + self._lower_ms), now_ms + self._upper_ms))
@@ -50,9 +56,10 @@ class DistrictClock:
         self.local = local
         self._min_sample_count = committee.quorum - 1
         self._validator_count = committee.size
-        # By peer: those that have not expired, and the latest of any age.
+        # By peer.
         self._samples: dict[int, _Sample] = {}
-        self._latest_samples: dict[int, _Sample] = {}
+        # The latest median of the clocks minus the monotonic time, and the own clock's lead over it then.
+        self._estimate_offset_ms, self._skew_ms = -inf, 0
         self._clock_median = self._ledger_median = _Median([])
         self._expiry_ms = float("inf")
         # The least ledger time is this plus CATCH_UP_RATE times the monotonic time.
@@ -80,10 +87,22 @@ class DistrictClock:
             return None
         return self._clock_median.get_time_ms(self.local.get_time_ms(), now_ms)
 
+    def get_estimate_ms(self) -> int | None:
+        """Return the latest median of the clocks, plus the time since; None if there has been none."""
+        now_ms = self._update_medians()
+        return None if self._estimate_offset_ms == -inf else round(now_ms + self._estimate_offset_ms)
+
     def estimate_skew_ms(self) -> int:
-        """Return the own clock's lead over the median, or 0 without a quorum."""
-        median_ms = self.get_median_clock_ms()
-        return 0 if median_ms is None else self.local.get_time_ms() - median_ms
+        """Return the own clock's latest known lead over the median, unless it has been corrected since."""
+        if (estimate_ms := self.get_estimate_ms()) is None:
+            return 0
+        lead_ms = self.local.get_time_ms() - estimate_ms
+        return min(self._skew_ms, 0, key=lambda skew_ms: abs(skew_ms - lead_ms))
+
+    def restore_skew(self, skew_ms: int) -> None:
+        """Call at the start, with the own clock's lead over the median before the restart."""
+        self._skew_ms = skew_ms
+        self._estimate_offset_ms = self.local.get_time_ms() - skew_ms - self.local.get_monotonic_ms()
 
     def list_peer_clocks_ms(self) -> list[int]:
         now_ms = self._update_medians()
@@ -95,24 +114,43 @@ class DistrictClock:
         self._floor_offset_ms = max(self._floor_offset_ms, offset_ms)
 
     def record_status(self, peer: int, status: Status, link_round_trip_ms: float, now_ms: float) -> None:
-        round_trip_ms = float("inf") if status.echo_us is None else now_ms - status.echo_us / 1000
+        round_trip_ms = inf if status.echo_us is None else now_ms - status.echo_us / 1000
         max_round_trip_ms = min(link_round_trip_ms, 1000 * MAX_ROUND_TRIP_S) + MAX_SAMPLE_DELAY_MS
         if -MAX_SAMPLE_DELAY_MS <= round_trip_ms <= max_round_trip_ms:
-            sent_ms = now_ms - round_trip_ms / 2
-            self._samples[peer] = self._latest_samples[peer] = _Sample(
-                now_ms + MAX_SAMPLE_AGE_MS, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms
+            offset_ms = status.time_ms - (now_ms - round_trip_ms / 2)
+            self._samples[peer] = _Sample(
+                now_ms + MAX_SAMPLE_AGE_MS,
+                offset_ms,
+                offset_ms + status.ledger_lead_ms,
+                -inf if status.estimate_lead_ms is None else offset_ms + status.estimate_lead_ms,
             )
             self._expiry_ms = now_ms
 
     def _update_medians(self) -> float:
         """Return the monotonic time."""
-        if (now_ms := self.local.get_monotonic_ms()) >= self._expiry_ms:
-            self._samples = {
-                peer: sample for peer, sample in self._samples.items() if now_ms < sample.expiry_ms
-            }
-            self._expiry_ms = min((item.expiry_ms for item in self._samples.values()), default=float("inf"))
-            has_quorum, size = len(self._samples) >= self._min_sample_count, self._validator_count
-            samples = list(self._latest_samples.values()) if has_quorum else []
-            self._clock_median = _Median([sample.clock_offset_ms for sample in samples], size)
-            self._ledger_median = _Median([sample.ledger_offset_ms for sample in samples], size)
+        if (now_ms := self.local.get_monotonic_ms()) < self._expiry_ms:
+            return now_ms
+        self._samples = {peer: sample for peer, sample in self._samples.items() if now_ms < sample.expiry_ms}
+        self._expiry_ms = min((item.expiry_ms for item in self._samples.values()), default=inf)
+        if len(self._samples) < self._min_sample_count:
+            self._clock_median = self._ledger_median = _Median([])
+            return now_ms
+        clock_ms, samples = self.local.get_time_ms(), list(self._samples.values())
+        if absent_count := self._validator_count - 1 - len(samples):
+            own = _Sample(inf, clock_ms - now_ms, self.get_own_time_ms() - now_ms, self._estimate_offset_ms)
+            samples += absent_count * [self._choose_substitute([own, *samples])]
+        self._clock_median = _Median([sample.clock_offset_ms for sample in samples])
+        self._ledger_median = _Median([sample.ledger_offset_ms for sample in samples])
+        median_ms = self._clock_median.get_time_ms(clock_ms, now_ms)
+        self._estimate_offset_ms, self._skew_ms = median_ms - now_ms, clock_ms - median_ms
         return now_ms
+
+    def _choose_substitute(self, samples: list[_Sample]) -> _Sample:
+        """Return the one that stands for each absent validator.
+
+        It is never behind half of all validators' clocks, which decides it while most have no estimate.
+        """
+        estimate_ms = median_low(sample.estimate_offset_ms for sample in samples)
+        ordered = sorted(samples, key=attrgetter("clock_offset_ms"))
+        candidates = ordered[-((self._validator_count + 1) // 2) :]
+        return min(candidates, key=lambda sample: abs(sample.clock_offset_ms - estimate_ms))

@@ -218,13 +218,15 @@ class Heartbeat:
         )
 
     def _send_statuses(self, common: Status, peers: Iterable[int], now_ms: float) -> None:
+        time_ms, estimate_ms = self._clock.local.get_time_ms(), self._clock.get_estimate_ms()
         common = replace(
             common,
             height=self._chain.height,
             view=self._simplex.view,
             sent_us=int(now_ms * 1000),
-            time_ms=self._clock.local.get_time_ms(),
-            ledger_time_ms=self._clock.get_own_time_ms(),
+            time_ms=time_ms,
+            ledger_lead_ms=max(self._clock.get_own_time_ms() - time_ms, 0),
+            estimate_lead_ms=None if estimate_ms is None else estimate_ms - time_ms,
             surviving_view=self._loss_recovery.surviving_context.view,
         )
         for peer in peers:

@@ -14,7 +14,7 @@ from gridquorum.protocol.blocks import (
     Context,
     FinalizedBlock,
 )
-from gridquorum.protocol.encoding import Counter, Digest, Record, Signature, encode
+from gridquorum.protocol.encoding import MAX_COUNTER, Counter, Digest, Record, Signature, encode
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Vote
@@ -55,9 +55,9 @@ class Status(Record, frozen=True, tag=11):
     # The sender's monotonic clock, and the receiver's last such value plus the time that it was held.
     sent_us: Counter
     echo_us: Counter | None
-    # The sender's clock, and the later time at which it would continue a ledger that is ahead.
+    # The sender's clock, and how much later it would continue a ledger that is ahead.
     time_ms: Counter = 0
-    ledger_time_ms: Counter = 0
+    ledger_lead_ms: Counter = 0
     # Identifies the sender's process, so that two with one key are noticed.
     instance: Counter = 0
     is_receiver_duplicated: bool = False
@@ -85,6 +85,8 @@ class Status(Record, frozen=True, tag=11):
     recovery_signature: Signature | None = None
     # Whether the sender asks for frequent statuses; see heartbeat.py.
     is_watching: bool = False
+    # The sender's estimate of the median of all clocks, minus `time_ms`; see district_clock.py.
+    estimate_lead_ms: Annotated[int, Meta(ge=-MAX_COUNTER, le=MAX_COUNTER)] | None = None
 
     @property
     def has_heard_witnesses(self) -> bool:

@@ -134,9 +134,13 @@ class _ServiceProcess(ValidatorProcess):
             earlier,
             setup.read_handovers(),
         )
+        if self.clock.district_skew_ms is not None:
+            self.node.clock.restore_skew(self.clock.district_skew_ms)
         self.upgrades = UpgradeWatcher(self.node, self.port_probe, directory)
 
     def save_clock(self) -> None:
+        if (skew_ms := self.health.get_clock_skew_ms()) is not None:
+            self.clock.set_district_skew(skew_ms)
         try:
             self.clock.save_state()
         except OSError as error:
