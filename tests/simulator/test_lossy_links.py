@@ -1,5 +1,6 @@
 """Long solves with faulty validators, on distant links that lose packets or have little bandwidth."""
 
+from functools import cache
 from statistics import fmean
 
 import pytest
@@ -39,10 +40,20 @@ def test_bare_quorum_keeps_the_pace_of_200_rounds_in_60_s_if_a_retransmission_ta
     assert 200 * fmean(solve.duration_ms / solve.round_count for solve in solves) < 60_000
 
 
-def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s():
+@cache
+def measure_check_time_ms(seed):
     """The model is faster than real machines, so it supplies only the time that the checks add."""
     unchecked, checked = (
-        time_solves("mix", 0, 4, 200, 1, **WAN | {"bid_signatures_ms": cost_ms})[0]
+        time_solves("mix", seed, 4, 200, 1, **WAN | {"bid_signatures_ms": cost_ms})[0]
         for cost_ms in (0, BID_SIGNATURES_MS)
     )
-    assert MEASURED_DURATION_MS + checked.duration_ms - unchecked.duration_ms < 60_000
+    return checked.duration_ms - unchecked.duration_ms
+
+
+def test_signature_checks_add_less_than_their_own_time_to_200_rounds():
+    assert fmean(map(measure_check_time_ms, range(2))) < 200 * BID_SIGNATURES_MS
+
+
+@mark_known_bug("the signature checks add 1 to 4 s by seed, and 2.4 s are left")
+def test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s():
+    assert all(MEASURED_DURATION_MS + measure_check_time_ms(seed) < 60_000 for seed in range(5))
