@@ -17,6 +17,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
+from tests.known_bugs import mark_known_bug
 from tests.market.metered_district import MeteredDistrict, create_scenario
 from tests.market.records import replace_nested
 from tests.market.test_late_readings import SITE_COUNT, ExactDistrict
@@ -135,6 +136,16 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
     assert (bills[1].deposit_micros, bills[1].account.arrears_micros) == (COLLATERAL_MICROS[1], 0)
     assert district.sum_lines(0, LineKind.DEFAULT) == pytest.approx(0, abs=unpaid_micros * 1e-4)
     district.check_bank_account()
+
+
+@mark_known_bug("a default's shares are taken from the deposits at once, and are on no invoice")
+def test_invoice_has_the_shares_of_a_default_in_its_period(district):
+    district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
+    district.run(1)
+    share_micros = district.sum_lines(0, LineKind.DEFAULT)
+    district.run_days(1)
+    (invoice,) = district.bills[-1][0].account.invoices
+    assert invoice.amount_micros == INVOICES_MICROS[0] + share_micros
 
 
 @pytest.mark.parametrize("late_day_count", [0, 1])

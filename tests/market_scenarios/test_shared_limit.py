@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from pytest import approx
 
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.changes import ParameterChange
+from gridquorum.protocol.changes import ConnectionIncrease, ParameterChange
+from gridquorum.protocol.genesis import sign_card
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.shared_limit import SHARED_LIMIT_ID
 from gridquorum.protocol.units import ELECTRICITY
@@ -160,6 +161,37 @@ def test_quorum_changes_the_limit(start_district):
     district.run_until(15.1)
     assert district.schedule.power_kw["depot"][ELECTRICITY] == approx(100, abs=1)
     assert get_flow_kw(district, 0) == approx(399, abs=1.5)
+
+
+def test_overrun_counts_from_the_limit_at_the_end_of_its_interval(start_district):
+    """The limit rises during the second interval, and again just after it, before its provisional run."""
+    district = start_hub(start_district)
+    district.run_until(15.1)
+    district.approve_change(ParameterChange(0, {"shared_limit.max_import_w": 700_000}))
+    district.delay_readings("works", 16)
+    district.start_event(LoadStep, "works", market="electricity", delta_kw=300, duration_minutes=14.9)
+    district.run_until(30.2)
+    district.approve_change(ParameterChange(1, {"shared_limit.max_import_w": 900_000}))
+    district.run_until(32)
+    district.finish_day()
+    excess_kwh = (300 * 14.9 / 15 - 200) / 4
+    price_cap = district.genesis.parameters.billing.price_cap_micros_per_kwh / 1e6
+    assert district.sum_final_lines("works", LineKind.OVERRUN) == approx(price_cap * excess_kwh, rel=0.01)
+
+
+def test_later_connection_changes_no_earlier_bill(start_district):
+    district = start_hub(start_district, peak_kw=500)
+    district.run_until(0.1)
+    district.delay_readings("depot", 59.8, is_lost=True)
+    district.run_until(65)
+    card = district.genesis.sites[1]
+    bounds = (replace(card.bounds[ELECTRICITY], max_draw_w=450_000), *card.bounds[1:])
+    card = sign_card(replace(card, bounds=bounds), district.get_site_keys("depot").owner)
+    district.approve_change(ConnectionIncrease(card))
+    district.run_until(66)
+    assert not district.rejection_counts
+    district.finish_day()
+    assert district.sum_final_lines("depot", LineKind.UNMETERED) == approx(0.35 * (400 - 100), rel=0.03)
 
 
 def test_excess_price_lets_a_plan_pass_the_limit(start_district):

@@ -56,12 +56,13 @@ def check_fees(district, ledger, documents, verdict):
                     verdict.fail("billed", f"{text} in line {kind}, which is less than {count:d} fees")
 
 
-def check_feeder_shortfalls(district, ledger, days, verdict):
+def check_feeder_shortfalls(district, ledger, signed, days, verdict):
     """Without a market, only a limited feeder's sites pay one. With one, the grid connection receives it."""
     limited_feeders = {feeder for feeder, _ in district.feeder_limits_w}
     corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
     for day in days:
         has_relief = not corrected_intervals.isdisjoint(day.intervals)
+        has_relief |= _has_import_below_tariff(district, signed, day)
         # A shared limit's part goes to the pools.
         has_relief &= bool(district.shared_limit) or not sum(
             get_amount(bill, FEEDER_SHORTFALL, 0) for bill in day.bills
@@ -74,6 +75,18 @@ def check_feeder_shortfalls(district, ledger, days, verdict):
                 _report_line(bill, FEEDER_SHORTFALL, verdict)
             if relief_micros and not (has_relief and site.is_grid_connection == (relief_micros < 0)):
                 _report_line(bill, FEEDER_SHORTFALL, verdict)
+
+
+def _has_import_below_tariff(district, signed, day):
+    """Whether a grid connection imports beyond its row at a price that is over 1/64 below its tariff."""
+    return any(
+        4 * day.get_metered_wh(site, index)[0] < min(document.bills[site].scheduled_w[0], 0)
+        and 64 * (terms[0] - document.summary.prices[0]) > abs(terms[0])
+        for site, card in enumerate(district.sites)
+        if card.is_grid_connection and not district.is_shared_limit(site)
+        for index, document in enumerate(day.documents)
+        for *_, terms in signed.list_grid_terms(site, document.interval, document.height)
+    )
 
 
 def _report_line(bill, kind, verdict):

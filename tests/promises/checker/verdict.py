@@ -126,7 +126,7 @@ def check_accounts(district, ledger, signed, documents, days, timeline, verdict)
     shared_limits.check_shared_limit(district, days, verdict)
     pools.check_feeder_gaps(district, meters, positions, unruled_days, verdict)
     peaks.check_peak_charges(district, signed, positions, days, has_false_meter, verdict)
-    penalties.check_feeder_shortfalls(district, ledger, days, verdict)
+    penalties.check_feeder_shortfalls(district, ledger, signed, days, verdict)
 
     drift.check_shifts(ledger, verdict)
     drift.check_accounts(ledger, positions, verdict)

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from gridquorum.audit.statement.energy import DayEnergy
 from gridquorum.audit.statement.records import BilledDay, BilledInterval
 from gridquorum.market.core.arithmetic import pack_array
+from gridquorum.market.core.packed_tables import read_rows
 from gridquorum.market.membership.terms import get_billed_parameters
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.charges import OWN_KINDS, compute_own_lines
 from gridquorum.market.settlement.deviations import create_terms
+from gridquorum.market.settlement.interval_terms import freeze_limit
 from gridquorum.market.settlement.overruns import (
     charge_overruns,
     charge_unmetered_room,
@@ -21,12 +23,11 @@ from gridquorum.market.settlement.overruns import (
     find_unmetered_sites,
 )
 from gridquorum.market.settlement.positions import Position, create_empty_position
-from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.final_bills import Quality
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 LineKey = tuple[LineKind, int | None]
 Amounts = dict[LineKey, int]
@@ -131,20 +132,29 @@ def compute_limit_amounts(
         ],
         np.int64,
     ).T
-    # The final run has the connections of the day's last provisional run.
-    topology = Topology(members.rewind(intervals[-1].height), quorum=1)
-    is_unmetered = find_unmetered_sites(qualities, topology.tree.site_nodes[site, ELECTRICITY])
+    connections = _list_connections(members, site, [item.bill.interval for item in intervals])
+    is_unmetered = find_unmetered_sites(qualities, connections[:, 2])
     if own.is_lost is not None:
         ends_ms = (
             item.end_ms for item in day.bill.meters if item.start_ms == members.metering_starts_ms.get(site)
         )
         has_joined = INTERVAL_MS * (day.bill.first_interval + np.array(indexes)) < max(ends_ms, default=0)
         is_unmetered &= ~find_unbilled_joiners(has_joined, own.is_lost[indexes, ELECTRICITY], rows_w)
-    unmetered_micros = charge_unmetered_room(topology.connections_w[site, ELECTRICITY], metered_w, prices)
+    unmetered_micros = charge_unmetered_room(connections[:, :2], metered_w, prices)
     return {
         (LineKind.OVERRUN, ELECTRICITY): int(charge_overruns(metered_w - rows_w, surcharges) @ has_row),
         (LineKind.UNMETERED, ELECTRICITY): int((unmetered_micros * is_unmetered) @ has_row),
     }
+
+
+def _list_connections(members: Members, site: int, intervals: Sequence[int]) -> Int64Array:
+    """Return for each of the sorted `intervals` the site's row of `LimitTerms.connections`."""
+    changed_intervals, rows = {item.time_ms // INTERVAL_MS for item in members.changes}, list[Int64Array]()
+    for interval in intervals:
+        is_due = not rows or interval in changed_intervals
+        limit = freeze_limit(members, interval) if is_due else None
+        rows.append(read_rows(limit.connections, np.array([site]))[0] if limit else rows[-1])
+    return np.array(rows)
 
 
 def compute_day_amounts(day: BilledDay, energy: DayEnergy) -> Amounts:

@@ -14,12 +14,7 @@ from gridquorum.market.metering.meter_table import BASE, HEIGHT, IS_SUSPENDED
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
 from gridquorum.market.metering.series import Series
-from gridquorum.market.reconciliation.findings import (
-    RULE_DISTRICT_GAP,
-    RULE_FALSE_METER,
-    RULE_FEEDER_GAP,
-    Finding,
-)
+from gridquorum.market.reconciliation.findings import GAP_RULES, Finding
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
@@ -115,8 +110,7 @@ def _record_gap(cases: Cases, finding: Finding) -> Cases:
         and other.clearance == Clearance.RULING
         and case_rules.has_gap_account(other)
     ]
-    gap_rules = (RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER)
-    known = next((other for other in others if other.rule in gap_rules), None)
+    known = next((other for other in others if other.rule in GAP_RULES), None)
     if known is None:
         # Another site's case does not block the payouts of this gap's suspects.
         if others and {other.site for other in others}.issuperset(finding.suspects):

@@ -17,6 +17,13 @@ def rewind_parameters(members: Members, interval: int) -> Members:
     return members if len(changes) == len(members.changes) else Members(members.genesis, changes)
 
 
+def rewind_changes(members: Members, interval: int) -> Members:
+    """Return `members` without any change that applied after the end of `interval`."""
+    heights = (applied.height for applied in members.changes if applied.time_ms // INTERVAL_MS > interval)
+    height = next(heights, None)
+    return members if height is None else members.rewind(height)
+
+
 def get_billed_parameters(members: Members, height: int, interval: int) -> MarketParameters:
     """Return those under which the block at `height` has billed `interval`."""
     parameters = members.genesis.parameters

@@ -279,17 +279,16 @@ def _spread_doubts(
 ) -> tuple[Mask, tuple[int, ...]]:
     """A gap is in doubt from the undecided intervals before a finding until a ruling.
 
-    A ruling without a finding covers the time since the day's start or the last ruling. Also return the nodes
-    that await a ruling.
+    A ruling without a finding covers only the undecided intervals before it, since the meters' errors explain
+    the gap of the others. Also return the nodes that await a ruling.
     """
     is_ruled = np.zeros_like(has_finding)
     for index in range(has_finding.shape[1]):
         is_ruled[list(plans[index].ruled_nodes), index] = True
-    is_in_doubt = sum_gaps(has_finding.astype(np.int64), is_undecided & ~is_ruled) > 0
+    is_in_doubt = sum_gaps((has_finding | is_ruled).astype(np.int64), is_undecided & ~is_ruled) > 0
     is_in_doubt[list(doubted_nodes), 0] = True
     for index in range(1, is_in_doubt.shape[1]):
         is_in_doubt[:, index] |= is_in_doubt[:, index - 1] & ~is_ruled[:, index - 1]
-    is_in_doubt |= sum_gaps((is_ruled & ~is_in_doubt).astype(np.int64), ~is_ruled) > 0
     return is_in_doubt, tuple(np.flatnonzero(is_in_doubt[:, -1] & ~is_ruled[:, -1]).tolist())
 
 

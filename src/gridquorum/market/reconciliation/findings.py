@@ -7,6 +7,7 @@ from gridquorum.protocol.outcome import Flag
 RULE_FEEDER_GAP: Final = "feeder_gap"
 RULE_DISTRICT_GAP: Final = "district_gap"
 RULE_FALSE_METER: Final = "false_meter"
+GAP_RULES: Final = RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER
 
 
 class Finding(NamedTuple):

@@ -1,5 +1,6 @@
 """Bills one interval provisionally, in the order in which its money moves, and updates each site's credit."""
 
+from itertools import count, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ from gridquorum.market.settlement.failed_solves import charge_claims
 from gridquorum.market.settlement.interval_terms import (
     IntervalTerms,
     freeze_claim,
+    freeze_limit,
     freeze_terms,
     list_gap_rulings,
 )
@@ -79,8 +81,11 @@ def freeze_interval(
     import_prices = [
         rent.terms.import_price for site, rent in position.rents.items() if site not in departed_sites
     ]
+    later_intervals = takewhile(settlement.positions.__contains__, count(interval + 1))
+    positions = position, *(settlement.positions[item] for item in later_intervals)
+    planned_prices = [item.prices_micros_per_kwh for item in positions]
     reference_prices = get_reference_prices(
-        parameters, settlement.price_history, interval, position.prices_micros_per_kwh, import_prices
+        parameters, settlement.price_history, interval, planned_prices, import_prices
     )
     redispatch, cap = credit.ranges.redispatches.get(interval), parameters.billing.price_cap_micros_per_kwh
     claims = [item for item in credit.claims if item.interval == interval]
@@ -92,9 +97,10 @@ def freeze_interval(
         height,
         redispatch,
         denials=list_last_denials(topology.tree, position),
-        rulings=list_gap_rulings(credit.cases.resolutions),
+        rulings=list_gap_rulings(credit.cases),
         claims=[freeze_claim(topology.members, claim, position, redispatch) for claim in claims],
         overrun_price_micros_per_kwh=min(parameters.shared_limit.excess_price_micros_per_kwh or cap, cap),
+        limit=freeze_limit(topology.members, interval),
     )
 
 
@@ -161,6 +167,7 @@ def bill_interval(
         days.days[-1].first_interval > interval,
         totals_micros,
         run.weights_qwh,
+        run.charges.rent_micros,
         is_released,
         time_ms,
     )

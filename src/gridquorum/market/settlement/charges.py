@@ -33,6 +33,7 @@ from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.market.settlement.uncertified_trades import charge_denials
+from gridquorum.market.settlement.unplanned_imports import charge_unplanned_imports
 from gridquorum.market.settlement.unused_relief import charge_unused_relief
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.protocol.bills import LineKind
@@ -114,6 +115,7 @@ def charge_interval(
     postings.append(Posting(LineKind.RENT, ELECTRICITY, rents_micros.clip(0) - refunds_micros))
     if terms.projected_deviations or terms.traded_deviations_w.row_count:
         postings.append(charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
+    postings += charge_unplanned_imports(network, terms, site_terms.row_w, metered_w)
     rent_micros = sum_amounts(rents_micros.clip(0))
     if terms.position.feeders:
         feeders = _settle_feeder_rents(network, terms, site_terms, metered_w, missed_micros)
@@ -127,23 +129,22 @@ def charge_shared_limit(
     network: MeterNetwork, terms: IntervalTerms, interval: int, energy: Series, installations: Installations
 ) -> tuple[list[Posting], Overrun | None]:
     """Return the lines of `overruns.py`, which only the final run charges."""
-    if (site := network.shared_limit_site) is None or (rent := terms.position.rents.get(site)) is None:
+    if (site := network.shared_limit_site) is None or site not in terms.position.rents or not terms.limit:
         return [], None
     position, sites = terms.load_position(network.site_count), slice(network.site_count)
     metered_w, is_bound = QWH_PER_WH * energy.net_wh[sites, ELECTRICITY], find_bound_sites(network, position)
     deviations_w = (metered_w - position.power_w[:, ELECTRICITY]) * is_bound
     price, flow_w = position.prices_micros_per_kwh[ELECTRICITY], -int(metered_w[site])
     overrun = find_overrun(
-        interval, rent.terms, price, terms.overrun_price_micros_per_kwh, flow_w, deviations_w
+        interval, terms.limit.contract, price, terms.overrun_price_micros_per_kwh, flow_w, deviations_w
     )
-    is_unmetered = find_unmetered_sites(
-        energy.quality[sites, ELECTRICITY], network.site_nodes[:, ELECTRICITY]
-    )
+    connections = read_rows(terms.limit.connections, np.arange(network.site_count))
+    is_unmetered = find_unmetered_sites(energy.quality[sites, ELECTRICITY], connections[:, 2])
     has_joined = installations.find_joined_sites(network.site_count, interval * INTERVAL_MS)
     is_unmetered &= ~find_unbilled_joiners(
         has_joined, energy.is_lost[sites, ELECTRICITY], position.power_w[:, ELECTRICITY]
     )
-    unmetered_micros = charge_unmetered_room(network.connections_w[:, ELECTRICITY], metered_w, price)
+    unmetered_micros = charge_unmetered_room(connections[:, :2], metered_w, price)
     overrun_micros = charge_overruns(deviations_w, overrun.price_micros_per_kwh if overrun else 0)
     return [
         Posting(LineKind.OVERRUN, ELECTRICITY, overrun_micros),

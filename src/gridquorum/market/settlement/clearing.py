@@ -24,7 +24,7 @@ from gridquorum.market.membership.approvals import (
     has_honest_witness,
     list_supporters,
 )
-from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
+from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.pools import sum_by_site
 from gridquorum.market.settlement.waterfall import (
@@ -77,6 +77,8 @@ class Period(Record, frozen=True):
     due_ms: int = 0
     # The grace period when it closed. A later change may only extend it.
     grace_day_count: int = 0
+    # Only of a provisional day: the rent that its final run will return.
+    rent_micros: int = 0
 
 
 class Clearing(Record, frozen=True):
@@ -287,6 +289,7 @@ def book_final_day(
         amounts_micros=amounts_micros,
         energy_qwh=energy_qwh,
         exposure=extend_exposure(exposure, site_count),
+        rent_micros=0,
     )
     clearing = replace(
         clearing,
@@ -308,6 +311,7 @@ def book_provisional_bills(
     is_day_end: bool,
     totals_micros: Int64Array,
     energy_qwh: Int64Array,
+    rent_micros: int,
     is_released: Mask,
     time_ms: int,
 ) -> Clearing:
@@ -316,7 +320,10 @@ def book_provisional_bills(
     *days, day = clearing.provisional_days
     days.append(
         replace(
-            day, amounts_micros=day.amounts_micros + totals_micros, energy_qwh=day.energy_qwh + energy_qwh
+            day,
+            amounts_micros=day.amounts_micros + totals_micros,
+            energy_qwh=day.energy_qwh + energy_qwh,
+            rent_micros=min(day.rent_micros + rent_micros, MAX_DEPOSIT_MICROS),
         )
     )
     if is_day_end:
@@ -401,10 +408,15 @@ def _sum_invoices(clearing: Clearing) -> Int64Array:
 
 
 def compute_uncovered_debts(clearing: Clearing) -> Int64Array:
-    """A gain from a site that has missed a call covers no debt, because its default would unwind that."""
+    """A gain from a site that has missed a call covers no debt, because its default would unwind that.
+
+    A site's share of the provisional days' rent is no debt, since their final runs return it.
+    """
     uninvoiced = reduce(_merge_periods, clearing.provisional_days, clearing.open_period)
     periods, calls = (*clearing.closed_periods, uninvoiced), clearing.calls
     debts_micros = sum(period.amounts_micros for period in periods) + clearing.arrears_micros
+    for day in clearing.provisional_days:
+        debts_micros -= share_amount(day.rent_micros, day.energy_qwh)
     is_late = (
         calls.unpaid_micros if clearing.complete_until_ms >= calls.due_ms else calls.overdue_micros
     ) > 0

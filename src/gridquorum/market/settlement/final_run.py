@@ -224,8 +224,9 @@ def _charge_intervals(
         gaps = settle_gaps(network, suspense, values, is_in_doubt, energy.gross_wh[sites], due_rulings)
         rulings = tuple(ruling for ruling in rulings if ruling not in due_rulings)
         rents_micros = trades.sum_lines(LineKind.RENT, (ELECTRICITY,))
+        returned_micros = rents_micros + trades.sum_lines(LineKind.FEEDER_SHORTFALL, (ELECTRICITY,))
         utility, advances = record_imports(
-            network, utility, interval, terms[index], energy, day.rounding_wh, rents_micros
+            network, utility, interval, terms[index], energy, day.rounding_wh, returned_micros
         )
         utility, repayments = pay_charges_from_rent(utility, rents_micros)
         postings += (

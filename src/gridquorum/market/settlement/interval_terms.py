@@ -4,23 +4,28 @@ from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gridquorum.market.core.arithmetic import pack_array
 from gridquorum.market.core.arrays import sum_rows
 from gridquorum.market.core.packed_tables import PackedTable, pack_table, read_rows
-from gridquorum.market.credit.cases import Resolution, has_gap_account
+from gridquorum.market.core.tariffs import GridTerms, create_shared_tariffs, get_terms
+from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.credit.claims import Claim
 from gridquorum.market.credit.ranges import Redispatch
+from gridquorum.market.membership.terms import rewind_changes
 from gridquorum.market.metering.network import MeterNetwork
+from gridquorum.market.reconciliation.findings import GAP_RULES
 from gridquorum.market.reconciliation.meter_inputs import PlannedInterval
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.uncertified_trades import Denial
 from gridquorum.market.topology.feeder_tree import FeederTree, get_node
+from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_record
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, Int64Array
 
 _LAST_PRICES: Final = 0
@@ -57,6 +62,14 @@ class FrozenClaim(Record, frozen=True):
     price_cap_micros_per_kwh: int
 
 
+class LimitTerms(Record, frozen=True):
+    """Of a shared limit, at the interval's end."""
+
+    contract: GridTerms
+    # By site: the supply limit, the draw limit and the node of its electricity.
+    connections: PackedTable
+
+
 class IntervalTerms(Record, frozen=True):
     plan: PlannedInterval
     # Without its arrays by site, and without what only later plans need.
@@ -76,8 +89,9 @@ class IntervalTerms(Record, frozen=True):
     denials: tuple[Denial, ...]
     rulings: tuple[GapRuling, ...]
     claims: tuple[FrozenClaim, ...]
-    # What a flow beyond a shared limit costs; see `overruns.py`.
+    # What a flow beyond a shared limit costs; see `overruns.py`. Without one, it is the price cap.
     overrun_price_micros_per_kwh: int
+    limit: LimitTerms | None
     digest: Digest = ZERO_DIGEST
 
     def load_position(self, site_count: int) -> Position:
@@ -112,12 +126,40 @@ def freeze_claim(
     )
 
 
-def list_gap_rulings(resolutions: Sequence[Resolution]) -> list[GapRuling]:
-    return [
-        GapRuling(get_node(item.flag.feeder), item.ruling.verdict, item.ruling.liable_site)
-        for item in resolutions
-        if has_gap_account(item.flag)
+def freeze_limit(members: Members, interval: int) -> LimitTerms | None:
+    """Return None without a shared limit. No change of `members` after the end of `interval` counts."""
+    if (site := members.shared_limit_site) is None:
+        return None
+    topology = Topology(rewind_changes(members, interval), quorum=1)
+    columns = topology.connections_w[:, ELECTRICITY], topology.tree.site_nodes[:, ELECTRICITY]
+    contract = get_terms(create_shared_tariffs(topology.members)[site], interval)
+    return LimitTerms(contract, pack_table(np.column_stack(columns)))
+
+
+def list_gap_rulings(cases: Cases) -> list[GapRuling]:
+    """Return the rulings that decide a gap, which are those that no other case of its balance outranks."""
+    if not cases.resolutions:
+        return []
+    rulings = [
+        (
+            _rank_case(flag, ruling.verdict),
+            GapRuling(get_node(flag.feeder), ruling.verdict, ruling.liable_site),
+        )
+        for flag, ruling in map(astuple, cases.resolutions)
+        if has_gap_account(flag)
     ]
+    ranks = [(rank, ruling.node) for rank, ruling in rulings] + [
+        (_rank_case(flag, None), get_node(flag.feeder))
+        for flag in list_flags(cases)
+        if has_gap_account(flag) and flag.clearance == Clearance.RULING
+    ]
+    max_ranks = {node: rank for rank, node in sorted(ranks)}
+    return [ruling for rank, ruling in rulings if rank == max_ranks[ruling.node]]
+
+
+def _rank_case(flag: Flag, verdict: Verdict | None) -> tuple[bool, bool]:
+    """The gap's own case goes first, and then a meter's case that finds, or may yet find, a cause."""
+    return flag.rule in GAP_RULES, verdict != Verdict.DISMISSED
 
 
 def freeze_terms(
@@ -131,6 +173,7 @@ def freeze_terms(
     rulings: Sequence[GapRuling] = (),
     claims: Sequence[FrozenClaim] = (),
     overrun_price_micros_per_kwh: int = 0,
+    limit: LimitTerms | None = None,
 ) -> IntervalTerms:
     node_prices = get_last_prices(position, network.tree)
     values_micros = compute_values(position.power_w, network.tree.spread_to_sites(node_prices))
@@ -175,8 +218,13 @@ def freeze_terms(
         tuple(rulings),
         tuple(claims),
         overrun_price_micros_per_kwh,
+        limit,
     )
-    return replace(terms, digest=hash_record(b"interval terms", terms))
+    return update_digest(terms)
+
+
+def update_digest(terms: IntervalTerms) -> IntervalTerms:
+    return replace(terms, digest=hash_record(b"interval terms", replace(terms, digest=ZERO_DIGEST)))
 
 
 def find_site_zones(position: Position, tree: FeederTree) -> Int64Array:

@@ -15,9 +15,19 @@ from gridquorum.market.topology.feeder_tree import FeederTree
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, Int64Array
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HORIZON,
+    HOUR_MS,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    PRICE_BITS,
+    Int64Array,
+)
 
 HISTORY_DAY_COUNT: Final = 7
+# A shift by an hour counts if it divides the distance from the usual prices by more than this.
+MIN_SHIFT_GAIN: Final = 2
 # No shadow price exceeds this.
 MAX_PRICE_MICROS_PER_KWH: Final = 1 << 30
 
@@ -143,15 +153,49 @@ def compute_highest_usual_prices(
     )
 
 
+def _match_usual_price(
+    recorded_prices: dict[int, tuple[int, ...]],
+    interval: int,
+    usual_price: int,
+    planned_prices: Sequence[int],
+) -> int:
+    """Return `usual_price`, or that of an hour beside `interval` if a clock change has moved the prices.
+
+    The ledger has no time zone. So that hour counts only if the whole day around `interval` is closer to the
+    earlier prices with that shift than without it. Extending a daily peak does not achieve that.
+    """
+    middle = HORIZON // 2
+    columns = [
+        recorded_prices.get((interval + item) % HORIZON, (usual_price,)) for item in range(-middle, middle)
+    ]
+    # These still precede the change when the median of all begins to follow it.
+    earlier = np.array([median_low(items[: HISTORY_DAY_COUNT // 2]) for items in columns])
+    actual = [*(items[-1] for items in columns[:middle]), *planned_prices[:middle]]
+    profiles = np.stack([np.roll(earlier, sign * HOUR_MS // INTERVAL_MS) for sign in (0, 1, -1)])
+    distances = np.abs(profiles[:, : len(actual)] - actual).sum(1)
+    if MIN_SHIFT_GAIN * distances.min() >= distances[0]:
+        return usual_price
+    return median_low((usual_price, planned_prices[0], int(profiles[distances.argmin(), middle])))
+
+
 def get_reference_prices(
     parameters: MarketParameters,
     history: PriceHistory,
     interval: int,
-    prices: tuple[int, ...],
+    planned_prices: Sequence[Sequence[int]],
     import_prices: Sequence[int],
 ) -> tuple[int, ...]:
-    """Return the usual prices, as far as the utility's tariff does not explain how `prices` differ."""
-    usual_prices = list(get_usual_prices(parameters, history, interval))
+    """Return the usual prices, as far as the utility's tariff does not explain how the interval's differ.
+
+    `planned_prices` is by market for `interval` and the planned intervals after it.
+    """
+    prices = planned_prices[0]
+    usual_prices = [
+        _match_usual_price(
+            history.usual_prices[market], interval, price, [item[market] for item in planned_prices]
+        )
+        for market, price in enumerate(get_usual_prices(parameters, history, interval))
+    ]
     if import_prices:
         candidates = (usual_prices[ELECTRICITY], prices[ELECTRICITY], max(import_prices))
         usual_prices[ELECTRICITY] = median_low(candidates)

@@ -29,7 +29,7 @@ def charge_unused_relief(
     # Relief that its site has not bought forfeits the premium that it would as a missed row.
     adder = terms.plan.parameters.deviation_adder_micros_per_kwh
     premiums = compute_premiums(site_terms.prices[deficits_micros.argmax()], terms.reference_prices, adder)
-    amounts_micros = _cover_losses(deficits_micros, compute_values(untraded_w, premiums[ELECTRICITY]))
+    amounts_micros = cover_losses(deficits_micros, compute_values(untraded_w, premiums[ELECTRICITY]))
 
     traded_w = read_rows(terms.traded_deviations_w, np.arange(len(metered_w)))[:, 0]
     shortfalls_w = (site_terms.row_w - metered_w)[:, ELECTRICITY]
@@ -43,11 +43,11 @@ def charge_unused_relief(
         price = max(terms.position.prices_micros_per_kwh[ELECTRICITY] - max(rent.terms.export_price, 0), 0)
         loss_micros = max(exported_w - scheduled_w, 0) * price // QWH_PER_KWH
         is_holder = np.arange(len(metered_w)) == site
-        amounts_micros += _cover_losses(loss_micros * is_holder, compute_values(unused_w, price))
+        amounts_micros += cover_losses(loss_micros * is_holder, compute_values(unused_w, price))
     return Posting(LineKind.FEEDER_SHORTFALL, ELECTRICITY, amounts_micros)
 
 
-def _cover_losses(losses_micros: Int64Array, limits_micros: Int64Array) -> Int64Array:
+def cover_losses(losses_micros: Int64Array, limits_micros: Int64Array) -> Int64Array:
     """Each site pays in proportion to its limit, and at most that."""
     limits_micros = limits_micros.clip(0)
     charges_micros = scale_amounts(limits_micros, sum_amounts(losses_micros), sum_amounts(limits_micros))

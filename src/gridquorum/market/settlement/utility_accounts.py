@@ -97,7 +97,8 @@ def record_imports(
 ) -> tuple[UtilityAccounts, Posting]:
     """Add a final interval, and return its advances.
 
-    `energy` and `rounding_wh` are by meter and market, and `rents_micros` has each site's `rent` line.
+    `energy` and `rounding_wh` are by meter and market, and `rents_micros` has each site's `rent` line,
+    less what deviations have paid towards its tariff.
     """
     peaks, rows, advances_micros = dict(old.peaks), [], np.zeros(network.site_count, np.int64)
     for site, rent in terms.position.rents.items():

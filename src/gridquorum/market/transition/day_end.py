@@ -68,7 +68,7 @@ def _select_unjudged(state: State, gaps: Sequence[Finding]) -> list[Finding]:
         return []
     plans = [terms.plan for terms in state.settlement.days.terms.values()]
     ruled_heights = {node: plan.height for plan in plans for node in plan.ruled_nodes}
-    pending_nodes = {ruling.node for ruling in list_gap_rulings(state.credit.cases.resolutions)}
+    pending_nodes = {ruling.node for ruling in list_gap_rulings(state.credit.cases)}
     return [
         item
         for item in gaps

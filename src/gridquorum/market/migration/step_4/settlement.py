@@ -1,12 +1,15 @@
 """Open days, positions and clearing. The total of every account must stay the same."""
 
+from functools import partial
+
 import numpy as np
 
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
-from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.clearing import Clearing, Period
 from gridquorum.market.settlement.final_run import FinalRun, History
+from gridquorum.market.settlement.interval_terms import IntervalTerms, freeze_limit, update_digest
 from gridquorum.market.settlement.open_days import OpenDays
 from gridquorum.market.settlement.penalties import FeeCounts, Penalties
 from gridquorum.market.settlement.settlement import Settlement
@@ -25,11 +28,20 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         suspense=_migrate_suspense(days.history.suspense),
     )
     run = days.run and copy_record(days.run, FinalRun, suspense=_migrate_suspense(days.run.suspense))
+    terms = {
+        interval: update_digest(copy_record(item, IntervalTerms, limit=freeze_limit(members, interval)))
+        for interval, item in days.terms.items()
+    }
     return copy_record(
         old.settlement,
         Settlement,
         days=copy_record(
-            days, OpenDays, history=history, run=run, past_prices=np.zeros((0, MARKET_COUNT), np.int64)
+            days,
+            OpenDays,
+            terms=terms,
+            history=history,
+            run=run,
+            past_prices=np.zeros((0, MARKET_COUNT), np.int64),
         ),
         penalties=copy_record(old.settlement.penalties, Penalties, fee_counts=FeeCounts()),
         clearing=_migrate_clearing(old.settlement.clearing),
@@ -43,7 +55,16 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
     allocations = (
         copy_record(item, Allocation, shares_micros=zeros, energy_qwh=zeros) for item in old.allocations
     )
-    return copy_record(old, Clearing, allocations=tuple(allocations))
+    # The open days' earlier rent stays in the calls until their final runs.
+    copy_period = partial(copy_record, rent_micros=0)
+    return copy_record(
+        old,
+        Clearing,
+        allocations=tuple(allocations),
+        open_period=copy_period(old.open_period, Period),
+        provisional_days=tuple(copy_period(item, Period) for item in old.provisional_days),
+        closed_periods=tuple(copy_period(item, Period) for item in old.closed_periods),
+    )
 
 
 def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:

@@ -1,0 +1,67 @@
+"""Which ruling decides a gap, and which part of the gap a liable site pays."""
+
+from itertools import permutations
+
+import pytest
+
+from gridquorum.market.credit.cases import Case, Cases, Resolution
+from gridquorum.market.settlement.interval_terms import GapRuling, list_gap_rulings
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.outcome import Clearance, Flag
+from tests.final_run.districts import District
+from tests.final_run.test_balances import settle_with_ruling
+from tests.known_bugs import mark_known_bug
+
+
+def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
+    ruling = Ruling(sequence=0, case=0, verdict=verdict, liable_site=liable_site)
+    return Resolution(Flag(site, rule, feeder=feeder, clearance=clearance), ruling)
+
+
+def list_rulings(resolved, unresolved):
+    open_cases = {number: Case(item.flag, {}, {}) for number, item in enumerate(unresolved)}
+    return list_gap_rulings(Cases(open_cases, {}, resolutions=tuple(resolved)))
+
+
+DISMISSAL = create_resolution(1, "meter_equivocation", Verdict.DISMISSED)
+OTHER_OFFENCE = create_resolution(2, "meter_rollback", Verdict.SITE_LIABLE, 2)
+
+
+@pytest.mark.parametrize(
+    ("rule", "others"), [("feeder_gap", (DISMISSAL, OTHER_OFFENCE)), ("meter_rollback", (DISMISSAL,))]
+)
+def test_thief_pays_for_the_gap_in_any_order_of_the_rulings(rule, others):
+    theft = create_resolution(0, rule, Verdict.SITE_LIABLE, 0)
+    for order in permutations((theft, *others)):
+        for count in range(len(order) + 1):
+            rulings = list_rulings(order[:count], order[count:]) + list_rulings(order[count:], ())
+            assert rulings[0] == GapRuling(1, Verdict.SITE_LIABLE, 0)
+
+
+def test_dismissal_waits_for_no_silent_meter_and_no_other_feeder():
+    silence = create_resolution(0, "meter_silent", Verdict.DISMISSED, clearance=Clearance.COMPLETE_READINGS)
+    other_gap = create_resolution(None, "feeder_gap", Verdict.DISMISSED, feeder=1)
+    assert list_rulings([DISMISSAL], [silence, other_gap]) == [GapRuling(1, Verdict.DISMISSED)]
+
+
+def compute_restitution_micros(check_meter_gain, site_gain):
+    district = District(0, day_count=2)
+    district.gains[7, 0], district.gains[0, 0, 40:110] = check_meter_gain, site_gain
+    ledger = settle_with_ruling(district, GapRuling(1, Verdict.SITE_LIABLE, 0))
+    interval_error_micros = 200 * abs(check_meter_gain - 1) * district.true_wh[7, 0].max()
+    return ledger.sum_lines(LineKind.RESTITUTION)[0], interval_error_micros
+
+
+@pytest.mark.parametrize("check_meter_gain", [0.99, 1.01])
+def test_liable_site_pays_for_no_meter_errors_before_a_ruling_without_a_finding(check_meter_gain):
+    amount_micros, interval_error_micros = compute_restitution_micros(check_meter_gain, 1)
+    assert abs(amount_micros) <= interval_error_micros
+
+
+@mark_known_bug("a gap in doubt includes the honest meters' errors")
+def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt():
+    amount_micros, interval_error_micros = compute_restitution_micros(1.01, 0.5)
+    assert amount_micros == pytest.approx(
+        compute_restitution_micros(1, 0.5)[0], abs=10 * interval_error_micros
+    )
