@@ -117,7 +117,7 @@ def create_scarce_ledger(directory):
 
 
 def create_shared_limit_ledger(directory):
-    """Three members would draw 300 kW behind a shared limit of 250 kW."""
+    """Three members would draw 300 kW, and one supplies 30 kW, behind a shared limit of 250 kW."""
     load = build_load(100) | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": 0.5}
     member = {"electricity": {"max_draw_kw": 500}, "tariff": {"import_price": 0.2}, "devices": [load]}
     document = build_document([]) | {
@@ -125,9 +125,19 @@ def create_shared_limit_ledger(directory):
         "shared_limit": {"max_import_kw": 250, "max_export_kw": 100},
         "sites": [member | {"id": site_id} for site_id in ("shop", "plant", "office")],
     }
+    generator = GENERATOR | {"max_kw": 30, "cost_per_kwh": 0}
+    supplier = {"id": "park", "electricity": {"max_supply_kw": 50}, "devices": [generator]}
+    document["sites"].append(supplier | {"tariff": {"import_price": 0.2, "export_price": 0.1}})
     scenario, inputs = build_scenario(directory, document, build_rows(START, 2 * 96)), []
     run = InProcessDistrict(scenario, on_block=lambda block, _: inputs.append(block))
-    run.run_until(5)
+    run.run_until(35)
+    return seal_run(run, inputs)
+
+
+def create_repeating_ledger(directory):
+    """The grid connection falls silent, so a roll publishes a provisional plan."""
+    run, inputs = start_run(directory, [{"type": "site_silent", "sites": ["grid"], "at_minute": 10}])
+    run.run_until(18)
     return seal_run(run, inputs)
 
 

@@ -48,7 +48,7 @@ def test_account_has_invoices_arrears_and_a_call_and_held_money_is_no_row(incide
             "due": "2027-01-31T00:00:00Z",
         }
         bill["held"] = "40.004"
-        bill["account"] |= {
+        site["account"] |= {
             "uninvoiced": "140.004",
             "provisional": "15.004",
             "invoices": [times | {"amount": "1200.001"}, times | {"amount": "-30.009"}],

@@ -4,6 +4,8 @@ import re
 from decimal import ROUND_CEILING, Decimal
 from pathlib import Path
 
+from playwright.sync_api import expect
+
 import gridquorum.market
 from gridquorum.cli.payments import _list_balances
 from gridquorum.gateway.health import Condition
@@ -74,7 +76,7 @@ def test_each_case_has_one_card_in_words_with_its_next_step(incident_api):
         seek_minute(page, incident_api, incidents.RULING_MINUTE - 1)
         office, depot, shop = page.locator("#cases article").all_inner_texts()
         assert office.startswith("office: Meter reading jumped") and "--case 1 --verdict dismissed" in office
-        assert re.search(r"from [\d,.]+ kWh to [\d,.]+ kWh", office) and "service record" in office
+        assert "kWh" not in office and "service record" in office
         assert depot.startswith("depot: Conflicting bids") and "--case 2 --statement" in depot
         assert not re.search(r"\w_\w|undefined|NaN", page.inner_text("#cases"))
         assert list_overflowing_texts(page) == []
@@ -180,7 +182,20 @@ def check_final_day(page, api):
     names = [row[0] for row in read_table(page, "#bill .day")]
     assert len(names) == 1 + len(final["lines"]) and "Balancing" in names
     assert list_overflowing_texts(page) == []
+    assert (
+        next(row for row in read_table(page, "#bill .day") if row[0] == "Balancing")[1:3]
+        == ["\N{EN DASH}"] * 2
+    )
+    # Between the final run and the next interval's bill.
+    page.fill("#position", str(final["billed_height"]))
+    expect(page.locator("#bill .interval")).to_have_count(8 + 1)
+    provisional = sum(float(item["bill"]["total"]) for item in site["intervals"][87:95])
+    rows = dict(read_table(page, "#bill .account"))
+    assert rows["Of that, provisional"] == f"{provisional:,.2f} EUR"
+    assert f"{provisional + float(final['total']):,.2f} EUR" in rows.values()
+    assert "are not listed" not in page.inner_text("#bill")
     seek_minute(page, api, 25 * 60)
+    assert "Earlier provisional bills of " in page.inner_text("#bill")
     assert page.locator("#bill h3").all_inner_texts() == ["Provisional"]
     assert not any(name.startswith("Invoice") for name, _ in read_table(page, "#bill .account"))
 

@@ -1,7 +1,9 @@
 """Prices, amounts and states on the dashboard agree with the ledger and the bill, in Chromium."""
 
+import re
 import shlex
 from decimal import Decimal
+from itertools import pairwise
 
 import pytest
 from playwright.sync_api import expect
@@ -52,6 +54,7 @@ def test_tile_and_chart_have_the_price_that_the_site_pays_and_its_cause(scarce_a
         assert page.inner_text("#electricity-figure strong") == "4.000 EUR/kWh"
         note = page.inner_text("#electricity-figure .note")
         assert "Your feeder is full; the district's price is 0.200. Capped from " in note
+        assert "In this plan, that applies to north." in page.inner_text("#site")
         assert "Your price 4.000 EUR/kWh" in page.inner_text("#electricity .readout")
         assert read_table(page, "#site tbody")[0][2] == "4.000"
         for width in (320, 360):
@@ -90,8 +93,22 @@ def test_shared_limit_is_shown_with_a_congestion_price_and_without_cuts(scarce_a
         assert page.inner_text("#electricity-figure h2") == "Congestion price"
         assert "Each member also pays its own supplier" in page.inner_text("#electricity-figure .note")
         assert "Shared limit 250 kW" in page.inner_text("#electricity .readout")
+        planned_kw = re.search(r"Planned ([\d.]+) kW", page.inner_text("#electricity .readout"))[1]
+        totals = [item["markets"]["electricity"] for item in api.get_json("v1/plan")["intervals"][1:3]]
+        net_kw = [float(planned_kw), totals[0]["metered_kw"], *(item["scheduled_kw"] for item in totals)]
+        assert 240 < min(net_kw) <= max(net_kw) <= 250.1
+        assert read_table(page, "#site thead")[0][2].lower() == "congestion, eur/kwh"
         assert "drift of electricity is written off" in page.inner_text("#response .note")
         assert "next two hours" not in page.inner_text("#response")
+
+
+def test_repeat_of_a_provisional_plan_is_no_request_of_a_site(tmp_path):
+    with serve_ledger(tmp_path, incidents.create_repeating_ledger) as api, open_page() as page:
+        load_dashboard(page, api)
+        rows = read_table(page, "#solve tbody")[::-1]
+        repeat = next(new for old, new in pairwise(rows) if old[-1].strip() == "Provisional")
+        assert repeat[0].endswith("· Repeat")
+        assert not any("request" in row[0] for row in rows)
 
 
 def test_api_and_dashboard_say_whether_the_plan_is_provisional(scarce_api):
@@ -102,6 +119,18 @@ def test_api_and_dashboard_say_whether_the_plan_is_provisional(scarce_api):
         change_answer(page, "plan", lambda plan: plan["schedule"].update(is_certified=False))
         load_dashboard(page, scarce_api)
         expect(page.locator("#notices [data-key=provisional]")).to_contain_text("its prices are not proved")
+
+
+def test_price_of_an_interval_that_a_provisional_plan_binds_says_so(scarce_api):
+    plan = scarce_api.get_json("v1/plan")
+    assert plan["schedule"]["is_certified"] is False
+    assert plan["intervals"][-1]["provisional_solve"] == plan["schedule"]["solve"]
+    with open_page() as page:
+        change_answer(
+            page, "plan", lambda plan: [item.update(provisional_solve=2) for item in plan["intervals"]]
+        )
+        load_dashboard(page, scarce_api)
+        assert "Provisional, from solve 2" in page.inner_text("#electricity-figure .note")
 
 
 @pytest.mark.parametrize(
@@ -119,8 +148,7 @@ def test_paying_a_shown_amount_leaves_no_debt(site_api, exponent, due, expected)
     assert Decimal(unit.format_micros(paid_micros)) == Decimal(expected.replace(",", ""))
 
     def set_call(site):
-        account = [item["bill"] for item in site["intervals"] if item["bill"]][-1]["account"]
-        account |= {"due": due, "called": due, "transfer_digit_count": unit.transfer_digit_count}
+        site["account"] |= {"due": due, "called": due, "transfer_digit_count": unit.transfer_digit_count}
 
     with open_page() as page:
         change_answer(page, "site", set_call)

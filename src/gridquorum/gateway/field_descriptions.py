@@ -75,7 +75,10 @@ FIELDS_BY_MODEL: Final = {
         "balancing_account_time": "When the ledger last published it, with a schedule or with bills.",
         "schedule": "The schedule in force; null before the first.",
     },
-    "IntervalTotals": {"markets": "The district's totals in this interval."},
+    "IntervalTotals": {
+        "markets": "The district's totals in this interval.",
+        "provisional_solve": "The solve that binds the unsettled interval, if its plan is provisional.",
+    },
     "BalancingAccount": {
         "drift_kwh": "The energy that sites drew beyond their schedules.",
         "repaid_kwh": "The part that shifts in settled intervals have made up for.",
@@ -98,6 +101,7 @@ FIELDS_BY_MODEL: Final = {
     },
     "Solve": {
         "trigger": "One of roll, drift, request and correction.",
+        "is_repeat": "Whether the request is the ledger's own, to certify a provisional plan.",
         "outcome": "One of open, published, retried and failed.",
         "start": "When it opened; null if that precedes the gateway's history.",
         "duration_seconds": "By block time; null while it is open, or without `start`.",
@@ -182,6 +186,7 @@ FIELDS_BY_MODEL: Final = {
         "commands": "Those that apply of dismiss, find_liable, dispute, exchange_meter and read_entries.",
     },
     "SiteAnswer": {
+        "account": "That of the latest bill, with any day that has become final since.",
         "totals": "The sums of the bills in `intervals`, by kind of line, and so without the pools' shares.",
         "final_bills": "Those of the last 7 final days, the oldest first.",
         "feeders": "Those that carry the site's flow, from its own upwards.",

@@ -119,7 +119,10 @@ class ScheduleAnswer(PricesAnswer):
 
 
 class Totals(Struct):
-    """The sum over the sites that draw, without the grid connection. `metered_kw` is null until settled."""
+    """The sum over the sites that draw, without the grid connection. `metered_kw` is null until settled.
+
+    Under a shared limit, electricity has the members' net sum, which that limit applies to.
+    """
 
     scheduled_kw: float
     metered_kw: float | None
@@ -131,6 +134,7 @@ class Totals(Struct):
 class IntervalTotals(Struct):
     start: datetime
     markets: ByMarket[Totals]
+    provisional_solve: int | None = None
 
 
 class BalancingAccount(Struct):
@@ -196,6 +200,7 @@ class Solve(Struct):
     is_certified: bool | None
     revisions: list[str]
     shortage: Failure | None
+    is_repeat: bool
 
 
 class OpenPrices(Struct):
@@ -400,6 +405,7 @@ class SiteAnswer(Answer):
     total: str
     final_bills: list[FinalBill]
     feeders: ByMarket[list[str]]
+    account: Account | None
 
 
 class StatementAnswer(Answer):

@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from gridquorum.audit.statement.amounts import finalize_interval, sum_lines
 from gridquorum.audit.statement.lines import LineDetail, describe_day_lines, describe_lines
 from gridquorum.audit.statement.records import BilledDay, BilledInterval
@@ -40,8 +42,8 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         if loaded.row
     ]
     totals_micros: Counter[str] = Counter()
-    for _, _, bill in billed:
-        for line in bill.lines:
+    for item in billed:
+        for line in item.bill.lines:
             totals_micros[line.kind.name.lower()] += line.amount_micros
     latest = documents.schedule
     return models.SiteAnswer(
@@ -54,7 +56,30 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         unit.format_micros(totals_micros.total()),
         [_describe_final_bill(day, unit) for day in documents.final_days],
         group_by_market([members.feeders[feeder].feeder for feeder in path] for path in paths),
+        _describe_account(bill, unit) if (bill := _resettle_latest_bill(documents)) else None,
     )
+
+
+def _resettle_latest_bill(documents: Documents) -> Bill | None:
+    """A final run changes the balances at once, but only the next interval's bill states that."""
+    if not documents.settled or (bill := documents.settled[-1].bill) is None:
+        return None
+    days = [day for day in documents.final_days if day.height > documents.settled[-1].height]
+    if not days or bill.account is None:
+        return bill
+    intervals = range(days[-1].day.intervals.stop, bill.interval + 1)
+    later_bills = [item.bill for item in documents.settled if item.bill and item.bill.interval in intervals]
+    if len(later_bills) < len(intervals):
+        return bill
+    provisional_micros = sum(item.total_micros for item in later_bills)
+    final_micros = bill.account.uninvoiced_micros - bill.account.provisional_micros
+    final_micros += sum(day.bill.total_micros for day in days)
+    account = replace(
+        bill.account,
+        uninvoiced_micros=final_micros + provisional_micros,
+        provisional_micros=provisional_micros,
+    )
+    return replace(bill, account=account)
 
 
 def _select_bill(interval: BilledInterval, documents: Documents, members: Members) -> BilledInterval:

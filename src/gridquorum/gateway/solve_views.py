@@ -55,6 +55,7 @@ def _describe_solve(members: Members, record: SolveRecord) -> models.Solve:
         record.is_certified,
         [revision.name.lower() for revision in record.end.revisions] if record.end else [],
         _describe_failure(members, shortage) if shortage else None,
+        record.is_repeat,
     )
 
 

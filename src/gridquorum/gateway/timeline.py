@@ -25,6 +25,7 @@ class SolveRecord:
     end_ms: int | None = None
     # Of the plan that it has published.
     is_certified: bool | None = None
+    is_repeat: bool = False
 
     @property
     def duration_s(self) -> float | None:
@@ -108,6 +109,7 @@ class Timeline:
     def _record_round(self, header: Header, solve: OpenSolve) -> None:
         is_start_seen = self.header is not None or header.context.height == 1
         record = self._find_solve(solve, header.context.time_ms if is_start_seen else None)
+        record.is_repeat = solve.is_repeat
         if solve.round > 1:
             record.imbalances_w[solve.round - 1] = solve.max_imbalance_w
 

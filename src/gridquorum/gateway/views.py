@@ -92,7 +92,8 @@ def describe_plan(documents: Documents, members: Members) -> models.PlanAnswer:
                 *(vector[:, column].tolist() for vector in vectors), strict=True
             )
         )
-        intervals.append(models.IntervalTotals(convert_interval(interval), planned))
+        provisional_solve = plan.solve if plan.is_certified is False else None
+        intervals.append(models.IntervalTotals(convert_interval(interval), planned, provisional_solve))
     accounts = [models.BalancingAccount(**item.convert_to_kwh()) for item in documents.header.outcome.drift]
     account = group_by_market(accounts) if accounts else None
     schedule = _describe_schedule_in_force(documents.schedule, members) if documents.schedule else None

@@ -169,6 +169,7 @@ class BillsSummary(Record, frozen=True):
     escrow_payment_micros: int
     balancing_payment_micros: int
     # By market: the sum over the sites that draw, without the grid connection, as scheduled and as metered.
+    # Under a shared limit, electricity has the members' net sum from rules version 5 on.
     scheduled_draw_w: tuple[int, ...]
     metered_draw_wh: tuple[int, ...]
     # By market: the demand response, as the shift of the interval's balance target.

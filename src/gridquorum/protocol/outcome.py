@@ -186,6 +186,8 @@ class OpenSolve(Record, frozen=True):
     revision_round: Counter = 1
     # The block time up to which `shift_w` includes the drift. 0 before rules version 4.
     target_time_ms: Counter = 0
+    # Whether the ledger repeats a provisional plan, without a site's request. False before rules version 5.
+    is_repeat: bool = False
 
     @property
     def request_id(self) -> tuple[int, int, int]:
@@ -366,7 +368,8 @@ class Request(Record, frozen=True):
 
 
 class ScheduleTotals(Record, frozen=True):
-    # The sum over the sites that draw, without the grid connection.
+    # The sum over the sites that draw, without the grid connection. Under a shared limit, electricity has
+    # the members' net sum from rules version 5 on.
     draw_w: Vector64
     # Neither counts a site that has left.
     held_site_count: Counter

@@ -29,6 +29,7 @@ import { ACCOUNT_TERMS, LINE_KINDS, NEGATIVE_PRICE, findTerm } from "./terms.js"
 const HOURS_PER_INTERVAL = 0.25;
 // The glossary explains these, and any other line is also explained below its table.
 const ROUTINE_KINDS = ["trade", "deviation", "deviation_adder", "feeder_loss", "balancing", "rent", "deposit"];
+const POOL_KINDS = ["feeder_loss", "balancing", "rent"];
 
 const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
 
@@ -71,6 +72,14 @@ function createBlockedNote({ account }, currency) {
   return createNote(`${cause} keeps up to ${amount} of your money from being paid out. You do not owe it.`);
 }
 
+// The gateway has only the latest intervals, and a day is final hours after its end.
+function createUnlistedNote(intervals, account, currency) {
+  const listed = intervals.filter(({ bill }) => bill.status === "provisional");
+  const amount = listed.reduce((rest, { bill }) => rest - bill.total, Number(account.provisional));
+  const text = `Earlier provisional bills of ${formatMoney(amount, currency)} are not listed. The statement has them.`;
+  return listed.length === intervals.length && Math.abs(amount) >= 0.005 && createNote(text);
+}
+
 function explainLines(lines, prices) {
   const kinds = new Set(lines.map(({ kind }) => kind).filter((kind) => !ROUTINE_KINDS.includes(kind)));
   const terms = [...kinds].map((kind) => findTerm(LINE_KINDS, kind));
@@ -90,6 +99,7 @@ function describeEnergy(interval, market, currency) {
 }
 
 function createLineTable(lines, currency) {
+  if (!lines.length) return createNote("Nothing was charged or credited.");
   const rows = lines.map(({ kind, market, energy_kwh: energyKwh, price_per_kwh: price, amount }) => [
     `${findTerm(LINE_KINDS, kind).name}${market ? `, ${market}` : ""}`,
     energyKwh === null ? "–" : formatKwh(energyKwh),
@@ -124,7 +134,10 @@ function createDayBill(bill, markets, currency) {
     html("b", "amount", formatMoney(bill.total, currency)),
     markets.map((market) => html("span", "note", `${formatName(market)}: ${formatDelivery(bill.metered_kwh[market])}`)),
   );
-  const details = [createLineTable(bill.lines, currency), ...explainLines(bill.lines, [])];
+  // The energy of a pool's share is only the site's weight in that pool.
+  const isShare = ({ kind }) => POOL_KINDS.includes(kind);
+  const lines = bill.lines.map((line) => (isShare(line) ? { ...line, energy_kwh: null, price_per_kwh: null } : line));
+  const details = [createLineTable(lines, currency), ...explainLines(lines, [])];
   return html("details", { class: "interval day", "data-key": `day ${bill.start}` }, summary, details);
 }
 
@@ -145,7 +158,7 @@ export function renderBill(site, currency) {
   const title = "Your bill";
   const intervals = site.intervals.filter(({ bill }) => bill).reverse();
   if (!intervals.length) return [createHeading(title), createPlaceholder("No interval has been billed yet.")];
-  const [latest, markets] = [intervals[0].bill, listSiteMarkets(site)];
+  const [latest, markets] = [{ ...intervals[0].bill, account: site.account }, listSiteMarkets(site)];
   const days = site.final_bills.toReversed();
   const lines = [...intervals.map(({ bill }) => bill), ...days].flatMap((bill) => bill.lines);
   const kinds = new Set(lines.map(({ kind }) => kind));
@@ -156,6 +169,7 @@ export function renderBill(site, currency) {
     latest.account && Number(latest.held) !== 0 && createHeldNote(latest, currency),
     latest.account && Number(latest.account.blocked) !== 0 && createBlockedNote(latest, currency),
     createScrollRegion("Bills by interval and by day", listBills(intervals, days, markets, currency)),
+    latest.account && createUnlistedNote(intervals, latest.account, currency),
     createGlossary(
       "What the terms mean",
       terms.map(({ name, text }) => [name, text]),

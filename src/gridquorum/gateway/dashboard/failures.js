@@ -9,7 +9,7 @@ import {
   html,
 } from "./dom.js";
 import { formatCount, formatDayTime, formatInterval, formatList, formatPower } from "./format.js";
-import { FAILURE_CAUSES, TRIGGERS, findTerm } from "./terms.js";
+import { FAILURE_CAUSES, findTerm, findTrigger } from "./terms.js";
 
 export function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder }) {
   const kind = imbalanceKw > 0 ? "shortage" : "surplus";
@@ -45,12 +45,13 @@ function describeKeptSchedule({ kept_solve: solve, kept_time: time, recovery_sol
 const describeCorrections = ({ correction_count: count }) =>
   count > 0 && `Meanwhile only ${formatCount(count, "correction")} succeeded. A correction plans no further ahead.`;
 
-const describeRetries = ({ retry_count: count }) =>
+const describeRetries = ({ retry_count: count, solve_count: solveCount }) =>
   count > 0 &&
-  `This count leaves out ${formatCount(count, "failed solve")} that the ledger retried at once, which a simulation's terminal lists too.`;
+  `This ${solveCount > 1 ? "count " : ""}leaves out ${formatCount(count, "failed solve")} that the ledger retried at once, which a simulation's terminal lists too.`;
 
-function describeCause({ solve, trigger, failure }, isNamed) {
-  const name = isNamed ? `Solve ${solve} (${findTerm(TRIGGERS, trigger).name.toLowerCase()}): ` : "";
+function describeCause(item, isNamed) {
+  const { solve, failure } = item;
+  const name = isNamed ? `Solve ${solve} (${findTrigger(item).name.toLowerCase()}): ` : "";
   return `${name}${findTerm(FAILURE_CAUSES, failure.cause).text} ${describeImbalance(failure)} ${describeSites(failure)}`;
 }
 

@@ -35,6 +35,7 @@ function createPriceFigure(market, plan, site, view) {
   const districtPrice = own?.district_price_per_kwh[market] ?? price;
   const feeders = [site?.feeders[market][0], own?.congested_feeders?.[market]];
   const causes = explainPrice(price, shadowPrice, districtPrice, ...feeders);
+  if (interval.provisional_solve) causes.push(`Provisional, from solve ${interval.provisional_solve}`);
   if (isShared) causes.push("Each member also pays its own supplier");
   const note = [formatInterval(interval.start), ...causes].join(". ");
   return createFigure(market, title, { value: formatPrice(price, view.currency), note });

@@ -82,6 +82,7 @@ function renderPage() {
   updateCard("notices", renderNotices, state, problems, failures?.streaks[0], plan?.schedule, lacksHistory);
   showReplay(district);
   if (district) renderHeader(answers);
+  else document.title = `${state.label} · gridquorum`;
   if (plan) renderCards(answers);
 }
 

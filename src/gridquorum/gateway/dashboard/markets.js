@@ -53,10 +53,11 @@ export function renderMarket(market, intervals, siteIntervals, openPrices, view)
     const points = period.listPoints(({ start }) => pricesByStart.get(start));
     prices.push({ label: "Your price", tone: "warning", kind: "steps", points, format });
   }
+  const total = isLimitShared(market, view) ? "All members' draw less their supply" : "All sites' draw";
   return [
     createHeading(
       title,
-      createNote(openPrices ? "Dashed: the open solve's prices, before any cap" : "All sites' draw, and the price"),
+      createNote(openPrices ? "Dashed: the open solve's prices, before any cap" : `${total}, and the price`),
     ),
     period.createChart(`Draw and price of ${market}`, [
       createPanel(draw, { height: 130, hasZero: view.range === "day", stepCount: 5 }),

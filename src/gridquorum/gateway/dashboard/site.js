@@ -4,6 +4,7 @@ import { createBadge, createHeading, createNote, createPlaceholder, createTable 
 import {
   MARKETS,
   formatDay,
+  formatList,
   formatName,
   formatPower,
   formatPriceNumber,
@@ -63,12 +64,21 @@ function describeMissingSchedule(schedule, view) {
 function createUpcomingTable(site, schedule, markets, view) {
   const intervals = listUpcomingIntervals(site.intervals, view).slice(0, UPCOMING_INTERVAL_COUNT);
   if (!intervals.length) return createPlaceholder(describeMissingSchedule(schedule, view));
-  const columnNames = markets.flatMap((market) => [formatName(market), formatPriceUnit(view.currency)]);
+  const getPrefix = (market) => (market === "electricity" && view.sharedLimit ? "Congestion, " : "");
+  const columnNames = markets.flatMap((market) => [formatName(market), getPrefix(market) + formatPriceUnit(view.currency)]);
   const rows = intervals.map(({ start, scheduled_kw: scheduledKw, price_per_kwh: prices }) => [
     formatTime(start),
     ...markets.flatMap((market) => [formatPower(scheduledKw[market]), formatPriceNumber(prices[market])]),
   ]);
   return createTable([formatDay(intervals[0].start), ...columnNames], rows, "upcoming");
+}
+
+function createFeederNote(intervals, markets) {
+  const names = new Set(intervals.flatMap((item) => markets.flatMap((market) => item.congested_feeders?.[market] ?? [])));
+  return createNote(
+    "While your feeder, or one above it, is full, you pay its price instead of the district's.",
+    names.size > 0 && ` In this plan, that applies to ${formatList([...names])}.`,
+  );
 }
 
 export function renderSite(site, schedule, view) {
@@ -89,7 +99,7 @@ export function renderSite(site, schedule, view) {
     ]),
     createUpcomingTable(site, schedule, markets, view),
     markets.some((market) => hasFeederPrice(listUpcomingIntervals(site.intervals, view), market)) &&
-      createNote("While your feeder, or one above it, is full, you pay its price instead of the district's."),
+      createFeederNote(listUpcomingIntervals(site.intervals, view), markets),
     listUpcomingIntervals(site.intervals, view)
       .slice(0, UPCOMING_INTERVAL_COUNT)
       .some((item) => markets.some((market) => isShownNegative(item.price_per_kwh[market]))) &&

@@ -12,7 +12,7 @@ import {
 } from "./dom.js";
 import { describeImbalance } from "./failures.js";
 import { formatList, formatName, formatNumber, formatPower, formatTime } from "./format.js";
-import { REVISIONS, TRIGGERS, findTerm } from "./terms.js";
+import { REVISIONS, TRIGGERS, findTerm, findTrigger } from "./terms.js";
 
 export const SHOWN_SOLVE_COUNT = 5;
 // The floor of the logarithmic axis, which cannot show an imbalance of zero.
@@ -22,6 +22,7 @@ const TONE_BY_OUTCOME = { open: "accent", published: "good", retried: "warning",
 const PLAN_TERMS = [
   ["Certified", "The signed bids prove that the published plan and its prices are accurate."],
   ["Provisional", "The published plan balances and binds, but its prices are not proved."],
+  ["Retried", "The solve failed, and the ledger started another in its place at once."],
 ];
 
 const getRoundCount = (solve) => solve.rounds.at(-1) ?? 0;
@@ -74,7 +75,7 @@ export function renderSolves(solves, toleranceKw) {
   const [latest] = solves;
   const status = latest.outcome === "open" ? `round ${getRoundCount(latest) + 1}` : latest.outcome;
   const rows = solves.map((solve) => [
-    `${solve.solve} · ${findTerm(TRIGGERS, solve.trigger).name}`,
+    `${solve.solve} · ${findTrigger(solve).name}`,
     solve.start ? formatTime(solve.start) : "–",
     String(getRoundCount(solve)),
     solve.duration_seconds === null ? "–" : `${formatNumber(solve.duration_seconds, 1)} s`,

@@ -17,7 +17,10 @@ export const TRIGGERS = {
     name: "Site's request",
     text: "A site's forecast or equipment changed, and it asked for a new plan.",
   },
+  repeat: { name: "Repeat", text: "The ledger solved again by itself, to certify a provisional plan." },
 };
+
+export const findTrigger = ({ trigger, is_repeat: isRepeat }) => findTerm(TRIGGERS, isRepeat ? "repeat" : trigger);
 
 export const FAILURE_CAUSES = {
   infeasible: { text: "Supply and demand did not meet at any price." },

@@ -17,6 +17,7 @@ from gridquorum.market.settlement.positions import FeederTrades, Position
 from gridquorum.market.settlement.provisional_run import get_window
 from gridquorum.market.settlement.settlement import Settlement
 from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.topology.limit_flows import apply_net_sum
 from gridquorum.protocol.billed_meters import BilledMeter
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, Line
 from gridquorum.protocol.final_bills import Quality
@@ -27,6 +28,8 @@ def create_summary(inputs: BillingInput, old: Settlement, postings: Sequence[Pos
     """`old` precedes `bill_interval`, which has returned `postings`."""
     topology, _, position, terms, run = inputs
     interval, cap = old.unsettled_interval, topology.members.parameters.billing.price_cap_micros_per_kwh
+    net_wh = run.observation.energy.net_wh
+    metered_wh = apply_net_sum(topology, net_wh[topology.member_sites].clip(0).sum(0), net_wh)
     return BillsSummary(
         interval,
         old.bills.height if old.bills else 0,
@@ -34,8 +37,8 @@ def create_summary(inputs: BillingInput, old: Settlement, postings: Sequence[Pos
         feeder_payments_micros=(),
         escrow_payment_micros=0,
         balancing_payment_micros=-sum_postings(postings),
-        scheduled_draw_w=position.draw_w,
-        metered_draw_wh=tuple(run.observation.energy.net_wh[topology.member_sites].clip(0).sum(0).tolist()),
+        scheduled_draw_w=tuple(apply_net_sum(topology, np.array(position.draw_w), position.power_w).tolist()),
+        metered_draw_wh=tuple(metered_wh.tolist()),
         shift_w=position.shift_w,
         loss_rates_micros_per_kwh=(),
         balancing_rate_micros_per_kwh=0,

@@ -16,9 +16,10 @@ from gridquorum.market.core.schedule import (
 )
 from gridquorum.market.membership.declarations import SiteDeclarations
 from gridquorum.market.topology.feeder_tree import FeederTree
+from gridquorum.market.topology.limit_flows import apply_net_sum
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
-from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
+from gridquorum.protocol.encoding import decode_vector64, encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.index_sets import pack_indexes
 from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import RestPower, ScheduleReference, ScheduleRow, ScheduleSummary
@@ -29,7 +30,10 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
     totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites, topology.members.final_intervals)
     cut_sites = [] if plan.is_cut is None else np.flatnonzero(plan.is_cut.any((1, 2))).tolist()
     first_cut_sites = tuple(cut_sites[:MAX_NAMED_HELD_SITE_COUNT])
-    totals = structs.replace(totals, cut_site_count=len(cut_sites), first_cut_sites=first_cut_sites)
+    draw_w = encode_vector64(apply_net_sum(topology, decode_vector64(totals.draw_w), plan.power_w))
+    totals = structs.replace(
+        totals, draw_w=draw_w, cut_site_count=len(cut_sites), first_cut_sites=first_cut_sites
+    )
     summary = ScheduleSummary(
         plan.solve,
         plan.first_interval,

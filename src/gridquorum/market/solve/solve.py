@@ -353,6 +353,7 @@ class Solve(Struct, frozen=True, dict=True):
             task.ramp_excesses_w,
             revision_round=self.revision_round,
             target_time_ms=task.drift_time_ms or task.budget.start_ms,
+            is_repeat=task.is_repeat,
         )
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:

@@ -39,6 +39,14 @@ def compute_feeder_flows(topology: Topology, site_values: Int64Array) -> Int64Ar
     return np.vstack((site_values, topology.tree.sum_subtrees(through)[1:]))
 
 
+def apply_net_sum(topology: Topology, total: Int64Array, site_values: Int64Array) -> Int64Array:
+    """Return the `total` to publish. A shared limit applies to the members' net sum, not to their draw."""
+    total = total.copy()
+    if topology.shared_limit_site is not None:
+        total[ELECTRICITY] = site_values[topology.member_sites, ELECTRICITY].sum(0, np.int64)
+    return total
+
+
 def list_limit_meters(topology: Topology) -> list[int]:
     """Return each limit's own meter. A district without a grid connection has no such limit."""
     return [max(topology.grid_sites, default=0), *range(topology.site_count, len(topology.meter_cards))]
