@@ -54,7 +54,7 @@ def run_benchmark(
     mode: Annotated[str, typer.Option(help="crash or wipe")] = "crash",
     site_count: Annotated[int, typer.Option("--sites")] = 400,
     validator_count: simulate.ValidatorCount = 31,
-    min_round_count: simulate.MinRoundCount = 100,
+    min_round_count: simulate.MinRoundCount = 200,
     warmup_s: Annotated[float, typer.Option(help="Of continuous solves before the fault.")] = 120.0,
     downtime_s: float = 120.0,
     observation_s: Annotated[float, typer.Option(help="Of continuous solves after the return.")] = 60.0,

@@ -30,3 +30,15 @@ A checkpoint within a solve would bound the replay and the catch-up by less than
 
 The unsealed log holds up to about 1,750 blocks, which is 6 GB of full rounds at 4,000 sites, and a restart read all of it. Smaller archive segments would have differed between old and new data directories, which exchange them.
 So a restart now skips the large bodies, except in the last two log segments. Damage to one shows when its block is executed, served or sealed, as it does in a running validator.
+
+## Measured
+
+Each row is one run of `benchmarks.catch_up` with two minutes of downtime, on a machine with other load. All processes share the cores, so the rounds also slow down because more validators run again.
+
+| Sites | Validators (down) | Cores | Fault | All vote after | History after | A round before, while catching up, and during the backfill |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 | 10 (3) | 8 | Crash | 5.6 s | 96 s | 74, 113 and 87 ms |
+| 400 | 10 (3) | 8 | Wipe; solves of 60 rounds paused twice | 5.2 s | 83 s | 156, 264 and 171 ms |
+| 4,000 | 4 (1) | 4 | Crash | 4.1 s | 68 s | 753, 799 and 829 ms |
+
+At 400 sites and 20 Mbit/s, the solve of 200 rounds in which a validator caught up took 43 s, as it did while that one stayed down. A validator that restored the quorum 120 blocks behind let the ledger resume after 4.3 s.
