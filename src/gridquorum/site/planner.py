@@ -303,7 +303,9 @@ class SitePlanner:
             return
         # The set-points of `plan` are in force already, and stay if this fails.
         with contextlib.suppress(ArithmeticError, ForecastError):
-            problem = self._build_problem(plan.problem.first_interval)
+            # Draw below a row pays a fee. The watt covers the row's rounding.
+            min_draw_kw = np.where(is_cut, (plan.power_w - 1) / W_PER_KW, -np.inf)
+            problem = self._build_problem(plan.problem.first_interval, min_draw_kw=min_draw_kw)
             if problem.is_relaxed:
                 problem = problem.fix_patterns(continue_patterns(problem, plan.problem.patterns))
             if (served := problem.exceed_row(plan.power_w, is_cut, plan.prices)).is_checked:
@@ -339,6 +341,7 @@ class SitePlanner:
         """Put in force each device's controls, by control and interval from the planner's first."""
         for timeline, controls_kw in zip(self.timelines, planned_kw, strict=True):
             timeline.set_plan(self.first_interval, controls_kw, is_consistent=False)
+            timeline.record_curtailment(self.forecast, self.first_interval)
             self.end_interval = self.first_interval + controls_kw.shape[1]
 
     def compute_fallback(self, first_interval: int) -> Int64Array:
@@ -417,11 +420,13 @@ class SitePlanner:
         is_ramp_relaxed: bool = False,
         repeated_heat_kw: FloatArray | None = None,
         fraction: float = 1.0,
+        min_draw_kw: FloatArray | None = None,
     ) -> LocalProblem:
         context = PlanContext(
             self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value, self.max_price
         )
         context.repeated_heat_kw, context.first_fraction = repeated_heat_kw, fraction
+        context.min_draw_kw = min_draw_kw
         if is_ramp_relaxed:
             context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
@@ -524,7 +529,7 @@ class SitePlanner:
             if state is not None:
                 timeline.record_state(first_interval, state, 1 - fraction)
             is_overridden = frozen.outage_length and not timeline.is_out_of_service(first_interval)
-            if plan.problem.remainder is not None and is_overridden:
+            if is_left_out := bool(plan.problem.remainder is not None and is_overridden):
                 # The correction left the device out. Its override may end before the interval does.
                 controls_kw[:, :1] = timeline.get_plan(first_interval, first_interval + 1)
             is_beyond_ramp = plan.problem.is_ramp_relaxed and not frozen.outage_length
@@ -534,6 +539,7 @@ class SitePlanner:
             # Whatever its plan, a switchable device gets only set-points that it can follow.
             is_consistent = frozen == current and not isinstance(timeline.model, SwitchableModel)
             timeline.set_plan(first_interval, planned_kw, is_consistent)
+            timeline.record_curtailment(plan.problem.forecast, first_interval + is_left_out)
         self.end_interval = first_interval + HORIZON
         history_start = min(first_interval, self.present_interval) - HISTORY_INTERVAL_COUNT
         if history_start > self.first_interval:

@@ -11,6 +11,9 @@ from gridquorum.site.devices.switchable import SwitchableModel, require_run_stat
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
 
+# A plan that is this near to the forecast curtails nothing.
+MAX_UNCURTAILED_FRACTION = 0.01
+MAX_UNCURTAILED_KW = 0.01
 _OPEN_END = sys.maxsize
 
 
@@ -24,6 +27,8 @@ class DeviceTimeline:
         self.model = model
         self._first_interval = first_interval
         self._planned_kw: FloatArray = np.empty((len(model.control_names), 0))
+        # Those in which the plan is below the forecast that it was made from.
+        self.curtailed_intervals: list[int] = []
         self._outages: list[range] = []
         # The state in each interval for which it is known; later states are projected.
         self._states: dict[int, State] = {first_interval: model.get_initial_state()}
@@ -60,6 +65,17 @@ class DeviceTimeline:
         self._planned_kw = np.concatenate((kept_kw, self.model.simplify_controls(planned_kw)), axis=1)
         self._consistent_interval = first_interval if is_consistent else _OPEN_END
         self._discard_projections(first_interval)
+
+    def record_curtailment(self, forecast: Forecast, first_interval: int) -> None:
+        """The plan from `first_interval` on was made from `forecast`."""
+        planned_kw = self.get_plan(first_interval, self.end_interval)[0]
+        available_kw = self.model.compute_available_kw(forecast, first_interval, len(planned_kw))
+        if available_kw is not None:
+            is_curtailed = planned_kw < (1 - MAX_UNCURTAILED_FRACTION) * available_kw - MAX_UNCURTAILED_KW
+            kept = [
+                item for item in self.curtailed_intervals if self._first_interval <= item < first_interval
+            ]
+            self.curtailed_intervals = kept + (first_interval + np.flatnonzero(is_curtailed)).tolist()
 
     def get_plan(self, first_interval: int, end_interval: int) -> FloatArray:
         return self._planned_kw[

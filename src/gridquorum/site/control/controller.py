@@ -14,7 +14,7 @@ import numpy as np
 
 from gridquorum.common.device_state import RunState, State
 from gridquorum.protocol.encoding import hash_record
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.exception_tracker import ExceptionTracker
 from gridquorum.site.control.fleet_tracker import FleetTracker
@@ -352,6 +352,9 @@ class Controller:
             device.state = convert_state(state)
             device.elapsed_fraction = timeline.get_elapsed_fraction(self.interval)
             device.planned_kw = timeline.get_plan(self.interval, planner.end_interval).tolist()
+            device.curtailed_intervals = [
+                item for item in timeline.curtailed_intervals if item >= self.interval
+            ]
         return record
 
     def _list_set_points(self, end_interval: int, time_ms: int) -> SetPoints:
@@ -416,7 +419,7 @@ class Controller:
                 # A run that started now would be shorter than its whole intervals.
                 timeline.record_state(self.interval, msgspec.structs.replace(state, has_begun=True))
         if is_continued and record.devices and record.devices_digest == self._devices_digest:
-            planner.restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
+            self._restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
         elif (
             is_continued
             and record.devices_digest
@@ -428,6 +431,12 @@ class Controller:
         if interval > self.interval:
             self._advance_interval(interval)
         self._set_fleet_time(self._time_ms)
+
+    def _restore_plan(self, plans_kw: list[FloatArray]) -> None:
+        self.planner.restore_plan(plans_kw)
+        for timeline, device in zip(self.planner.timelines, self.record.devices.values(), strict=True):
+            if device.curtailed_intervals is not None:
+                timeline.curtailed_intervals = device.curtailed_intervals
 
     def _deduce_plant_states(self, commitment: Commitment, is_own_bid: bool = False) -> None:
         """A row that bound before the site first planned is from an agent that has lost its state."""
@@ -468,7 +477,7 @@ class Controller:
             if np.shape(device.planned_kw) == plans_kw[index].shape:
                 plans_kw[index][:] = device.planned_kw
                 del new_states[index]
-        planner.restore_plan(plans_kw)
+        self._restore_plan(plans_kw)
         if interval > self.interval:
             self._advance_interval(interval)
         with self._keep_present_states(interval, excluded_indexes=new_states):

@@ -11,6 +11,7 @@ from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control.messages import Measurement, Override
+from gridquorum.site.control.present_power import has_peak_rating
 from gridquorum.site.control.records import TimedControls
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.ev_charger import EvChargerModel
@@ -23,7 +24,6 @@ from gridquorum.site.specification import (
     EvCharger,
     EvFleet,
     Grid,
-    Pv,
     Sessions,
     Storage,
     ThermalZone,
@@ -166,17 +166,18 @@ def check_override(location: str, device: Device, override: Override, time_ms: i
 
 
 def limit_override(device: Device, override: TimedControls) -> TimedControls:
-    """Scale it down to the device's rating, which an edit may have lowered."""
-    total_kw, max_kw = sum(override.controls_kw.values()), _get_rating_kw(device)
-    if total_kw <= max_kw:
+    """Scale it to the device's rating or minimum load, which an edit may have changed."""
+    model, total_kw = create_model(device, start_interval=0), sum(override.controls_kw.values())
+    min_kw = model.min_on_kw if total_kw and isinstance(model, SwitchableModel) else 0.0
+    if (limited_kw := min(max(total_kw, min_kw), _get_rating_kw(device))) == total_kw:
         return override
-    controls_kw = {name: kw * max_kw / total_kw for name, kw in override.controls_kw.items()}
+    controls_kw = {name: limited_kw * (kw / total_kw) for name, kw in override.controls_kw.items()}
     return replace(override, controls_kw=controls_kw)
 
 
 def _get_rating_kw(device: Device) -> float:
     """A `max_kw` that varies has no rating. The device's model applies it to each interval's set-points."""
-    rating_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", MAX_POWER_KW)
+    rating_kw = device.peak_kw if has_peak_rating(device) else getattr(device, "max_kw", MAX_POWER_KW)
     rating_kw = device.power_kw if isinstance(device, BatchLoad) else rating_kw
     return MAX_POWER_KW if isinstance(rating_kw, str) else rating_kw
 

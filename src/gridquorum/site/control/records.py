@@ -116,6 +116,8 @@ class DeviceRecord(msgspec.Struct):
     adjustment: TimedControls | None = None
     # Whether the agent, and not a report, has taken the device out of service. Only then may it end that.
     is_outage_detected: bool = False
+    # Those in which `planned_kw` is below the forecast that it was made from. None in a record of 0.4.0.
+    curtailed_intervals: list[int] | None = None
 
     def sum_issued_kwh(self, start_ms: int) -> float:
         """Return the energy of the first control's set-points since `start_ms`."""
@@ -304,7 +306,7 @@ class SiteRecord(msgspec.Struct):
                     definition=current.definition,
                 )
             else:
-                current.planned_kw = old.planned_kw
+                current.planned_kw, current.curtailed_intervals = old.planned_kw, old.curtailed_intervals
 
 
 def read_site_record(directory: Path) -> SiteRecord:

@@ -59,7 +59,7 @@ def list_set_points(
         devices[name], is_in_service = planned, not timeline.is_out_of_service(intervals.start)
         present_kw[name] = compute_present_kw(
             planner.specification,
-            timeline.model.device,
+            timeline,
             planner.forecast,
             intervals.start,
             planned[0],
@@ -91,7 +91,7 @@ def drop_expired_set_points(
             timeline = planner.timelines[names.index(name)]
             present_kw[name] = compute_present_kw(
                 planner.specification,
-                timeline.model.device,
+                timeline,
                 planner.forecast,
                 interval,
                 devices[name][0],
@@ -104,17 +104,17 @@ def drop_expired_set_points(
 def describe_shedding(site_record: SiteRecord, planner: SitePlanner, interval: int) -> list[str]:
     intervals = range(interval, max(planner.end_interval, interval + 1))
     warnings = []
-    for (name, record), device, controls_kw in zip(
+    for (name, record), timeline, controls_kw in zip(
         site_record.devices.items(),
-        planner.specification.devices,
+        planner.timelines,
         planner.list_controls(intervals),
         strict=True,
     ):
-        if isinstance(device, CurtailableLoad) and record.is_in_service:
+        if isinstance(device := timeline.model.device, CurtailableLoad) and record.is_in_service:
             demand_kw = device.scale_kw * planner.forecast.get_series(
                 device.profile, interval, len(intervals)
             )
-            shed_kw = demand_kw - controls_kw[0]
+            shed_kw = (demand_kw - controls_kw[0]) * np.isin(intervals, timeline.curtailed_intervals)
             if (offsets := np.flatnonzero(shed_kw > MATERIAL_CUT_FRACTION * demand_kw + MIN_SHED_KW)).size:
                 start, end = (
                     format_time((interval + item) * INTERVAL_MS) for item in (offsets[0], offsets[-1] + 1)

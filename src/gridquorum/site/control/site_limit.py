@@ -262,7 +262,7 @@ class SiteLimiter:
             if type(device) not in _RANKS or not sign or not is_free:
                 continue
             planned_kw = compute_net_kw(timeline.get_controls(forecast, interval))
-            planned_kw = compute_ceiling_kw(site, device, forecast, interval, planned_kw)
+            planned_kw = compute_ceiling_kw(site, timeline, forecast, interval, planned_kw)
             state = controller.project_present_state(index, time_ms)
             bounds_kw = _find_bounds_kw(
                 site, timeline.model, forecast, interval, state, planned_kw, source is Source.SITE_LIMIT

@@ -43,6 +43,11 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int | FloatArray]:
         builder, power_kw = context.builder, self.device.power_kw
         is_running, windows = self._find_runs(context, state)
+        all_windows = self._find_windows(
+            context.forecast, context.first_interval, context.first_interval + HORIZON
+        )
+        if any(len(window) < self.device.interval_count for window in all_windows):
+            context.warnings.append(f"{self.label} has no run in a window that a clock change shortens")
         if context.pattern is not None:
             if not all(context.pattern[window].any() for window in windows):
                 context.warnings.append(f"{self.label} has no run in a window, since a limit rules it out")
@@ -100,7 +105,7 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
     def list_possible_states(self, forecast: Forecast, interval: int) -> list[RunState]:
         """The window in progress has no run yet, a complete one, or one of any age that fits into it."""
         count, states = self.device.interval_count, [require_run_state(self.get_initial_state())]
-        for window in find_daily_windows(self.device.window, forecast.timezone, interval, interval + 1):
+        for window in self._find_windows(forecast, interval, interval + 1):
             ages = range(max(interval + count - window.stop, 1), min(interval - window.start, count) + 1)
             states += [RunState(True, age, None) for age in reversed(ages)]
         return states
@@ -122,6 +127,11 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
             is_on = any(item.start == 0 for item in self._list_open_windows(forecast, interval, state, 0))
         return [self.device.power_kw * is_on]
 
+    def _find_windows(self, forecast: Forecast, first: int, end: int) -> list[range]:
+        return find_daily_windows(
+            self.device.window, forecast.timezone, first, end, self.device.interval_count
+        )
+
     def _find_runs(self, context: PlanContext, state: State) -> tuple[Pattern, list[range]]:
         """Return where the run in progress goes on, and the indexes of each window that needs a run."""
         state = require_run_state(state)
@@ -137,12 +147,12 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
         self, forecast: Forecast, interval: int, state: RunState, outage_length: int
     ) -> list[range]:
         """Return, as offsets from `interval`, the rest of each window in a day that a new run fits into."""
-        load, count = self.device, self.device.interval_count
+        count = self.device.interval_count
         run_start = -state.age - (0 if state.is_on else count)
         first_start = max(outage_length, state.has_begun, run_start + count)
         return [
             range(max(window.start - interval, first_start), window.stop - interval)
-            for window in find_daily_windows(load.window, forecast.timezone, interval, interval + HORIZON)
+            for window in self._find_windows(forecast, interval, interval + HORIZON)
             if interval + run_start not in window
             and max(window.start - interval, first_start) + count <= window.stop - interval
         ]

@@ -37,6 +37,9 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             # After a trip within the interval, the set-point in force is beyond a ramp of the last output.
             current_kw = context.controls_kw[0]
             state = min(max(state, current_kw - unit.ramp_kw), current_kw + unit.ramp_kw)
+        if unit.ramp_kw is not None and state is not None:
+            # A derating cuts the first set-point, whatever the ramp.
+            state = min(state, max(float(context.get_series(unit.max_kw)[0]), 0.0) + unit.ramp_kw)
         lower_kw, upper_kw = self._compute_output_range(context, state)
         durations = create_durations(context.first_fraction)
         if unit.ramp_kw is not None and context.controls_kw:
@@ -62,7 +65,8 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
     ) -> list[float]:
         """After an outage, the output cannot jump back to that of an earlier plan."""
         ramp_kw, state = self.device.ramp_kw, _get_output_kw(state)
-        return controls_kw if ramp_kw is None or state is None else [min(controls_kw[0], state + ramp_kw)]
+        max_kw = max(float(self.get_max_kw(forecast, interval, 1)[0]), 0.0)
+        return [min(controls_kw[0], max_kw, np.inf if ramp_kw is None or state is None else state + ramp_kw)]
 
     def apply_ramp(self, state: State, controls_kw: FloatArray) -> FloatArray:
         if self.device.ramp_kw is None or (state := _get_output_kw(state)) is None:

@@ -72,6 +72,8 @@ class PlanContext:
     ramp_excess_terms: dict[int, list[Term]] = field(default_factory=dict)
     # Under local control: by interval, the row of heat that the site repeats. None in any other plan.
     repeated_heat_kw: FloatArray | None = None
+    # By market and interval: the row that a plan may exceed, but not fall below.
+    min_draw_kw: FloatArray | None = None
     # For local control's penalties. Up to a constant, each term is energy that a load or a store lacks.
     unserved_load_terms: list[Term] = field(default_factory=list)
     final_deficit_terms: list[Term] = field(default_factory=list)
@@ -120,6 +122,10 @@ class DeviceModel(Generic[DeviceT]):
     def get_max_kw(self, forecast: Forecast, first_interval: int, count: int) -> FloatArray:
         """Return the limit on the sum of the controls, by interval. It is infinite without `max_kw`."""
         return forecast.get_series(getattr(self.device, "max_kw", np.inf), first_interval, count)
+
+    def compute_available_kw(self, forecast: Forecast, first_interval: int, count: int) -> FloatArray | None:
+        """Return by interval the forecast power that a plan may curtail; None for any other device."""
+        return None
 
     def limit_to_capacity(self, forecast: Forecast, interval: int, controls_kw: list[float]) -> list[float]:
         """Scale `controls_kw` down to a `max_kw` that varies, since a later forecast may have lowered it."""

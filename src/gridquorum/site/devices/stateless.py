@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridquorum.common.device_state import State
-from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS, FloatArray
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKETS, FloatArray
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
@@ -24,9 +24,12 @@ class CurtailableLoadModel(DeviceModel[CurtailableLoad]):
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         return [Coupling(0, MARKETS.index(self.device.market), 1.0)]
 
+    def compute_available_kw(self, forecast: Forecast, first_interval: int, count: int) -> FloatArray:
+        return self.device.scale_kw * forecast.get_series(self.device.profile, first_interval, count)
+
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         load = self.device
-        demand_kw = load.scale_kw * context.get_series(load.profile)
+        demand_kw = self.compute_available_kw(context.forecast, context.first_interval, HORIZON)
         lower_kw = np.minimum(load.min_fraction * demand_kw, demand_kw)
         # The curtailment cost, expanded in the served power.
         linear_cost, quadratic_cost = (
@@ -43,8 +46,11 @@ class PvModel(DeviceModel[Pv]):
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         return [Coupling(0, ELECTRICITY, -1.0)]
 
+    def compute_available_kw(self, forecast: Forecast, first_interval: int, count: int) -> FloatArray:
+        return self.device.peak_kw * forecast.get_series(self.device.profile, first_interval, count)
+
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        available_kw = self.device.peak_kw * context.get_series(self.device.profile)
+        available_kw = self.compute_available_kw(context.forecast, context.first_interval, HORIZON)
         return [context.builder.add_variable(0.0, np.maximum(available_kw, 0.0))]
 
 

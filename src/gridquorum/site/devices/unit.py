@@ -193,7 +193,7 @@ class UnitModel(SwitchableModel[Unit]):
         if last_kw is not None:
             lower_kw = max(lower_kw, last_kw - self._ramp_kw)
             upper_kw = min(upper_kw, last_kw + self._ramp_kw if last_kw else self._edge_kw)
-        return [max(min(controls_kw[0], upper_kw), lower_kw)]
+        return [min(max(min(controls_kw[0], upper_kw), lower_kw), max_kw)]
 
     def _find_limits(self, context: PlanContext, state: State) -> _Limits:
         state, switching, ramp_kw = require_run_state(state), self._switching, self._ramp_kw
@@ -204,6 +204,9 @@ class UnitModel(SwitchableModel[Unit]):
         may_run = (max_kw >= self.min_on_kw) & (context.outage_length <= INDEXES)
         ages = state.age + INDEXES
         last_kw = max(state.output_kw, self.min_on_kw) if state.output_kw else state.output_kw
+        if last_kw and may_run[0]:
+            # A derating cuts the first set-point, whatever the ramp.
+            last_kw = min(last_kw, float(max_kw[0]) + ramp_kw)
         # From the interval before the plan on.
         lowest_kw, first_max_kw = np.zeros(HORIZON + 1), np.inf
         if state.is_on and ramp_kw < np.inf:
