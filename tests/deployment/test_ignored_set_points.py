@@ -7,16 +7,15 @@ import pytest
 
 from gridquorum.equipment.driver import Snapshot
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.live.equipment.device_health import DeviceHealth
 from gridquorum.site.live.equipment.gateway import EquipmentGateway
 from gridquorum.site.problem import Remainder
 from tests.deployment.test_derived_forecasts import load_site
 from tests.deployment.test_live_site import START, START_MS, run_with_site, send_forecast
-from tests.known_bugs import mark_known_bug
 
 BATTERY_TABLE = '[equipment.battery]\ntype = "sunspec"\nhost = "127.0.0.1"\n'
 BATTERY_INDEX = 1
 POLL_PERIOD_S = 10
-KNOWN_BUG = mark_known_bug("journal/bugs/bug-corrections-count-on-ignoring-device.md")
 
 
 def solve_bid(site, price_per_kwh, remainder=None):
@@ -46,8 +45,8 @@ async def poll_idle_battery(site, gateway, set_point_kw, duration_s):
     "phases",
     [
         pytest.param([(-60, 320)], id="after_five_minutes"),
-        pytest.param([(-60, 90)], id="after_the_problem_is_reported", marks=KNOWN_BUG),
-        pytest.param([(-60, 280), (0, 10), (-60, 280)], id="after_a_set_point_of_zero", marks=KNOWN_BUG),
+        pytest.param([(-60, 90)], id="after_the_problem_is_reported"),
+        pytest.param([(-60, 280), (0, 10), (-60, 280)], id="after_a_set_point_of_zero"),
     ],
 )
 def test_correction_bid_has_no_relief_from_a_battery_that_ignores_its_set_point(root, phases):
@@ -67,3 +66,13 @@ def test_correction_bid_has_no_relief_from_a_battery_that_ignores_its_set_point(
 
     discharge_kw = run_with_site(load_site(root, config=BATTERY_TABLE), compute_offered_discharge_kw)
     assert discharge_kw == pytest.approx(0, abs=0.1)
+
+
+@pytest.mark.parametrize(("power_kw", "is_due"), [(0, True), (-60, False)])
+def test_only_a_change_of_power_clears_the_time_that_a_device_has_ignored_set_points(power_kw, is_due):
+    health, time_ms = DeviceHealth(0), 0
+    for has_fault, polled_kw, duration_s in ((True, 0, 200), (False, power_kw, 600), (True, 0, 120)):
+        for _ in range(duration_s):
+            assert time_ms > 860_000 or not health.is_outage_due(time_ms)
+            health.record_check(time_ms := time_ms + 1000, has_fault, polled_kw, tolerance_kw=20)
+    assert health.is_outage_due(time_ms) == is_due

@@ -16,6 +16,8 @@ RETRY_DELAY_S: Final = 1.0
 SnapshotHandler = Callable[[str, Snapshot], None]
 # Takes a device's name, and returns its set-point in W. None leaves the device to its own control.
 SetPointSource = Callable[[str], float | None]
+# Takes a device's name, and the set-point in W that it has accepted.
+WriteHandler = Callable[[str, float], None]
 
 
 class Poller:
@@ -24,9 +26,10 @@ class Poller:
         drivers: Mapping[str, Driver],
         handle_snapshot: SnapshotHandler,
         get_set_point_w: SetPointSource = lambda _: None,
+        handle_write: WriteHandler = lambda *_: None,
     ) -> None:
         self._drivers, self._handle_snapshot = drivers, handle_snapshot
-        self._get_set_point_w = get_set_point_w
+        self._get_set_point_w, self._handle_write = get_set_point_w, handle_write
         # By device name, if its latest poll has failed.
         self.problems: dict[str, Problem] = {}
         # By device name: the latest set-point since a failure, and the time at which it is written again.
@@ -78,6 +81,7 @@ class Poller:
             refresh_s = asyncio.get_running_loop().time() + driver.revert_timeout_s / WRITES_PER_TIMEOUT
             await driver.write_set_point(power_w)
             self._writes[name] = power_w, refresh_s
+            self._handle_write(name, power_w)
             self._cancel_revert_timer(name)
             self._revert_timers[name] = asyncio.get_running_loop().call_later(
                 driver.revert_timeout_s, self._report_missed_refresh, name, driver

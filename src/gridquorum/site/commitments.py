@@ -25,6 +25,7 @@ def create_commitment(
         row.power_w,
         rest_power_w,
         row.rest if rest_power_w is not None and has_own_devices(controller.planner) else None,
+        not row.is_held,
     )
 
 

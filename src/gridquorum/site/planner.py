@@ -98,6 +98,9 @@ class SitePlanner:
         self.apply_exceptions: Callable[[int, DeviceInput, int, float], DeviceInput] = lambda _, item, *__: (
             item
         )
+        # Gets a device's index. It returns the state at the present interval's end, or None unless an
+        # override, a hard limit or an adjustment has replaced the device's plan.
+        self.project_exceptions: Callable[[int], State] = lambda _: None
         # Gets an interval, and returns the latest row that has bound by then, repeated daily from there.
         self.repeat_row: Callable[[int], Int64Array | None] = lambda _: None
         # Returns the first interval and the patterns of the site's latest committed bid, which is stored.
@@ -449,11 +452,15 @@ class SitePlanner:
         return devices if fraction == 1 else self._advance_devices(devices, interval, fraction)
 
     def _list_projected_devices(self, interval: int, fraction: float) -> list[DeviceInput]:
+        states = self.project_states(interval)
+        for index in range(len(states) if interval == self.present_interval + 1 else 0):
+            if (state := self.project_exceptions(index)) is not None:
+                states[index] = state
         return [
             DeviceInput(
                 timeline.project_model(interval, fraction), state, timeline.get_outage_length(interval)
             )
-            for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
+            for timeline, state in zip(self.timelines, states, strict=True)
         ]
 
     def _advance_devices(

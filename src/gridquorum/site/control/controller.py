@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from gridquorum.common.device_state import RunState, State
+from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
 from gridquorum.site.control import device_inputs
@@ -28,11 +29,12 @@ from gridquorum.site.control.records import (
     DeviceRecord,
     SiteRecord,
     TimedControls,
+    WrittenSetPoint,
 )
 from gridquorum.site.control.set_points import describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, get_session_intervals
 from gridquorum.site.devices.model import Pattern, convert_state, require_state
-from gridquorum.site.devices.switchable import SwitchableModel
+from gridquorum.site.devices.switchable import MAX_AGE, SwitchableModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import BatchLoad, Device, EvCharger, SiteSpecification, ThermalZone
@@ -72,6 +74,7 @@ class Controller:
         self.late_offset: tuple[int, float] | None = None
         self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
         planner.apply_exceptions, planner.repeat_row = self._exceptions.apply_exceptions, record.repeat_row
+        planner.project_exceptions = self._exceptions.project_next_state
         planner.get_bid_patterns = self._get_bid_patterns
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
@@ -83,6 +86,8 @@ class Controller:
         rewound, digest = record.rewound, record.devices_digest
         if record.interval is None and elapsed_ms:
             record.unknown_plant_interval = interval
+        # The interval of this start, and the first one of the latest bid that the record knew of then.
+        self._start_interval, self._known_bid_interval = interval, record.bid_patterns[0]
         self._load_devices(device_names, interval)
         if rewound and interval < rewound[0] // INTERVAL_MS and digest == self._devices_digest:
             self._rewound_ms, self._rewound_states = rewound
@@ -185,10 +190,15 @@ class Controller:
     def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
         """`plan` is the one behind the site's bid. If the row is another, the nearest plan to it applies."""
         record, binding_interval = self.record, commitment.binding_interval
+        is_bid_unknown = plan is None and self._is_bid_unknown(commitment)
+        if is_bid_unknown and binding_interval <= self.interval:
+            record.unknown_plant_interval = self.interval
         self._deduce_plant_states(commitment, is_own_bid=plan is not None)
+        start_ms = 0
         if plan is not None and plan.problem.remainder is not None and binding_interval == self.interval:
-            # A correction records the states at its start.
             start_ms = round((self.interval + 1 - plan.problem.first_fraction) * INTERVAL_MS)
+        if start_ms >= self._time_ms:
+            # A correction that is in time records the states at its start.
             for index in range(len(record.devices)):
                 self._exceptions.record_exceptions(index, self.interval, start_ms)
             self._plan_commitment(commitment, plan)
@@ -206,6 +216,8 @@ class Controller:
         first_interval = oldest.binding_interval if oldest else kept_interval - HORIZON
         kept = [item for item in record.commitments if item.binding_interval >= first_interval]
         record.commitments = _append_commitment(kept, commitment)
+        if is_bid_unknown and self.may_lack_schedule:
+            record.unknown_plant_interval = self.interval
         self.on_change()
 
     def insert_commitments(self, missed: Sequence[Commitment], complete_height: int) -> None:
@@ -217,9 +229,13 @@ class Controller:
             record.commitments = _append_commitment(record.commitments, by_height[height])
         if inserted := [item for item in record.commitments if item not in previous]:
             if (current := record.find_commitment(self.interval)) in inserted and current is not None:
+                if self._is_bid_unknown(current):
+                    record.unknown_plant_interval = self.interval
                 self._deduce_plant_states(current)
             with self._keep_present_states(inserted[0].binding_interval), self._record_late_offset(True):
                 self._plan_commitments(inserted[0].binding_interval, self._get_elapsed_fraction())
+        if record.find_commitment(self.interval) is not None:
+            record.unknown_plant_interval = None
         self.on_change()
 
     def set_exit_interval(self, interval: int) -> None:
@@ -251,9 +267,22 @@ class Controller:
         if power_kw is None or measurement.is_on is not None or measurement.device not in names:
             return measurement
         model = self.planner.timelines[index := names.index(measurement.device)].model
-        is_running = isinstance(model, SwitchableModel) and power_kw >= model.min_on_kw / 2
-        if is_running and not self._exceptions.project_run_state(index, time_ms).is_on:
-            return msgspec.structs.replace(measurement, is_on=True)
+        if not isinstance(model, SwitchableModel):
+            return measurement
+        state, is_running = (
+            self._exceptions.project_run_state(index, time_ms),
+            power_kw >= model.min_on_kw / 2,
+        )
+        # The first low power after a batch's run tells a later start from an overrun.
+        was_on, reported_ms = self.record.devices[measurement.device].measured_state or (True, 0)
+        end_ms = (self.interval - state.age) * INTERVAL_MS
+        is_end_new = (was_on or reported_ms < end_ms) and convert_to_ms(measurement.time) > max(
+            end_ms, reported_ms
+        )
+        if not state.is_on and (
+            is_running or (isinstance(model.device, BatchLoad) and state.age < MAX_AGE and is_end_new)
+        ):
+            return msgspec.structs.replace(measurement, is_on=is_running)
         return measurement
 
     def apply_override(self, source: str, override: Override, time_ms: int) -> None:
@@ -279,6 +308,30 @@ class Controller:
         if not self.has_schedule:
             self.planner.discard_plan(self.interval + 1)
         self.on_change()
+
+    def set_unresponsive_devices(self, names: Collection[str]) -> None:
+        """Corrections offer nothing of these, and leave their set-points as they are."""
+        self._exceptions.unresponsive_names = names
+
+    def record_write(self, name: str, power_kw: float, time_ms: int, revert_timeout_ms: int) -> None:
+        """Call when the agent itself has written a set-point to the device."""
+        index, record = self.find_device("the agent", name)
+        if isinstance(self.planner.timelines[index].model, SwitchableModel):
+            was_on, is_on = record.written is None or record.written.is_on, power_kw > 0
+            record.written = WrittenSetPoint(is_on, time_ms + is_on * revert_timeout_ms)
+            if was_on or is_on:
+                self.on_change()
+
+    def check_written_run(self, name: str, power_kw: float | None, time_ms: int, max_delay_ms: float) -> bool:
+        """Call between a controlled device's poll and its write. Return whether its state has changed."""
+        index, record = self.find_device("the agent", name)
+        if not self._measurements.check_written_run(index, record, power_kw, time_ms, max_delay_ms):
+            return False
+        _logger.warning("%s has not had its planned run, since no set-point has reached it in time", name)
+        if not self.has_schedule:
+            self.planner.discard_plan(self.interval + 1)
+        self.on_change()
+        return True
 
     def get_adjustment(self, name: str, time_ms: int) -> TimedControls | None:
         adjustment = self.record.devices[name].adjustment
@@ -377,6 +430,7 @@ class Controller:
         record.devices = {}
         for name, device in zip(device_names, self._site.devices, strict=True):
             record.devices[name] = stored.get((name, device.type_name), DeviceRecord(device.type_name))
+            _keep_complete_run(record.devices[name], device, interval - (record.interval or interval))
             _set_definition(record.devices[name], device, interval)
         self._devices_digest = hash_record(b"devices", msgspec.json.encode(self._site))
         record.needs_solve |= record.devices_digest not in (b"", self._devices_digest)
@@ -438,6 +492,11 @@ class Controller:
             if device.curtailed_intervals is not None:
                 timeline.curtailed_intervals = device.curtailed_intervals
 
+    def _is_bid_unknown(self, commitment: Commitment) -> bool:
+        """Whether the row shows that the record is an older copy, whose plant has followed other plans."""
+        is_newer = commitment.is_bid and commitment.first_interval > self._known_bid_interval
+        return is_newer and self.interval == self._start_interval
+
     def _deduce_plant_states(self, commitment: Commitment, is_own_bid: bool = False) -> None:
         """A row that bound before the site first planned is from an agent that has lost its state."""
         record, interval = self.record, self.interval
@@ -449,6 +508,8 @@ class Controller:
         # A site that has never been heard is held at 0, whatever its plant does.
         if has_plant and not is_own_bid and row_length > 0 and power_w.any():
             deduce_run_states(self.planner, power_w, row_length, self._get_elapsed_fraction())
+            for device in record.devices.values():
+                device.written = None
             # A bid from before this moment has assumed the initial states.
             record.needs_solve = True
 
@@ -496,7 +557,7 @@ class Controller:
         states = {}
         for index in set(range(len(self.record.devices) if is_late else 0)).difference(excluded_indexes):
             states[index] = self._exceptions.project_state(index, self.interval, self._time_ms)
-            self._exceptions.record_issued(index, self.interval, self._time_ms)
+            self._exceptions.record_exceptions(index, self.interval, self._time_ms)
         yield
         for index, state in states.items():
             if isinstance(state, RunState):
@@ -586,6 +647,18 @@ class Controller:
 def _end_expired_outage(record: DeviceRecord, interval: int) -> None:
     if record.return_interval is not None and record.return_interval <= interval:
         record.is_in_service, record.return_interval = True, None
+
+
+def _keep_complete_run(record: DeviceRecord, device: Device, elapsed_count: int) -> None:
+    """A batch's complete run keeps its start, and so its window, when an edit changes its duration."""
+    old, state = record.definition, record.state
+    if not (isinstance(device, BatchLoad) and isinstance(old, BatchLoad) and isinstance(state, RunState)):
+        return
+    run_age = state.age + (0 if state.is_on else old.interval_count)
+    is_complete = not state.is_on or run_age + elapsed_count >= old.interval_count
+    if old.interval_count != device.interval_count and state.age < MAX_AGE and is_complete:
+        record.state = RunState(False, run_age - device.interval_count, 0.0, state.has_begun)
+        record.written = None
 
 
 def _set_definition(record: DeviceRecord, device: Device, interval: int) -> None:

@@ -1,6 +1,7 @@
 """Keeps the planner's states true while overrides, hard limits and outages replace its plans."""
 
 import logging
+from collections.abc import Collection
 from typing import Final
 
 import numpy as np
@@ -51,6 +52,8 @@ def _merge_issued(issued: list[IssuedControls]) -> list[IssuedControls]:
 class ExceptionTracker:
     def __init__(self, planner: SitePlanner, record: SiteRecord) -> None:
         self._planner, self._record = planner, record
+        # Of the devices that are in service, but do not follow their set-points.
+        self.unresponsive_names: Collection[str] = ()
 
     def get_timeline(self, index: int) -> DeviceTimeline:
         """Its plan covers this interval and the next. A discarded one will do, which saves a solve."""
@@ -79,6 +82,19 @@ class ExceptionTracker:
         """Return the state at `time_ms`; None if it changes only between intervals."""
         segment = self._find_segment(index, first_interval, time_ms)
         return None if segment is None else segment.state
+
+    def project_next_state(self, index: int) -> State:
+        """Return the state at the present interval's end, or None if the plan alone leads to it."""
+        record, timeline = self._get_record(index), self._planner.timelines[index]
+        interval, forecast = self._planner.present_interval, self._planner.forecast
+        if not has_exceptions(record, interval):
+            return None
+        end_ms = (interval + 1) * INTERVAL_MS
+        *_, last = project_segments(record, timeline, forecast, range(interval, interval + 1), end_ms)
+        if last.state is None:
+            return None if last.output_kw is None else last.controls_kw[0]
+        fraction = (end_ms - last.start_ms) / INTERVAL_MS
+        return timeline.model.advance_part(forecast, interval, last.state, last.controls_kw, fraction)
 
     def project_run_state(self, index: int, time_ms: int) -> RunState:
         """Return a switchable device's state at `time_ms`, or else at the present interval's start."""
@@ -212,20 +228,20 @@ class ExceptionTracker:
         self, index: int, device: DeviceInput, interval: int, fraction: float
     ) -> DeviceInput:
         """A correction takes what the meters show beyond the set-points in force as uncontrolled."""
-        if interval != self._planner.present_interval or not has_exceptions(
-            self._get_record(index), interval
-        ):
+        if interval != self._planner.present_interval:
             return device
-        if (
-            segment := self._find_segment(index, interval, round((interval + fraction) * INTERVAL_MS))
-        ) is None:
+        is_fixed, segment = list(self._record.devices)[index] in self.unresponsive_names, None
+        if has_exceptions(self._get_record(index), interval):
+            segment = self._find_segment(index, interval, round((interval + fraction) * INTERVAL_MS))
+        if segment is not None:
+            state = device.state if segment.state is None else segment.state
+            device = device._replace(state=state, controls_kw=segment.controls_kw)
+            is_fixed |= segment.source is Source.OVERRIDE
+        if not is_fixed:
             return device
-        device = device._replace(state=device.state if segment.state is None else segment.state)
-        if segment.source is Source.OVERRIDE and segment.end_ms == (interval + 1) * INTERVAL_MS:
-            # The correction cannot move it, so all of its power is uncontrolled.
-            idle_kw = [0.0] * len(segment.controls_kw)
-            return device._replace(outage_length=max(device.outage_length, 1), controls_kw=idle_kw)
-        return device._replace(controls_kw=segment.controls_kw)
+        # The correction cannot move it, so all of its power is uncontrolled.
+        idle_kw = [0.0] * len(device.controls_kw)
+        return device._replace(outage_length=max(device.outage_length, 1), controls_kw=idle_kw)
 
     def update_protection(
         self, name: str, zone: ThermalZone, temperature_c: float, measured_ms: int, time_ms: int

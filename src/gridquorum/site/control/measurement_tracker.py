@@ -15,8 +15,11 @@ from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import (
     DeviceRecord,
     SiteRecord,
+    WrittenSetPoint,
 )
 from gridquorum.site.control.set_points import MATERIAL_CUT_FRACTION
+from gridquorum.site.control.written_runs import find_true_state
+from gridquorum.site.devices.batch_load import BatchLoadModel
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.devices.switchable import SwitchableModel
@@ -111,10 +114,32 @@ class MeasurementTracker:
         has_followed = previous is not None and previous[0] == state.is_on and previous[1] >= switch_ms
         if measured_ms < switch_ms + MAX_SWITCH_DELAY_MS and not has_followed:
             return
+        # A batch that has not been seen to stop is still in its last run.
+        if (
+            isinstance(model, BatchLoadModel)
+            and not has_followed
+            and model.may_overrun(self.planner.forecast, self.interval, state)
+        ):
+            return
         state = replace(model.switch_state(state, is_on), output_kw=None if is_on else 0.0)
         fraction = compute_elapsed_fraction(self.interval, time_ms)
         self.planner.timelines[index].record_state(self.interval, state, fraction)
         self.record.needs_solve = True
+
+    def check_written_run(
+        self, index: int, record: DeviceRecord, power_kw: float | None, time_ms: int, max_delay_ms: float
+    ) -> bool:
+        """Return whether the device has missed a part of a modelled run, and record its true state."""
+        timeline = self.planner.timelines[index]
+        if not isinstance(timeline.model, SwitchableModel) or not record.is_in_service:
+            return False
+        modelled = self._exceptions.project_run_state(index, time_ms)
+        state = find_true_state(timeline.model, modelled, record.written, power_kw, time_ms, max_delay_ms)
+        if state is None or time_ms // INTERVAL_MS != self.interval:
+            return False
+        timeline.record_state(self.interval, state, compute_elapsed_fraction(self.interval, time_ms))
+        record.written, self.record.needs_solve = WrittenSetPoint(False, time_ms), True
+        return True
 
     def set_service(
         self,

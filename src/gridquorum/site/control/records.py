@@ -42,6 +42,8 @@ class Commitment(msgspec.Struct, frozen=True):
     rest_power_w: tuple[int, ...] | None = None
     # The row's `rest`, only for a grid connection with other devices. Its `rest_power_w` is the mean.
     grid_rest: RestPower | None = None
+    # Whether the site is known to have signed it, and was not held.
+    is_bid: bool = False
 
     @property
     def end_interval(self) -> int:
@@ -83,6 +85,12 @@ class IssuedControls(msgspec.Struct, frozen=True):
     controls_kw: list[float]
 
 
+class WrittenSetPoint(msgspec.Struct, frozen=True):
+    is_on: bool
+    # If it is on, the end of the device's revert timeout. Otherwise the time of the write.
+    end_ms: int
+
+
 class DeviceRecord(msgspec.Struct):
     type_name: str
     # At the point of the site record's `interval` when `elapsed_fraction` of it had passed.
@@ -118,6 +126,8 @@ class DeviceRecord(msgspec.Struct):
     is_outage_detected: bool = False
     # Those in which `planned_kw` is below the forecast that it was made from. None in a record of 0.4.0.
     curtailed_intervals: list[int] | None = None
+    # Of on/off plant that the agent itself controls: the latest set-point that has reached it.
+    written: WrittenSetPoint | None = None
 
     def sum_issued_kwh(self, start_ms: int) -> float:
         """Return the energy of the first control's set-points since `start_ms`."""
@@ -303,6 +313,7 @@ class SiteRecord(msgspec.Struct):
                     old,
                     override=current.override,
                     adjustment=current.adjustment,
+                    written=None,
                     definition=current.definition,
                 )
             else:

@@ -1,6 +1,6 @@
 """Applies a device's override, hard limit and adjustment to its plan, and projects its state along them.
 
-A timeline projects only the plan, since bids reflect no override.
+A timeline projects only the plan, since bids anticipate no override in the intervals that they plan.
 """
 
 from collections.abc import Iterator

@@ -127,6 +127,14 @@ class BatchLoadModel(SwitchableModel[BatchLoad]):
             is_on = any(item.start == 0 for item in self._list_open_windows(forecast, interval, state, 0))
         return [self.device.power_kw * is_on]
 
+    def may_overrun(self, forecast: Forecast, interval: int, state: RunState) -> bool:
+        """Whether its last run is complete by the plan, and no window that needs another has begun."""
+        if state.is_on or state.age >= MAX_AGE:
+            return False
+        return all(
+            item.start > state.has_begun for item in self._list_open_windows(forecast, interval, state, 0)
+        )
+
     def _find_windows(self, forecast: Forecast, first: int, end: int) -> list[range]:
         return find_daily_windows(
             self.device.window, forecast.timezone, first, end, self.device.interval_count

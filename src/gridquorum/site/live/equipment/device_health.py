@@ -35,8 +35,22 @@ class DeviceHealth:
         # Whether the device has a fault, and since when that has been so.
         self._has_fault, self._since_ms = False, time_ms
         self._retry_ms = time_ms
+        # The power at its latest lasting fault, and the duration of its earlier ones at that power.
+        self._fault_power_kw: float | None = None
+        self._earlier_fault_ms = 0.0
 
-    def record_check(self, time_ms: float, has_fault: bool) -> None:
+    def record_check(
+        self, time_ms: float, has_fault: bool, power_kw: float | None = None, tolerance_kw: float = 0.0
+    ) -> None:
+        """A set-point that the device meets without a change of `power_kw` only interrupts a fault."""
+        if self.has_lasting_fault(time_ms):
+            if has_fault:
+                self._fault_power_kw = power_kw
+            else:
+                self._earlier_fault_ms += time_ms - self._since_ms
+        old_kw = self._fault_power_kw
+        if power_kw is None or old_kw is None or abs(power_kw - old_kw) > tolerance_kw:
+            self._earlier_fault_ms = 0.0
         if has_fault != self._has_fault:
             self._has_fault, self._since_ms = has_fault, time_ms
 
@@ -44,7 +58,8 @@ class DeviceHealth:
         return self._has_fault and time_ms - self._since_ms >= PROBLEM_DELAY_MS
 
     def is_outage_due(self, time_ms: float) -> bool:
-        return self._has_fault and time_ms - self._since_ms >= OUTAGE_DELAY_MS
+        duration_ms = self._earlier_fault_ms + time_ms - self._since_ms
+        return self.has_lasting_fault(time_ms) and duration_ms >= OUTAGE_DELAY_MS
 
     def record_outage(self, time_ms: float, is_reachable: bool) -> None:
         self._retry_ms = time_ms + is_reachable * RETRY_DELAY_MS

@@ -26,6 +26,8 @@ from gridquorum.site.live.site import LiveSite
 TICK_S: Final = 0.5
 # Each report of the states is saved, so all devices share one.
 REPORT_PERIOD_MS: Final = 60_000
+# Beyond its poll period, how late a device may get a start that still counts from its planned time.
+MAX_START_DELAY_MS: Final = 10_000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -47,6 +49,8 @@ class _PolledDevice:
     errors: dict[str, str] = field(default_factory=dict)
     # The latest difference between its power and its set-point, or other cause of an outage.
     fault_text: str = "its power has not followed its set-points"
+    # Whether a poll has changed its run state since its latest write.
+    has_lost_run: bool = False
 
 
 class EquipmentGateway:
@@ -55,7 +59,7 @@ class EquipmentGateway:
         equipment = drivers.SiteEquipment.from_setup(setup)
         self._drivers = equipment.create_drivers()
         handle_snapshot = equipment.load_pins().guard_handler(self._handle_snapshot)
-        self._poller = Poller(self._drivers, handle_snapshot, self._get_set_point_w)
+        self._poller = Poller(self._drivers, handle_snapshot, self._get_set_point_w, self._handle_write)
         self._limit_loop = LimitLoop(site, clock) if setup.config.local_meter else None
         # By the name of their table.
         self._devices: dict[str, _PolledDevice] = {}
@@ -80,6 +84,8 @@ class EquipmentGateway:
         for name, record in controller.record.devices.items():
             if record.is_outage_detected and name not in controlled_names:
                 controller.set_detected_outage(name, False, self._clock.get_time_ms())
+            if name not in controlled_names:
+                record.written = None
         polls: dict[str, DevicePoll | None] = {}
         for table, item in self._devices.items():
             if item.name not in controller.record.devices:
@@ -94,6 +100,10 @@ class EquipmentGateway:
                 polls[item.name] = None
             elif item.poll is not None and not has_failed:
                 polls[item.name] = item.poll
+        now_ms = self._clock.get_monotonic_ms()
+        controller.set_unresponsive_devices(
+            {item.name for item in self._devices.values() if item.health.has_lasting_fault(now_ms)}
+        )
         if self._limit_loop is not None:
             self._limit_loop.run_step(controller, polls)
 
@@ -132,6 +142,11 @@ class EquipmentGateway:
                 power_w = 0.0
             power_kw = None if power_w is None else power_w / 1000
             item.power_kw = power_kw if self._report_value(item, "power_kw", power_kw) else None
+        if item.is_controlled and (controller := self._find_controller(item)) is not None:
+            max_delay_ms = 1000 * self._drivers[table].period_s + MAX_START_DELAY_MS
+            item.has_lost_run |= controller.check_written_run(
+                item.name, item.power_kw, self._clock.get_time_ms(), max_delay_ms
+            )
         # Any other gateway has had the set-point at once.
         set_point_w = (
             self._poller.get_written_w(table) if item.is_controlled else self._get_set_point_w(table)
@@ -143,12 +158,25 @@ class EquipmentGateway:
             item.power_kw,
         )
 
+    def _handle_write(self, table: str, power_w: float) -> None:
+        item, timeout_ms = self._devices[table], round(1000 * (self._drivers[table].revert_timeout_s or 0))
+        item.has_lost_run = False
+        if (controller := self._find_controller(item)) is not None:
+            controller.record_write(item.name, power_w / 1000, self._clock.get_time_ms(), timeout_ms)
+
+    def _find_controller(self, item: _PolledDevice) -> Controller | None:
+        """Return None unless the device is planned."""
+        controller = self._site.get_controller()
+        return controller if controller is not None and item.name in controller.record.devices else None
+
     def _get_set_point_w(self, table: str) -> float | None:
         """A device that the agent has taken out of service is left to its own control."""
         item = self._devices.get(table)
         if item is None or self._site.is_outage_detected(item.name):
             return None
         power_kw = self._site.saved_set_points.present_kw.get(item.name)
+        if item.has_lost_run and power_kw != self._site.set_points.present_kw.get(item.name):
+            return None  # The saved set-point would restart the device.
         return None if power_kw is None else 1000 * power_kw
 
     def _report_state(self, item: _PolledDevice) -> None:
@@ -180,7 +208,9 @@ class EquipmentGateway:
             item.fault_text = "its polls or writes have failed"
         else:
             has_fault = not self._check_power(controller, table, item)
-        health.record_check(now_ms, has_fault)
+        # Out of service, it has no set-point, so its power shows nothing.
+        power_kw = item.power_kw if problem is None and record.is_in_service else None
+        health.record_check(now_ms, has_fault, power_kw, self._compute_tolerance_kw(controller, table, item))
         if record.is_in_service and health.is_outage_due(now_ms):
             health.record_outage(
                 now_ms, problem is None or problem.code is not ProblemCode.DEVICE_UNREACHABLE
@@ -191,17 +221,21 @@ class EquipmentGateway:
             controller.set_detected_outage(item.name, False, self._clock.get_time_ms())
             _logger.info("%s is planned as in service again", item.name)
 
+    def _compute_tolerance_kw(self, controller: Controller, table: str, item: _PolledDevice) -> float:
+        if (tolerance_kw := self._site.setup.config.equipment[item.name].tolerance_kw) is not None:
+            return tolerance_kw
+        planner = controller.planner
+        device = planner.specification.devices[controller.find_device(table, item.name)[0]]
+        rating_kw = get_rating_kw(planner.specification, device, planner.forecast, controller.interval)
+        return device_health.TOLERANCE_PER_RATING * rating_kw + (getattr(device, "ramp_kw", 0) or 0)
+
     def _check_power(self, controller: Controller, table: str, item: _PolledDevice) -> bool:
         """Return False if the device's power shows that it does not follow its set-point."""
         if (set_point_w := self._get_set_point_w(table)) is None or item.power_kw is None:
             return True
         planner, set_point_kw = controller.planner, set_point_w / 1000
         device = planner.specification.devices[controller.find_device(table, item.name)[0]]
-        if (tolerance_kw := self._site.setup.config.equipment[item.name].tolerance_kw) is None:
-            rating_kw = get_rating_kw(planner.specification, device, planner.forecast, controller.interval)
-            tolerance_kw = device_health.TOLERANCE_PER_RATING * rating_kw + (
-                getattr(device, "ramp_kw", 0) or 0
-            )
+        tolerance_kw = self._compute_tolerance_kw(controller, table, item)
         soc_percent = None
         if isinstance(device, spec.Storage) and device.capacity_kwh:
             state = controller.record.devices[item.name].measured_state
@@ -216,9 +250,7 @@ class EquipmentGateway:
 
     def _is_dark(self, item: _PolledDevice) -> bool:
         """At night, many solar inverters do not answer, or report no power."""
-        if not isinstance(item.device, spec.Pv) or (controller := self._site.get_controller()) is None:
-            return False
-        if item.name not in controller.record.devices:
+        if not isinstance(item.device, spec.Pv) or (controller := self._find_controller(item)) is None:
             return False
         profile = controller.planner.forecast.get_series(item.device.profile, controller.interval, HORIZON)
         # A profile in kW has no peak but its own.
