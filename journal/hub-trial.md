@@ -49,7 +49,7 @@ The installation took 61 s and 824 MB. From there to the first schedule, the tut
 
 ## Left as it is, and now in the manual
 
-- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when the other devices had little left. It is a [known issue](bugs/bug-corrections-count-on-ignoring-device.md).
+- Corrections count on a device that ignores its set-point until its outage. They raised such a battery's relief from 70 to 250 kW while the flow stayed at 541 kW, when the other devices had little left. It was [fixed later](bugs/bug-corrections-count-on-ignoring-device.md).
 - A meter that began 2:40 into an interval gave a first load forecast of 296 kW for 360 kW. A bill counts as measured with a reading within 3 minutes of each boundary. Skipping every first bill would delay all new sites by a quarter-hour. It is a [known issue](bugs/bug-first-load-forecast-low.md).
 - Three dumps of an SMA Sunny Boy have no revert timer, and one of a SolarEdge no control model, so the agent refuses to control them.
 

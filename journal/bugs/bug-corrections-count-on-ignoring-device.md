@@ -6,14 +6,13 @@
 
 **Cause.** The planner knows only whether a device is in service. `device_not_following` begins after 1 minute, and the outage after 5. A set-point that the device meets by chance, such as 0, restarts both times.
 
-**Still open.** The planner lacks a state between the two: in service, but fixed at its measured power. No option below was built.
+**Fix.** From `device_not_following` on, a correction bids the device as fixed, like one under an override. Its set-point stays, and shows when it follows again. The time of a lasting fault is kept until the device's power has changed, so a set-point that it meets by chance only interrupts it.
 
-| Option | Cost |
+| Rejected option | Cost |
 | --- | --- |
-| Bid the device at its measured power from the problem on | A new input of the planner, and a test set-point that shows when the device follows again. It is the fix of the cause. |
 | Begin the outage after 1 minute | A slow start would take a working device out of service for an hour |
 | Keep the fault while the set-point equals the unchanged power | A set-point that ends before a working device responds would cause an outage |
 
-A report of `in_service` ends it at once.
+**Cost.** Corrections still count on the device in a fault's first minute, and plans of later intervals until its outage. Until then, a slow start looks the same.
 
-**Test.** `test_correction_bid_has_no_relief_from_a_battery_that_ignores_its_set_point` is expected to fail after 90 s, and after 570 s with one set-point of 0. The bid has 200 kW of discharge in both.
+**Test.** `test_correction_bid_has_no_relief_from_a_battery_that_ignores_its_set_point` had 200 kW of discharge after 90 s, and after 570 s with one set-point of 0. `test_only_a_change_of_power_clears_the_time_that_a_device_has_ignored_set_points`.
