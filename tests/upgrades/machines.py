@@ -9,6 +9,7 @@ import urllib.request
 from tests.upgrades.district import Process
 
 # A skip of the wall clock and the boot clock is what a process sees when its machine has been suspended.
+# The first skip goes back by hours, so the boot clock gets a day more, and is never negative.
 CLOCK_MODULE = """
 import mmap, time
 
@@ -17,7 +18,8 @@ with open({path!r}, "rb") as file:
 get_time_ns, get_clock_s = time.time_ns, time.clock_gettime
 time.time_ns = lambda: get_time_ns() + offset[0] * 10**6
 time.time = lambda: time.time_ns() / 1e9
-time.clock_gettime = lambda clock: get_clock_s(clock) + (clock == time.CLOCK_BOOTTIME) * offset[0] / 1000
+get_boot_offset_s = lambda: 86_400 + offset[0] / 1000
+time.clock_gettime = lambda clock: get_clock_s(clock) + (clock == time.CLOCK_BOOTTIME) * get_boot_offset_s()
 """
 
 
