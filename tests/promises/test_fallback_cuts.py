@@ -1,9 +1,13 @@
-"""The checker accepts a cut of a silent site's fallback only where a limit needs it."""
+"""The checker accepts a cut of a silent site's fallback only where a limit or the balance needs it."""
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from tests.market.test_untraded_rows import FAULTS, create_held_scenario
+from gridquorum.market.solve import controller
+from gridquorum.protocol.outcome import Revision
+from gridquorum.protocol.units import HEAT, VECTOR_SHAPE
+from tests.market.test_untraded_rows import FAULTS, HELD_SITE, create_held_scenario
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.recorded_district import RecordedDistrict
 from tests.scenario import builders
@@ -40,11 +44,30 @@ def test_needed_cuts_pass(district):
     assert district.judge_accounts().violations == {}
 
 
-def test_cut_that_the_heat_balance_needs_passes():
-    district = RecordedDistrict(create_held_scenario("surplus", "heat", [FAULTS["silent"]], (300, 200)))
+@pytest.mark.parametrize(("kind", "loads_kw"), [("surplus", (300, 200)), ("shortage", (100, 300))])
+def test_cut_that_the_heat_balance_needs_passes(kind, loads_kw):
+    district = RecordedDistrict(create_held_scenario(kind, "heat", [FAULTS["silent"]], loads_kw))
     district.run_until(47)
     assert district.state.schedule.plan.is_cut.sum() == 3
     assert district.judge_schedules().violations == district.judge_accounts().violations == {}
+
+
+def test_cut_that_the_heat_balance_does_not_need(monkeypatch):
+    """The supplier could cover the uncut fallback, although none of its bids shows that."""
+    district = RecordedDistrict(create_held_scenario("shortage", "heat", [FAULTS["silent"]], (100, 190)))
+    district.run_until(14)
+    cut_w, plan_release = np.zeros(VECTOR_SHAPE, np.int64), controller.plan_release
+    cut_w[HEAT, -1] = 20_000
+
+    def cut_first(state, solve):
+        if solve.task.fallback_cuts_w:
+            return plan_release(state, solve)
+        return Revision.FALLBACKS, replace(solve.task, fallback_cuts_w={HELD_SITE: cut_w})
+
+    monkeypatch.setattr(controller, "plan_release", cut_first)
+    district.run_until(16)
+    assert district.state.schedule.plan.is_cut.sum() == 1
+    assert "not its signed fallback" in str(district.judge_schedules().violations)
 
 
 def test_cut_that_no_limit_needs(district, monkeypatch):

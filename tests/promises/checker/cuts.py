@@ -17,7 +17,7 @@ def check_cuts(district, ledger, signed, documents, verdict):
         has_correction |= solve.is_correction
         rows = wire.decode_rows(ledger.get_schedule_leaves(solve.last_height) or [])
         if rows and not solve.is_amendment:
-            cuts_w = compute_fallback_cuts_w(district, signed, solve, rows, previous_rows)
+            cuts_w = compute_fallback_cuts_w(district, ledger, signed, solve, rows, previous_rows)
             marked_cells |= {
                 (site, market, solve.first_interval + column)
                 for site, market, column in np.argwhere(cuts_w).tolist()

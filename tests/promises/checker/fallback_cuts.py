@@ -6,7 +6,7 @@ from tests.promises.checker import wire
 from tests.promises.checker.offers import MAX_MARGIN_DIVISOR
 
 
-def compute_fallback_cuts_w(district, signed, solve, rows, previous_rows):
+def compute_fallback_cuts_w(district, ledger, signed, solve, rows, previous_rows):
     """Return by site, market and interval what `rows` have been cut by; 0 where no cut is allowed."""
     power_w = np.array([row.power_w for row in rows])
     cuts_w, is_needed = np.zeros_like(power_w), np.zeros(power_w.shape[:2], bool)
@@ -24,8 +24,23 @@ def compute_fallback_cuts_w(district, signed, solve, rows, previous_rows):
         # A store can move the overload to any other interval of the cut.
         is_overloaded = ((cut_w > 0) & (flow_w > max_draw_w)) | ((cut_w < 0) & (-flow_w > max_supply_w))
         is_needed[is_behind, market] |= is_overloaded.any()
-    is_needed |= _find_unbalanced_markets(signed, solve, rows, cuts_w)
+    is_exhausted = _find_exhausted_markets(district, ledger, signed, solve, rows)
+    is_needed |= _find_unbalanced_markets(signed, solve, rows, cuts_w) & is_exhausted
     return cuts_w * is_needed[..., None]
+
+
+def _find_exhausted_markets(district, ledger, signed, solve, rows):
+    """Return the markets whose price has passed the cap in a round, or in which no bidder can trade.
+
+    Bids show no room for which the prices have not asked.
+    """
+    headers = map(ledger.get_header, range(solve.deadline_height, solve.last_height))
+    prices = np.array([wire.convert_prices(header.outcome[0]) for header in headers])
+    has_bidder = np.zeros(2, bool)
+    for row in rows:
+        if row.round:
+            has_bidder |= np.any(signed.get_bounds_w(row.site, solve.terms_height), (0, 2))
+    return (np.abs(prices).max((0, 2)) > district.price_cap_micros_per_kwh) | ~has_bidder
 
 
 def _find_unbalanced_markets(signed, solve, rows, cuts_w):

@@ -50,7 +50,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
         ):
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
         _check_feeders(district, solve, rows, in_force_w, signed, verdict)
-        fallback_cuts_w = compute_fallback_cuts_w(district, signed, solve, rows, previous_rows)
+        fallback_cuts_w = compute_fallback_cuts_w(district, ledger, signed, solve, rows, previous_rows)
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             if district.is_shared_limit(row.site):
