@@ -3,8 +3,10 @@
 import pytest
 
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS as MAX_BLOCK_AGE_MS
 from gridquorum.validator.effects import JobKind
-from gridquorum.validator.messages import BlockProposal
+from gridquorum.validator.messages import BatchMessage, BlockProposal
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import FOREVER_MS, run_to_height
 
@@ -29,6 +31,40 @@ def test_validator_that_cannot_vote_for_a_stale_proposal_complains(create_cluste
     wait_until(cluster, "a proposal", 5000, lambda: delayed)
     height = delayed[0].context.height
     wait_until(cluster, "the next blocks", MAX_CLOCK_SKEW_MS + 5000, lambda: cluster.ledger.height > height)
+
+
+@pytest.mark.parametrize("delay_ms", [MAX_BLOCK_AGE_MS - 700, MAX_BLOCK_AGE_MS + 500])
+@pytest.mark.parametrize("delayed_type", [BlockProposal, BatchMessage])
+def test_proposal_ages_until_it_and_its_batches_have_arrived(create_cluster, delayed_type, delay_ms):
+    """The follower that lacks only the proposal has already executed the block as a prediction."""
+    cluster = create_cluster(min_round_count=200)
+    run_to_height(cluster, 8)
+    cluster.hosts[3].crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, cluster.ledger.height + 8)
+    follower, deliver = cluster.hosts[2], cluster.hosts[2].handle_peer_message
+    # No timeout may precede the vote.
+    for host in cluster.hosts[:3]:
+        host.node.pacemaker._work_ms = host.node.pacemaker._round_work_ms = 10_000.0
+    contexts, queued = [], []
+
+    def queue_message(peer, message):
+        if isinstance(message, BlockProposal):
+            contexts.append(message.context)
+        queued.append((peer, message)) if isinstance(message, delayed_type) else deliver(peer, message)
+
+    follower.handle_peer_message = queue_message
+    wait_until(cluster, "a proposal", 5000, lambda: contexts)
+    cluster.scheduler.run_for(1000)
+    context = contexts[-1]
+    cluster.scheduler.run_for(context.time_ms + delay_ms - cluster.scheduler.time_ms)
+    statements = cluster.votes.statements[follower.index]
+    assert (VoteKind.NOTARIZE, context.view) not in statements
+    assert follower.node.simplex.can_vote(VoteKind.NOTARIZE)
+    follower.handle_peer_message = deliver
+    for peer, message in queued:
+        deliver(peer, message)
+    cluster.scheduler.run_for(500)
+    assert ((VoteKind.NOTARIZE, context.view) in statements) == (delay_ms < MAX_BLOCK_AGE_MS)
 
 
 def delay_syncs(host, delay_ms):

@@ -74,6 +74,10 @@ def test_rolled_back_quorum_loses_nothing_beside_one_witness(seed, validator_cou
         cluster.scheduler.run_for(20_000)
         # One that has not signed the witness's certificate cannot tell its rollback from a lag.
         assert all(list_causes(host).keys() & HALTING_CODES for host in restored)
+        for host in restored:
+            if host.index in host.node.witnesses.proof.certificate.signers:
+                assert host.node.recovery.has_lost_votes
+        assert sum(host.node.recovery.has_lost_votes for host in restored) > cluster.committee.max_faulty
         assert not any(host.node.simplex.is_voting for host in restored)
         assert all(host.node.witnesses.witnessed_height > header.context.height for host in restored)
         heal_network(cluster)
