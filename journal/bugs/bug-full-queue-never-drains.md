@@ -14,3 +14,5 @@ An agent cannot run without saving its state, so it delivers its queue for up to
 **Cost.** One `statvfs` per sample and status, and 16 KiB for the proofs.
 
 **Tests.** `tests/deployment/test_full_disk.py`.
+
+`test_queue_that_has_filled_its_disk_can_be_signed_again` is the expected failure for the first open case.

@@ -10,7 +10,7 @@
 
 **Cost.** A dishonest validator can start the 8 s, as any member could already with its site's key. From 1,000 sites on, an agent redials less often, so a lone one may still answer late.
 
-**Test.** `test_witness_that_reaches_one_validator_resumes_the_quorum` in `tests/simulator/test_witnesses.py`.
+**Test.** `test_witness_that_reaches_one_validator_resumes_the_quorum` in `tests/simulator/test_witnesses.py`. `tests/client/test_witness_redial.py` has the expected failure for a large district.
 
 **A wrong guess.** As a field of its own, the flag failed `test_200_rounds_under_mixed_faults_at_20_mbit_per_s_end_within_60_s`, which I took for a cost of the new proofs. The only cause was the one further byte per status.
 That test allows 2.4 s between two runs of one seed, and without any change seeds 0 to 4 give 1.1, 1.2, 2.2, 3.2 and 4.0 s. The flag now shares a field, so a status keeps its size, and that test its result.

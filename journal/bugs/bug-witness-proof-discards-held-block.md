@@ -14,3 +14,5 @@ In the same change, a block at a recovery's height has no committee unless it is
 **Cost.** None measured; a round moves one more dictionary entry.
 
 **Tests.** `test_recovery_keeps_a_notarized_block_below_a_witnesses_proof` in `tests/simulator/test_witnesses.py`, and `test_discarded_block_at_the_recoverys_height_has_no_committee`.
+
+`test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block` is the expected failure for the open case.

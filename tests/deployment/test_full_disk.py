@@ -2,7 +2,7 @@
 
 import asyncio
 import errno
-from contextlib import closing
+from contextlib import closing, suppress
 from unittest import mock
 
 import pytest
@@ -10,7 +10,7 @@ import pytest
 from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.client.readings import SignedReading
 from gridquorum.health.problems import ProblemCode
-from gridquorum.local_io import full_disk
+from gridquorum.local_io import full_disk, reading_queue
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.proof_store import SLOT_NAMES
 from gridquorum.local_io.reading_queue import RESERVED_BLOCK_COUNT, ReadingQueue
@@ -25,6 +25,7 @@ from tests.client.fake_ledger import create_key
 from tests.client.test_forks import GENESIS, create_proof
 from tests.client.test_proof_store import open_store, save_proofs
 from tests.deployment.founders import run_command
+from tests.known_bugs import mark_known_bug
 from tests.network.support import run_in_loop, wait_until
 
 FULL_DISK = OSError(errno.ENOSPC, "No space left on device")
@@ -42,6 +43,29 @@ def test_queue_leaves_space_for_the_other_files_and_reports_that(tmp_path, resou
         with pytest.raises(InputError, match="is full"):
             queue.check_capacity("test", 1)
         assert [problem.code for problem in queue.list_problems()] == [ProblemCode.DISK_SPACE]
+
+
+@mark_known_bug("journal/bugs/bug-full-queue-never-drains.md")
+def test_queue_that_has_filled_its_disk_can_be_signed_again(tmp_path, monkeypatch):
+    reading_count, replace_file = 2 * RESERVED_BLOCK_COUNT, reading_queue.replace_file
+
+    def replace_within_capacity(path, *arguments):
+        if len(list(path.parent.iterdir())) >= reading_count + RESERVED_BLOCK_COUNT:
+            raise FULL_DISK
+        replace_file(path, *arguments)
+
+    def sign_readings(first_sequence):
+        sequences = range(first_sequence, first_sequence + reading_count)
+        readings = [Reading(sequence, sequence, (0, 0, 0, 0), ZERO_DIGEST) for sequence in sequences]
+        key = create_key("meter")
+        return [SignedReading(sign_entry(item, key, GENESIS.fingerprint), item) for item in readings]
+
+    monkeypatch.setattr(reading_queue, "replace_file", replace_within_capacity)
+    with closing(DiskThread()) as disk:
+        (queue := ReadingQueue(tmp_path, disk)).add_readings(sign_readings(1)).result()
+        with suppress(OSError):
+            queue.replace_readings(lambda _: sign_readings(100))
+        assert ReadingQueue(tmp_path, disk).list_sequences() == list(range(100, 100 + reading_count))
 
 
 def test_saving_a_proof_needs_no_further_space(tmp_path):

@@ -15,6 +15,7 @@ from gridquorum.storage.offload import restore_segments
 from gridquorum.storage.store import StoreLimits
 from gridquorum.validator.messages import SyncResponse
 from gridquorum.validator.voting.witnesses import WITNESS_TIMEOUT_MS
+from tests.known_bugs import mark_known_bug
 from tests.simulator.checkers import CheckError
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
@@ -206,6 +207,36 @@ def test_recovery_keeps_a_notarized_block_below_a_witnesses_proof(create_cluster
     wait_until(cluster, "the recovery", 30_000, lambda: cluster.ledger.recoveries)
     check_progress(cluster)
     assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
+@mark_known_bug("journal/bugs/bug-witness-proof-discards-held-block.md")
+def test_recovery_keeps_a_handover_that_is_held_only_as_a_notarized_block(create_cluster):
+    cluster = create_cluster()
+    holder, wiped = cluster.hosts[0], cluster.hosts[1:]
+    run_to_height(cluster, 5)
+    silence_witnesses(cluster.sites)
+    headers = []
+
+    def drop_finalization(_sender, receiver, message):
+        if get_kind(message) == VoteKind.FINALIZE and receiver is holder and holder.node:
+            block = holder.node.chain.get_unfinalized_block(message.statement.block_digest)
+            if block and block.header.outcome.handover:
+                headers.append(block.header)
+        return receiver is holder and bool(headers) and get_kind(message) != VoteKind.NOTARIZE
+
+    drop_messages(cluster, drop_finalization)
+    replacement = Replacement(cluster, 3)
+    wait_until(cluster, "the handover", 30_000, lambda: replacement.is_final)
+    cluster.scheduler.run_for(50)
+    holder.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, wiped)
+    heal_network(cluster)
+    holder.boot()
+    cluster.scheduler.run_for(10_000)
+    context = headers[0].context
+    if holder.node.chain.height >= context.height or context.view not in holder.node.simplex.notarizations:
+        pytest.fail("the holder must have the handover only as a notarized block")
+    assert holder.node.loss_recovery.parent.context.height >= context.height
 
 
 def test_recovery_keeps_the_segments_that_a_running_validator_has_restored():

@@ -1,0 +1,51 @@
+"""A step or an outage gets a certified plan in time, whatever the schedule covers and whoever is slow."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario import load_scenario
+from tests.known_bugs import mark_known_bug
+from tests.market_scenarios.district import District
+from tests.market_scenarios.sites import create_flexible_load, create_grid, create_load, create_site
+
+UNPLANNED_INTERVAL = mark_known_bug("journal/bugs/bug-step-in-unplanned-interval.md")
+SMALL_SLOW_SITE = mark_known_bug("journal/bugs/bug-small-slow-site-paces-solves.md")
+
+
+@pytest.mark.parametrize("has_row", [True, pytest.param(False, marks=UNPLANNED_INTERVAL)])
+def test_step_beyond_the_grid_limit_starts_a_solve_within_60_s(has_row):
+    plant, works = (
+        create_site("plant", create_load(550)),
+        create_site("works", create_flexible_load(400, 0.8)),
+    )
+    district = District(create_grid(1000), plant, works)
+    if not has_row:
+        # The first block then follows the start of interval 0.
+        district.halt_ledger(15.3)
+    district.run_until(2)
+    district.start_event(LoadStep, "plant", market="electricity", delta_kw=220)
+    assert district.run_until(3)
+
+
+@pytest.mark.parametrize("delay_ms", [0, pytest.param(1800, marks=SMALL_SLOW_SITE)])
+def test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw(tmp_path, delay_ms):
+    """The district's clock is simulated."""
+    generate_scenario(tmp_path, 12, seed=1)
+    scenario = load_scenario(tmp_path)
+    centre_id = next(site.id for site in scenario.sites if site.kind == "energy_centre")
+    events = DeviceOutage((centre_id,), "chp", at_minute=8), SiteSlow(("kiosk",), delay_ms, at_minute=5)
+    sites, times_ms = (create_site("kiosk", create_load(1)), *scenario.sites), []
+
+    def record_certificate(block, transition):
+        end = transition.outcome.solve_end
+        if end and not end.failure and transition.state.schedule.plan.is_certified:
+            times_ms.append(block.time_ms)
+
+    district = InProcessDistrict(replace(scenario, sites=sites, events=events), on_block=record_certificate)
+    district.run_until(8 + 20 / 60)
+    outage_ms = scenario.start_interval * INTERVAL_MS + 8 * MINUTE_MS
+    assert any(outage_ms < time_ms <= outage_ms + 20_000 for time_ms in times_ms)
