@@ -4,10 +4,10 @@
 
 **Symptom:** A 2 kW kiosk that was ruled liable for an equivocation paid 93.09 for a check meter that read 1% high, and received as much at 1% low.
 
-**Cause:** A ruling without a finding of the gap tests put the whole day before it in doubt.
+**Cause:** A ruling without a finding of the gap tests put the whole day before it in doubt, and a gap in doubt included the honest meters' errors.
 
-**Fix:** It covers only its own interval, and those before it in which the tests have an excess. **Still open:** after a finding, the gap in doubt includes the honest meters' errors until the ruling. The final run would have to keep each balance's baseline by interval, and subtract it.
+**Fix:** It covers only its own interval, and those before it in which the tests have an excess. While a gap is in doubt, the residual that the balance's baseline predicts counts as an expected loss, which its sites go on sharing.
 
-**Test:** `tests/final_run/test_rulings.py`. The test of the open part is expected to fail.
+**Test:** `tests/final_run/test_rulings.py`.
 
-**Cost:** A theft too small for the gap tests is no longer restituted for the ruling's day, as it never was for earlier days. The ruling's penalty has to cover it.
+**Cost:** A theft too small for the gap tests is no longer restituted for the ruling's day, as it never was for earlier days. The ruling's penalty has to cover it. So must the part of a slowly growing theft that the baseline has learned, which is within the meters' tolerance.

@@ -75,9 +75,9 @@ def test_gap_waits_in_the_suspense_account_so_that_no_neighbour_pays_for_it():
 
 
 def test_ruling_ends_the_doubt_after_its_interval():
-    """The check meter reads 1% high throughout, which the sites share except during the case."""
+    """The check meter reads 1% high from the ruling's interval on, which the sites share after that."""
     district = District(0, day_count=2)
-    district.gains[7, 0], district.gains[0, 0, 40:100] = 1.01, 0.5
+    district.gains[7, 0, 100:], district.gains[0, 0, 40:100] = 1.01, 0.5
     ledger = start_ledger(district)
     ledger.add_readings(district.sign_all_readings())
     record_intervals(ledger, district, 100)

@@ -11,7 +11,6 @@ from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.outcome import Clearance, Flag
 from tests.final_run.districts import District
 from tests.final_run.test_balances import settle_with_ruling
-from tests.known_bugs import mark_known_bug
 
 
 def create_resolution(site, rule, verdict, liable_site=None, feeder=0, clearance=Clearance.RULING):
@@ -59,9 +58,9 @@ def test_liable_site_pays_for_no_meter_errors_before_a_ruling_without_a_finding(
     assert abs(amount_micros) <= interval_error_micros
 
 
-@mark_known_bug("a gap in doubt includes the honest meters' errors")
-def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt():
-    amount_micros, interval_error_micros = compute_restitution_micros(1.01, 0.5)
+@pytest.mark.parametrize("check_meter_gain", [0.99, 1.01])
+def test_thief_pays_for_no_meter_errors_while_its_gap_is_in_doubt(check_meter_gain):
+    amount_micros, interval_error_micros = compute_restitution_micros(check_meter_gain, 0.5)
     assert amount_micros == pytest.approx(
         compute_restitution_micros(1, 0.5)[0], abs=10 * interval_error_micros
     )

@@ -36,6 +36,7 @@ from gridquorum.market.reconciliation.gap_monitors import (
     Observation,
     check_interval,
     create_gap_flag,
+    estimate_meter_errors,
     find_undecided_nodes,
     list_levels,
 )
@@ -104,6 +105,8 @@ class DayValidation(Record, frozen=True):
     is_in_doubt: Mask
     # As `find_undecided_nodes` returns it.
     is_undecided: Mask
+    # By node, market and interval: the part of its residual that the meters' steady errors explain.
+    errors_wh: Int64Array
     tally: Int64Array
     phase: Phase = Phase.MEASURE
     # The number of meters, nodes, intervals or chunks that the phase has completed.
@@ -138,6 +141,7 @@ def start_validation(
         by_node,
         by_node,
         by_node,
+        np.zeros((network.node_count, MARKET_COUNT, window.billed_count), np.int64),
         np.zeros((0, *glitch_rules.TALLY_SHAPE), np.int64),
     )
 
@@ -237,6 +241,7 @@ def _check_intervals(
         day.installations.starts_ms // INTERVAL_MS,
     )
     glitches, is_undecided = (*history.glitches, *day.glitches), day.is_undecided.copy()
+    errors_wh = day.errors_wh.copy()
     for position, index in enumerate(indexes):
         plan = inputs.plans[index]
         observation = Observation(
@@ -253,9 +258,12 @@ def _check_intervals(
         monitors, new_findings = check_interval(network, levels, monitors, observation)
         is_in_doubt[[get_node(finding.flag.feeder) for finding in new_findings], index] = True
         is_undecided[:, index] = find_undecided_nodes(monitors)
+        errors_wh[..., index] = estimate_meter_errors(levels, monitors, observation.energy.gross_wh)
         findings += new_findings
     day, history = (
-        replace(day, is_in_doubt=is_in_doubt, is_undecided=is_undecided, cursor=indexes.stop),
+        replace(
+            day, is_in_doubt=is_in_doubt, is_undecided=is_undecided, errors_wh=errors_wh, cursor=indexes.stop
+        ),
         replace(history, monitors=monitors),
     )
     if indexes.stop < window.billed_count:

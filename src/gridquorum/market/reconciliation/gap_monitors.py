@@ -142,6 +142,21 @@ def find_undecided_nodes(monitors: GapMonitors) -> Mask:
     return np.asarray(np.any([level.monitor.alarm_wh.any(1) for level in monitors.levels], 0))
 
 
+def estimate_meter_errors(levels: list[Level], monitors: GapMonitors, gross_wh: Int64Array) -> Int64Array:
+    """Return by node and market the residual that its baseline predicts at the throughput of `gross_wh`."""
+    errors_wh = []
+    for level, state in zip(levels, monitors.levels, strict=True):
+        monitor = state.monitor
+        balances = Balances(len(monitor.baseline_counts), level.nodes, level.signs, 0 * level.signs)
+        floored_wh = (
+            np.stack((gross_wh[level.meters], monitor.baseline_wh[gaps.GROSS])) + gaps.ENERGY_FLOOR_WH
+        )
+        scale = gaps.compute_scale(*balances.sum_meters(floored_wh * (level.signs != 0)))
+        scale *= monitor.baseline_counts > 0
+        errors_wh.append(monitor.baseline_residual_wh * scale >> gaps.SCALE_BITS)
+    return np.asarray(np.sum(errors_wh, 0))
+
+
 def create_gap_flag(
     node: int, site: int | None, numbers: tuple[tuple[str, int], ...], heights: tuple[int, int]
 ) -> Flag:

@@ -178,7 +178,7 @@ def check_balances(
     floored_wh = (np.stack((sample_wh[GROSS], monitor.baseline_wh[GROSS])) + ENERGY_FLOOR_WH) * is_member
     total_wh, baseline_total_wh = balances.sum_meters(floored_wh)
     has_baseline = monitor.baseline_counts > 0
-    scale = ((total_wh << SCALE_BITS) // baseline_total_wh.clip(1)).clip(max=MAX_SCALE) * has_baseline
+    scale = compute_scale(total_wh, baseline_total_wh) * has_baseline
     changes_wh = sample_wh - (monitor.baseline_wh * scale[rows] >> SCALE_BITS)
     noise_ppm = max(parameters.meter_noise_ppm * 9 // 8, MIN_NOISE_PPM)
     largest_wh = np.maximum(floored_wh[0], floored_wh[1] * scale[rows] >> SCALE_BITS)
@@ -232,6 +232,11 @@ def check_balances(
         margin_wh,
         alarm_wh,
     )
+
+
+def compute_scale(total_wh: Int64Array, baseline_total_wh: Int64Array) -> Int64Array:
+    """Return the ratio of two throughputs, with SCALE_BITS fractional bits."""
+    return np.asarray(((total_wh << SCALE_BITS) // baseline_total_wh.clip(1)).clip(max=MAX_SCALE))
 
 
 def reset_balance(monitor: Monitor, balance: int) -> Monitor:

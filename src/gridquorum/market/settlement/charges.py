@@ -162,9 +162,16 @@ def sum_residuals(network: MeterNetwork, values: Int64Array) -> Int64Array:
 
 
 def value_gaps(
-    network: MeterNetwork, terms: IntervalTerms, net_wh: Int64Array, gross_wh: Int64Array
+    network: MeterNetwork,
+    terms: IntervalTerms,
+    net_wh: Int64Array,
+    gross_wh: Int64Array,
+    errors_wh: Int64Array | int = 0,
 ) -> GapValues:
-    """The energies are by meter and market. A balance has its own node's price."""
+    """The energies are by meter and market. A balance has its own node's price.
+
+    `errors_wh` is by node and market, and counts as expected losses.
+    """
     prices, parameters = get_last_prices(terms.position, network.tree), terms.plan.parameters
     gaps_w, throughput_wh = QWH_PER_WH * sum_residuals(network, net_wh), np.zeros_like(prices)
     add_by_node(throughput_wh, network.downstream_nodes, gross_wh * network.has_losses)
@@ -172,7 +179,7 @@ def value_gaps(
     premiums[ROOT] = 0
     return GapValues(
         compute_values(gaps_w, prices),
-        compute_values(QWH_PER_WH * (throughput_wh * parameters.feeder_loss_ppm // PPM), prices),
+        compute_values(QWH_PER_WH * (throughput_wh * parameters.feeder_loss_ppm // PPM + errors_wh), prices),
         compute_values(-gaps_w, premiums).clip(0),
     )
 

@@ -199,7 +199,7 @@ def _charge_intervals(
         overruns += (overrun,) if overrun else ()
         charges = charge_interval(network, terms[index], energy.net_wh[sites], day.is_blackout[:, index])
         history, claims, withdrawals = _charge_penalties(network, history, terms[index], interval, energy)
-        values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh)
+        values = value_gaps(network, terms[index], energy.net_wh, energy.gross_wh, day.errors_wh[..., index])
         is_suspect = day.is_in_doubt[:, index] | day.is_undecided[:, index]
         trades = _list_trades(network, terms[index], energy, charges, withdrawals, values, is_suspect)
         mean_qwh = _compute_mean_weights(utility, weights_wh.sum(1), index)

@@ -7,6 +7,7 @@ import numpy as np
 from gridquorum.market.migration import layout_4
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.step_4.utility_accounts import migrate_invoices, migrate_utility_accounts
+from gridquorum.market.reconciliation.day_validation import DayValidation
 from gridquorum.market.settlement.clearing import Clearing, Period
 from gridquorum.market.settlement.final_run import FinalRun, History
 from gridquorum.market.settlement.interval_terms import IntervalTerms, freeze_limit, update_digest
@@ -27,7 +28,12 @@ def migrate_settlement(members: Members, old: layout_4.State) -> Settlement:
         utility=migrate_utility_accounts(members, days.history.utility),
         suspense=_migrate_suspense(days.history.suspense),
     )
-    run = days.run and copy_record(days.run, FinalRun, suspense=_migrate_suspense(days.run.suspense))
+    run = days.run and copy_record(
+        days.run,
+        FinalRun,
+        validation=_migrate_validation(days.run.validation),
+        suspense=_migrate_suspense(days.run.suspense),
+    )
     terms = {
         interval: update_digest(copy_record(item, IntervalTerms, limit=freeze_limit(members, interval)))
         for interval, item in days.terms.items()
@@ -69,3 +75,8 @@ def _migrate_clearing(old: layout_4.Clearing) -> Clearing:
 
 def _migrate_suspense(old: layout_4.SuspenseAccounts) -> SuspenseAccounts:
     return copy_record(old, SuspenseAccounts, carried_rulings=())
+
+
+def _migrate_validation(old: layout_4.DayValidation) -> DayValidation:
+    errors_wh = np.zeros(old.is_in_doubt.shape, np.int64)[:, None].repeat(MARKET_COUNT, 1)
+    return copy_record(old, DayValidation, errors_wh=errors_wh)
