@@ -6,8 +6,8 @@
 
 **Cause:** A deviation was traded at the plan's last price, also where it reversed the connection's flow.
 
-**Fix:** The sites that drew beyond their rows pay the holder the rest of its import price on the unplanned import, up to the price cap, as `feeder_shortfall`. The utility's invoice counts that as the holder's income. **Still open:** the opposite case, an unplanned export at the import price, is covered only after a correction.
+**Fix:** The sites that drew beyond their rows pay the holder the rest of its import price on the unplanned import, up to the price cap, as `feeder_shortfall`. The utility's invoice counts that as the holder's income. An unplanned export at the import price had the same fault, except after a correction. The sites below their rows now cover it, less what they pay for missed rows and unused relief.
 
-**Test:** `tests/final_run/test_unplanned_flows.py`. The test of the open part is expected to fail.
+**Test:** `tests/final_run/test_unplanned_flows.py`.
 
 **Cost:** The line is only in final bills, and a site's statement cannot recompute it, since it depends on the other sites' energy.

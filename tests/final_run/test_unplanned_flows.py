@@ -10,7 +10,6 @@ from gridquorum.market.settlement.rent import GridTerms, Rent
 from gridquorum.protocol.bills import LineKind
 from tests.final_run.districts import District
 from tests.final_run.test_charges import create_position, stack_markets
-from tests.known_bugs import mark_known_bug
 
 
 def compute_shortfalls(price, rows_kwh, metered_kwh, import_price=200_000):
@@ -37,6 +36,5 @@ def test_declared_tariff_counts_only_up_to_the_price_cap():
     assert compute_shortfalls(50_000, [10, 0, 0, -10], [20, 0, 0, -10], 1 << 30) == [39.5, 0, 0, 0, -39.5]
 
 
-@mark_known_bug("an unplanned export is refunded at the import price, at the holder's expense")
 def test_sites_below_their_rows_cover_the_tariff_of_an_unplanned_export():
     assert compute_shortfalls(200_000, [100, 0, 0, -70], [0, 0, 0, -70]) == [10.5, 0, 0, 0, -10.5]

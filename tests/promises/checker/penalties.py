@@ -62,7 +62,7 @@ def check_feeder_shortfalls(district, ledger, signed, days, verdict):
     corrected_intervals = {solve.first_interval for solve in ledger.solves.values() if solve.is_correction}
     for day in days:
         has_relief = not corrected_intervals.isdisjoint(day.intervals)
-        has_relief |= _has_import_below_tariff(district, signed, day)
+        has_relief |= _has_unplanned_flow(district, signed, day)
         # A shared limit's part goes to the pools.
         has_relief &= bool(district.shared_limit) or not sum(
             get_amount(bill, FEEDER_SHORTFALL, 0) for bill in day.bills
@@ -77,11 +77,12 @@ def check_feeder_shortfalls(district, ledger, signed, days, verdict):
                 _report_line(bill, FEEDER_SHORTFALL, verdict)
 
 
-def _has_import_below_tariff(district, signed, day):
-    """Whether a grid connection imports beyond its row at a price that is over 1/64 below its tariff."""
+def _has_unplanned_flow(district, signed, day):
+    """Whether a grid connection imports or exports beyond its row, over 1/64 short of its tariff."""
     return any(
-        4 * day.get_metered_wh(site, index)[0] < min(document.bills[site].scheduled_w[0], 0)
-        and 64 * (terms[0] - document.summary.prices[0]) > abs(terms[0])
+        -4 * sign * day.get_metered_wh(site, index)[0] > max(-sign * document.bills[site].scheduled_w[0], 0)
+        and 64 * sign * (terms[sign < 0] - document.summary.prices[0]) > abs(terms[sign < 0])
+        for sign in (1, -1)
         for site, card in enumerate(district.sites)
         if card.is_grid_connection and not district.is_shared_limit(site)
         for index, document in enumerate(day.documents)

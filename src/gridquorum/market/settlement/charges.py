@@ -29,11 +29,12 @@ from gridquorum.market.settlement.overruns import (
     find_unbilled_joiners,
     find_unmetered_sites,
 )
+from gridquorum.market.settlement.pools import sum_by_site
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.market.settlement.uncertified_trades import charge_denials
-from gridquorum.market.settlement.unplanned_imports import charge_unplanned_imports
+from gridquorum.market.settlement.unplanned_flows import charge_unplanned_flows
 from gridquorum.market.settlement.unused_relief import charge_unused_relief
 from gridquorum.market.topology.feeder_tree import ROOT, get_node
 from gridquorum.protocol.bills import LineKind
@@ -115,7 +116,12 @@ def charge_interval(
     postings.append(Posting(LineKind.RENT, ELECTRICITY, rents_micros.clip(0) - refunds_micros))
     if terms.projected_deviations or terms.traded_deviations_w.row_count:
         postings.append(charge_unused_relief(terms, site_terms, metered_w, deficits_micros - refunds_micros))
-    postings += charge_unplanned_imports(network, terms, site_terms.row_w, metered_w)
+    paid_micros = missed_micros[:, ELECTRICITY] + sum_by_site(
+        postings, network.site_count, LineKind.FEEDER_SHORTFALL
+    )
+    postings += charge_unplanned_flows(
+        network, terms, site_terms.row_w[:, ELECTRICITY], metered_w[:, ELECTRICITY], paid_micros
+    )
     rent_micros = sum_amounts(rents_micros.clip(0))
     if terms.position.feeders:
         feeders = _settle_feeder_rents(network, terms, site_terms, metered_w, missed_micros)
