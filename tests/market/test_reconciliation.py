@@ -324,7 +324,10 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert vote(district, Ruling(2, 1, Verdict.DISMISSED), [2]) == [Reason.UNKNOWN_CASE]
     district.run(2)
     honest.run(10)
-    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(gap_micros, rel=0.02)
+    # The gap also has the honest meters' errors, but the site pays for its theft and the losses of that.
+    stolen_micros = honest.sum_lines(0, LineKind.DEVIATION) - district.sum_lines(0, LineKind.DEVIATION)
+    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(1.02 * stolen_micros, rel=0.02)
+    assert gap_micros > 1.05 * stolen_micros
     assert district.sum_lines(0, LineKind.PENALTY) == 50_000_000
     assert district.sum_lines(0) > honest.sum_lines(0) + 50_000_000
     assert district.state.credit.cases.open_cases == {}

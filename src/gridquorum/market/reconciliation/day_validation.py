@@ -259,6 +259,8 @@ def _check_intervals(
         is_in_doubt[[get_node(finding.flag.feeder) for finding in new_findings], index] = True
         is_undecided[:, index] = find_undecided_nodes(monitors)
         errors_wh[..., index] = estimate_meter_errors(levels, monitors, observation.energy.gross_wh)
+        # A ruling discards the baseline, although its own interval is still in doubt.
+        errors_wh[list(plan.ruled_nodes), :, index] = errors_wh[list(plan.ruled_nodes), :, max(index - 1, 0)]
         findings += new_findings
     day, history = (
         replace(
