@@ -27,13 +27,16 @@ def test_solve_does_not_publish_the_supply_of_a_plant_that_has_failed():
 
 
 def test_revised_solve_plans_without_the_failed_plant_and_needs_no_other():
-    district = run_district(
-        create_scenario(), 0, DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
-    )
+    """The plant also misses its row of the current interval, so the meters later start a drift solve."""
+    outage = DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
+    district = run_district(create_scenario(), 0, outage, end_minute=0.11)
     assert [(end.failure, end.revisions) for end in district.solve_ends[1:]] == [
         (None, (Revision.WITHDRAWAL,))
     ]
-    assert not district.state.schedule.plan.power_w[PLANT].any() and not district.flags
+    assert not district.state.schedule.plan.power_w[PLANT].any()
+    district.run_until(2)
+    assert {(end.trigger, end.failure) for end in district.solve_ends[2:]} == {(Trigger.DRIFT, None)}
+    assert not district.flags
 
 
 def withdraw_after(district, delay_ms):
