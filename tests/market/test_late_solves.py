@@ -1,8 +1,9 @@
-"""A step or an outage gets a certified plan in time, whatever the schedule covers and whoever is slow."""
+"""A step, an outage or its end gets its plan in time, whatever the schedule covers and whoever is slow."""
 
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
 from gridquorum.simulation.generator import generate_scenario
@@ -10,7 +11,13 @@ from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
 from tests.known_bugs import mark_known_bug
 from tests.market_scenarios.district import District
-from tests.market_scenarios.sites import create_flexible_load, create_grid, create_load, create_site
+from tests.market_scenarios.sites import (
+    create_flexible_load,
+    create_generator,
+    create_grid,
+    create_load,
+    create_site,
+)
 
 UNPLANNED_INTERVAL = mark_known_bug("journal/bugs/bug-step-in-unplanned-interval.md")
 SMALL_SLOW_SITE = mark_known_bug("journal/bugs/bug-small-slow-site-paces-solves.md")
@@ -49,3 +56,13 @@ def test_outage_gets_a_certified_plan_within_20_s_beside_a_slow_site_of_1_kw(tmp
     district.run_until(8 + 20 / 60)
     outage_ms = scenario.start_interval * INTERVAL_MS + 8 * MINUTE_MS
     assert any(outage_ms < time_ms <= outage_ms + 20_000 for time_ms in times_ms)
+
+
+@mark_known_bug("journal/bugs/bug-returned-plant-idle-at-given-up-limit.md")
+def test_generator_that_returns_relieves_an_overloaded_limit_within_60_s():
+    engine = create_site("engine", create_generator(400, 0.1))
+    district = District(create_grid(500), create_site("hospital", create_load(800)), engine)
+    district.run_until(29)
+    district.start_event(DeviceOutage, "engine", device_type="generator", duration_minutes=17)
+    district.run_until(45.9)
+    assert any(solve.trigger == Trigger.CORRECTION and solve.schedule for solve in district.run_until(47))
