@@ -44,6 +44,13 @@ def read_step(store, data):
         ('time_marks = "end"', "timestamp,base", "{1},{2}"),
         ('time_marks = "start"', "end,base", "{1},{2}"),
         ('timezone = "Asia/Tokyo"', "Time (UTC),base", "{0:.19},{2}"),
+        ('timezone = "Asia/Tokyo"', "All times in UTC\ntimestamp,base", "{0:.19},{2}"),
+        ('timezone = "Asia/Tokyo"', "Timezone;UTC\ntimestamp;base", "{0:.19};{2}"),
+        ('timezone = "UTC"', "timestamp,base,timezone", "{0:.19},{2},UTC"),
+        ('timezone = "UTC"', "Time (UTC+0),base", "{0:.19},{2}"),
+        ('units = { base = "kw" }', "Load in kW\nTotal energy (kWh);4800\ntimestamp;base", "{0};{2}"),
+        ("", "Total energy (kWh);4800\ntimestamp;base", "{0};{2}"),
+        ("", "Annual consumption: 876 MWh\ntimestamp;base", "{0};{2}"),
         ('units = { base = "kwh" }', "timestamp,base\n,kW", "{0},{2}"),
         ('units = { base = "kwh" }', "timestamp,base,unit", "{0},{2},kW"),
     ],
@@ -60,11 +67,34 @@ def test_what_a_file_states_comes_before_the_declared_format(root, config, heade
         ("timestamp,base,base unit,other,other unit", "{0},{2},kWh,7,bar"),
         ("Consumption in kWh\ntimestamp,base", "{0},{2}"),
         ("Unit:;kWh\ntimestamp;base", "{0};{2}"),
+        *(
+            (f"timestamp;base;{name}", "{0};{2};kWh")
+            for name in ("Unit of measure", "Maßeinheit", "Value unit")
+        ),
+        *(
+            (f"{title}\ntimestamp;base", "{0};{2}")
+            for title in ("Units: kWh", "Lastgang kWh", "Werte in kWh.", "Consumption in kWh/15min")
+        ),
     ],
 )
 def test_unit_in_a_column_or_a_title_is_applied(root, header, row):
     devices = founders.STORE_DEVICES.replace("scale_kw = ", "scale_kw = 1 #")
     assert read_step(load_store(root, devices=devices), create_step(header, row.format)) == [2, 4]
+
+
+@pytest.mark.parametrize(("title", "factor"), [("cents per kWh", 0.01), ("EUR / MWh", 0.001), ("EUR/kWh", 1)])
+def test_price_unit_in_a_title_is_applied(root, title, factor):
+    store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)
+    store.accept("test", create_file(START, base=[0.5] * 200, buy=[0.2] * 200), START)
+    store.accept("test", create_step(f"Prices in {title}\ntimestamp,buy", "{0},{2}".format), START)
+    assert store.forecast.get_series("buy", STEP_INTERVAL, 1) == pytest.approx([factor])
+
+
+def test_titles_with_two_units_are_refused(root):
+    with pytest.raises(InputError, match="contradicts the unit"):
+        read_step(
+            load_store(root), create_step("Load in kW\nEnergy in kWh\ntimestamp,base", "{0},{2}".format)
+        )
 
 
 def test_column_of_changing_units_is_refused(root):
@@ -75,7 +105,9 @@ def test_column_of_changing_units_is_refused(root):
         read_step(load_store(root), data)
 
 
-@pytest.mark.parametrize("name", ["buy (EUR/MWh)", "Buy [ct/kWh]", "buy_eur_mwh", "buy in ct per kWh"])
+@pytest.mark.parametrize(
+    "name", ["buy (EUR/MWh)", "Buy [ct/kWh]", "buy_eur_mwh", "buy in ct per kWh", "buy (EUR/MWh net)"]
+)
 def test_used_name_with_a_unit_is_not_ignored(root, name):
     store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)
     store.accept("test", create_file(START, base=[0.5] * 200, buy=[0.2] * 200), START)

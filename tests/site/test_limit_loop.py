@@ -30,9 +30,11 @@ POWER_MAP = msgspec.convert(
 class Device:
     """Each poll reads it and then writes it. It follows `delay_s` later, by at most `slope_kw` a second."""
 
-    def __init__(self, sign, period_s=1, delay_s=0, slope_kw=1000, gain=1.0, max_kw=1000):
+    def __init__(
+        self, sign, period_s=1, delay_s=0, slope_kw=1000, gain=1.0, max_kw=1000, idle_kw=0, min_kw=0
+    ):
         vars(self).update(locals())
-        self.power_kw, self.writes, self.poll = 0.0, [], None
+        self.power_kw, self.writes, self.poll = idle_kw, [], None
 
     def run_second(self, second, set_point_kw):
         if second % self.period_s == 0:
@@ -41,6 +43,7 @@ class Device:
             self.writes.append((second, set_point_kw))
         target_kw = next((kw for time_s, kw in reversed(self.writes) if time_s + self.delay_s <= second), 0)
         target_kw = min(max(self.gain * target_kw, -self.max_kw), self.max_kw)
+        target_kw = self.idle_kw + target_kw * (abs(target_kw) >= self.min_kw)
         self.power_kw += min(max(target_kw - self.power_kw, -self.slope_kw), self.slope_kw)
 
 
@@ -111,6 +114,16 @@ def test_site_settles_within_its_range_with_any_devices(seed):
         expected_kw = min(plant.load_kw, 300 if has_row else LIMIT_KW)
         assert draws_kw == pytest.approx([expected_kw] * 100, abs=2 * DEADBAND_KW)
         assert plant.loop.list_problems() == []
+
+
+@pytest.mark.parametrize(
+    ("quirk", "load_kw"), [({"idle_kw": 30}, 375), ({"idle_kw": 30}, 450), ({"min_kw": 25}, 450)]
+)
+def test_auxiliary_load_or_dead_zone_does_not_disable_a_device(quirk, load_kw):
+    plant = Plant(Device(1, **quirk), Device(-1, max_kw=0))
+    for plant.load_kw in (300, LIMIT_KW + 20, load_kw):
+        draws_kw = plant.run_seconds(120)
+    assert draws_kw[-1] == pytest.approx(LIMIT_KW, abs=2 * DEADBAND_KW)
 
 
 def test_excess_that_devices_fail_to_remove_is_reported():

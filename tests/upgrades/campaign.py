@@ -195,16 +195,14 @@ class Campaign:
             name, last = card.site_id, site_bills[-1][1]
             assert [bill.interval for _, bill in site_bills] == list(range(first_interval, last.interval + 1))
             old = [bill for version, bill in site_bills if version < RULES_VERSION]
-            assert final.first_interval == old[-1].interval + 1
+            # The earlier release's provisional bills belong to the same day.
+            assert final.first_interval == first_interval <= old[-1].interval
             assert any(bill.is_estimated for bill in old) or name != FORWARDING_SITE
 
             energy = final.energies[ELECTRICITY]
-            old_wh = sum(bill.metered_wh[ELECTRICITY] + bill.correction_wh[ELECTRICITY] for bill in old)
-            billed_wh = old_wh + sum(energy.metered_wh) + energy.late_wh
-            # An estimate was rounded to whole Wh.
-            assert abs(billed_wh - 24_000 * POWER_KW[name]) <= sum(bill.is_estimated for bill in old)
+            assert (sum(energy.metered_wh), energy.late_wh) == (24_000 * POWER_KW[name], 0)
 
-            final_micros = sum(bill.total_micros for bill in (*old, final))
+            final_micros = final.total_micros
             final_total_micros += final_micros
             open_bills = (bill for _, bill in site_bills[HORIZON:])
             total_micros = final_micros + sum(bill.total_micros for bill in open_bills)
@@ -217,8 +215,12 @@ class Campaign:
             keys = ("interval_start", "line", "market", "amount")
             old_rows = self._old_statements[name]
             assert 0 < len(old_rows) < len(rows)
-            for expected, row in zip(old_rows, rows, strict=False):
-                assert [row[key] for key in (*keys, "status")] == [*(expected[key] for key in keys), "final"]
+            # The final run charges the deviations again, and keeps the trades.
+            old_trades, trades = (
+                [[row[key] for key in keys] for row in items if row["line"] == "trade"]
+                for items in (old_rows, (row for row in rows if row["status"] == "final"))
+            )
+            assert trades[: len(old_trades)] == old_trades != []
         # Only the rounding of the shares stays in the district's accounts.
         assert abs(final_total_micros) < 1000, final_total_micros
         (served,) = wait_until(

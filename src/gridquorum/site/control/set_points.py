@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.config.times import format_time
 from gridquorum.protocol.encoding import decode_power_vector
@@ -66,6 +67,22 @@ def list_set_points(
             is_in_service,
         )
     return SetPoints(planner.specification.id, devices, schedule, present_kw=present_kw)
+
+
+def apply_limiter_steps(saved: SetPoints, latest: SetPoints) -> SetPoints:
+    """Return `saved` with the `latest` set-points of each device that the site limiter moves in either."""
+    names = {
+        name
+        for set_points in (saved, latest)
+        for name, items in set_points.devices.items()
+        if items and items[0].source is Source.SITE_LIMIT and name in latest.present_kw
+    }
+    return replace(
+        saved,
+        devices=saved.devices | {name: latest.devices[name] for name in names},
+        chargers=saved.chargers | {name: latest.chargers[name] for name in names & latest.chargers.keys()},
+        present_kw=saved.present_kw | {name: latest.present_kw[name] for name in names},
+    )
 
 
 def drop_expired_set_points(

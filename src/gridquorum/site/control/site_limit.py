@@ -33,6 +33,8 @@ DEADBAND_FRACTION: Final = 0.005
 # A meter that is beyond the range for this long is a problem, whatever the devices are expected to do.
 MAX_EXCESS_MS: Final = 60_000
 RESOLUTION_KW: Final = 0.001
+# A device with a shortfall is asked for no further change of up to this multiple of it.
+MAX_BLOCKED_RATIO: Final = 2
 # A zone pauses only this far inside its comfort band, so that it does not switch at every step.
 ZONE_HYSTERESIS_K: Final = 0.5
 
@@ -76,8 +78,12 @@ class Flexibility(NamedTuple):
     highest_kw: float
     # Whether a higher set-point would have no effect, since it is a limit that the device does not reach.
     is_unconstrained: bool = False
-    # What it has not delivered of its set-point. No step asks it for more in that direction.
+    # What it has not delivered of its set-point.
     shortfall_kw: float = 0.0
+
+    def is_blocked(self, change_kw: float) -> bool:
+        """A much larger change is still tried, since a small shortfall may come from a dead zone."""
+        return 0 < change_kw * self.shortfall_kw <= MAX_BLOCKED_RATIO * self.shortfall_kw**2
 
 
 def compute_draws(
@@ -95,7 +101,7 @@ def compute_draws(
     for item in reversed(devices):
         undo_kw = item.planned_kw - draws_kw[item.name]
         change_kw = _clip(undo_kw, min(lower_kw - site_kw, 0), max(upper_kw - site_kw, 0))
-        if change_kw * item.shortfall_kw > 0:
+        if item.is_blocked(change_kw):
             change_kw = 0.0
         if not item.is_unconstrained:
             draws_kw[item.name] += change_kw
@@ -109,7 +115,7 @@ def compute_draws(
         old_kw = draws_kw[item.name]
         new_kw = _clip(old_kw + error_kw, item.lowest_kw, item.highest_kw)
         is_raised = item.sign * (new_kw - old_kw) > 0
-        is_useless = (is_raised and item.is_unconstrained) or (new_kw - old_kw) * item.shortfall_kw > 0
+        is_useless = (is_raised and item.is_unconstrained) or item.is_blocked(new_kw - old_kw)
         if abs(new_kw - old_kw) > RESOLUTION_KW and not is_useless:
             draws_kw[item.name], site_kw = new_kw, site_kw + new_kw - old_kw
             moved_names.add(item.name)

@@ -144,11 +144,8 @@ def read_profile_table(
     time_names = group_column_names([layout.time_column or TIMESTAMP_COLUMN])
     named_index = next(iter(_match_columns(location, header, time_names).values()), None)
 
-    statements = [
-        statement
-        for number, line in enumerate(first_lines[: header_line_number - 1], start=1)
-        for statement in list_title_statements(f"{path}, line {number}", line)
-    ]
+    titles = first_lines[: header_line_number - 1]
+    statements = list_title_statements(str(path), titles)
     # By a column of units and its cell: where that first occurs.
     unit_columns, unit_cells = find_unit_columns(header, indexes), dict[tuple[int, str], str]()
     line_numbers: list[int] = []
@@ -178,7 +175,7 @@ def read_profile_table(
             labels = (
                 header if unit_row is None else list(map(" ".join, zip(header, unit_row[1], strict=False)))
             )
-            time_column = choose_time_column(path, labels, cells, named_index, layout)
+            time_column = choose_time_column(path, labels, cells, named_index, layout, titles)
         time_cell, end_cell, zone_cell = (
             " ".join(cells[index].strip() for index in column_indexes if index < len(cells))
             for column_indexes in (time_column.indexes, time_column.end_indexes, time_column.zone_indexes)

@@ -60,6 +60,8 @@ _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": 
 _ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
 _NAMED_OFFSET = re.compile(r"(?:UTC|GMT) ?([-+\N{MINUS SIGN}]) ?(\d\d?)(?::?(\d\d))?", re.IGNORECASE)
 _IANA_NAME = re.compile(r"[A-Z]\w+(?:/[A-Z][\w-]+)+")
+_TIME_TITLE = re.compile(r"\b(?:time|zeit|tijd)", re.IGNORECASE)
+_TITLE_TIME_OF_DAY = re.compile(r"(?<![-+\d])\d\d?:\d\d")
 _DAY = datetime.timedelta(days=1)
 
 
@@ -95,7 +97,12 @@ def is_date(cell: str) -> bool:
 
 
 def choose_time_column(
-    path: Path, header: Sequence[str], row: Sequence[str], named_index: int | None, layout: ProfileFormat
+    path: Path,
+    header: Sequence[str],
+    row: Sequence[str],
+    named_index: int | None,
+    layout: ProfileFormat,
+    titles: Sequence[str],
 ) -> TimeColumn:
     """Without `named_index`, take the first date of `row`, but prefer a start to an end, and a named zone."""
     words = [set(re.findall(r"[a-z]+", _WORD_BOUNDARY.sub(" ", name).lower())) for name in header]
@@ -129,11 +136,33 @@ def choose_time_column(
     zone_indexes = tuple(
         index for index, cell in enumerate(row[: len(header)]) if _is_zone_column(words[index], cell)
     )
-    if layout.timezone and not (layout.is_shared and (zone or zone_indexes)):
-        zone = layout.timezone
+    if not (zone or zone_indexes):
+        zone = _find_title_zone(titles)
+    if layout.timezone:
+        cells = filter(None, (row[index].strip() for index in zone_indexes[:1]))
+        stated = [zone] if zone else [item for cell in cells for item in _list_stated_zones(cell)]
+        declared = load_timezone(path, layout.timezone)
+        if not (layout.is_shared and stated) or any(_agrees_with(path, item, declared) for item in stated):
+            zone = layout.timezone
     timezone = load_timezone(path, zone) if isinstance(zone, str) else zone
     end_indexes, zone_indexes = () if is_end else end_indexes, () if zone else zone_indexes[:1]
     return TimeColumn(indexes, is_end, bool(layout.time_marks), timezone, end_indexes, zone_indexes)
+
+
+def _find_title_zone(titles: Sequence[str]) -> str | ZoneHint | None:
+    """A title with a time of day gives the zone of that time, such as the export's."""
+    lines = (line for line in titles if _TIME_TITLE.search(line) and not _TITLE_TIME_OF_DAY.search(line))
+    zones = (_find_zone(line.strip(), set(re.findall(r"[a-z]+", line.lower()))) for line in lines)
+    return next(filter(None, zones), None)
+
+
+def _agrees_with(path: Path, stated: str | ZoneHint, declared: ZoneInfo) -> bool:
+    """A name such as CET also stands for standard time all year."""
+    times = [datetime.datetime(2025, month, 15, tzinfo=declared) for month in (1, 7)]
+    if isinstance(stated, ZoneHint):
+        return any(map(stated.matches, times))
+    offsets = [time.replace(tzinfo=load_timezone(path, stated)).utcoffset() for time in times]
+    return [time.utcoffset() for time in times] in (offsets, offsets if "/" in stated else [offsets[0]] * 2)
 
 
 def _is_zone_column(words: set[str], cell: str) -> bool:

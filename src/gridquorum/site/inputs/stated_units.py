@@ -10,12 +10,20 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profile_units import CONVERSIONS, Unit, find_named_unit, parse_unit
 
-_UNIT_COLUMN: Final = re.compile(r"(?:(.+)_)?(?:units?|uom|einheit|eenheid|unité)")
-_TITLE_UNIT: Final = re.compile(
-    r"(?:\bin |[(\[]|\b(?:unit|einheit|eenheid)\W+)([^\s,;|()\[\]\"]+)", re.IGNORECASE
+_UNIT_COLUMN: Final = re.compile(
+    r"(?:(?:value|wert|measurement)_|(.+)_)?(?:units?|uom|(?:ma(?:ss|ß))?einheit|eenheid|unité)(?:_of_measure\w*)?"
 )
 # A title's other units, such as `W` or `%`, are as likely to be words or labels.
-_TITLE_UNITS: Final = ("wh", "kwh", "mwh", "mw", "per_mwh", "cent_per_kwh")
+_TITLE_UNIT: Final = re.compile(
+    r"(?P<figure>\d ?)?(?P<mark>\bin |[(\[])?(?<![^\W\d])"
+    r"(?P<unit>(?:[^\W\d]+|[€$£¢])\.? ?(?:/|\bper) ?[km]wh|[km]?wh|[km]w)\b",
+    re.IGNORECASE,
+)
+# After the unit of a total or a rating, as in `Total (kWh);4800`. A date is no such figure.
+_FOLLOWING_FIGURE: Final = re.compile(r"[)\]\" ]*[:;,=|\t][\" ]*(?!\d+[-./]\d+[-./]\d)[-+]?\d")
+# Without `in` or a bracket, a unit must end its cell, since `kWh meter` states none.
+_CELL_END: Final = re.compile(r"\.?\s*(?:$|[/;,|\t\"])")
+_TITLE_UNITS: Final = ("wh", "kwh", "mwh", "kw", "mw", "per_mwh", "cent_per_kwh")
 _UNIT_SUFFIX: Final = re.compile(r"(?:_?(?:[km]?wh?|eur|usd|gbp|chf|ct|cent|per|in|m2|pct|percent))+")
 
 
@@ -36,10 +44,17 @@ def find_unit_columns(header: Sequence[str], value_indexes: Mapping[str, int]) -
     }
 
 
-def list_title_statements(location: str, line: str) -> list[Statement]:
-    return [
-        Statement(location, text) for text in _TITLE_UNIT.findall(line) if _parse_cell(text) in _TITLE_UNITS
-    ]
+def list_title_statements(source: str, lines: Sequence[str]) -> list[Statement]:
+    statements = []
+    for number, line in enumerate(lines, start=1):
+        for match in _TITLE_UNIT.finditer(line):
+            text, end = re.sub(r"(?i) ?\bper ?", "/", match["unit"]), match.end()
+            is_figure = (match["figure"] and not match["mark"]) or _FOLLOWING_FIGURE.match(line, end)
+            is_marked = match["mark"] or _CELL_END.match(line, end)
+            if is_marked and not is_figure and _parse_cell(text) in _TITLE_UNITS:
+                statements.append(Statement(f"{source}, line {number}", text))
+    # Values are in kW by default, so that unit matters only as a contradiction.
+    return statements if any(_parse_cell(item.cell) != "kw" for item in statements) else []
 
 
 def choose_unit(
@@ -66,7 +81,8 @@ def is_name_with_unit(header_name: str, name: str) -> bool:
         "_".join(re.findall(r"[^\W_]+", normalize_name(item))) for item in (stem, header_name, name)
     )
     if bracket and stem_key == key:
-        return _parse_cell(header_name[len(stem) :]) is not None
+        text = header_name[len(stem) :]
+        return any(map(_parse_cell, (text, *text.split())))
     return (
         header_key.startswith(f"{key}_")
         and _UNIT_SUFFIX.fullmatch(header_key[len(key) :]) is not None

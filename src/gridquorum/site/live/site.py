@@ -34,7 +34,7 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints, Trips
 from gridquorum.site.control.records import SiteRecord, TimedControls, read_site_record
-from gridquorum.site.control.set_points import drop_expired_set_points
+from gridquorum.site.control.set_points import apply_limiter_steps, drop_expired_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import describe_quoted_number
@@ -270,7 +270,10 @@ class LiveSite:
                 self._optimizer_process.check_running()
             time_ms = self._advance_time()
             if self._saver.write_duration_s > SLOW_WRITE_S:
-                self._publish_set_points(self.saved_set_points)
+                # The limiter starts and stops nothing, so a restart may forget its steps.
+                self._publish_set_points(
+                    apply_limiter_steps(self.saved_set_points, self._get_issued_set_points())
+                )
             self._update_predictions(time_ms, self._loads.measure_powers(time_ms // INTERVAL_MS - 1))
             problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:

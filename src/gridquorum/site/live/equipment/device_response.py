@@ -26,8 +26,8 @@ class DeviceResponse:
     def __init__(self, is_upper_limit: bool, deadband_kw: float) -> None:
         self._is_upper_limit, self._deadband_kw = is_upper_limit, deadband_kw
         self._set_point_kw: float | None = None
-        # The set-point and the power at its latest complete response.
-        self._reference_kw = 0.0, 0.0
+        # The set-point and the power at its latest complete response, or at its first poll.
+        self._reference_kw: tuple[float, float] | None = None
         self._first_poll_ms: float | None = None
         # Since when it is no longer awaited; None while it is.
         self.end_ms: float | None = None
@@ -41,6 +41,9 @@ class DeviceResponse:
         if poll is None:
             self.shortfall_kw, self.end_ms = 0.0, time_ms if self.end_ms is None else self.end_ms
             return
+        if self._reference_kw is None and poll.power_kw is not None:
+            # An auxiliary load is no shortfall.
+            self._reference_kw = poll.set_point_kw or 0.0, poll.power_kw
         self.shortfall_kw = self._compute_shortfall_kw(set_point_kw, poll.power_kw)
         is_applied = (
             poll.set_point_kw is not None and abs(poll.set_point_kw - set_point_kw) <= self._deadband_kw
@@ -55,7 +58,11 @@ class DeviceResponse:
             self.end_ms = poll.time_ms
 
     def _compute_shortfall_kw(self, set_point_kw: float, power_kw: float | None) -> float:
-        if power_kw is None or (self._is_upper_limit and power_kw <= set_point_kw):
+        if (
+            power_kw is None
+            or self._reference_kw is None
+            or (self._is_upper_limit and power_kw <= set_point_kw)
+        ):
             return 0.0
         old_set_point_kw, old_power_kw = self._reference_kw
         if self._is_upper_limit:
