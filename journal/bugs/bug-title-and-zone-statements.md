@@ -6,7 +6,7 @@
 
 **Cause:** Any bracketed unit in a title counted, and any zone in a file displaced the declaration, although a hint supplies no zone. I had tested only the spellings that I had thought of.
 
-**Fix:** The unit of a figure states nothing, and titles with two units are refused. A declaration that agrees with the file applies. A title can state the zone. A column `load_w` beside a missing `load` is still ignored, since `w` may be a label.
+**Fix:** The unit of a figure states nothing, and titles with two units are refused. A declaration that agrees with the file applies. A title can state the zone. A column `load_w` beside a missing `load` is refused.
 
 **Test:** `tests/deployment/test_several_senders.py`.
 

@@ -106,7 +106,8 @@ def test_column_of_changing_units_is_refused(root):
 
 
 @pytest.mark.parametrize(
-    "name", ["buy (EUR/MWh)", "Buy [ct/kWh]", "buy_eur_mwh", "buy in ct per kWh", "buy (EUR/MWh net)"]
+    "name",
+    ["buy (EUR/MWh)", "Buy [ct/kWh]", "buy_eur_mwh", "buy_w", "buy in ct per kWh", "buy (EUR/MWh net)"],
 )
 def test_used_name_with_a_unit_is_not_ignored(root, name):
     store = load_store(root, devices=founders.STORE_DEVICES + ENGINE)

@@ -90,6 +90,19 @@ def test_sealing_waits_for_one_solve_and_then_outpaces_the_ledger(create_cluster
     assert 2 * 50 < count_steps() < 4 * 50
 
 
+def test_solve_that_a_halt_keeps_open_delays_no_job(create_cluster):
+    """Restored segments are adopted between jobs, and a recovery must not miss them."""
+    cluster = create_cluster(checkpoint_block_count=10_000, min_round_count=200)
+    run_blocks(cluster, 5)
+    node = cluster.hosts[0].node
+    pacer = JobPacer(node, lambda: True)
+    for host in cluster.hosts[2:]:
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    wait_until(cluster, "a step", 10_000, pacer.try_take_step)
+    assert node.dissemination.collection is not None
+    assert all(pacer.try_take_step() for _ in range(10_000))
+
+
 def start_laggard(cluster, lag_block_count):
     host = cluster.hosts[3]
     run_blocks(cluster, 5)

@@ -20,7 +20,7 @@ from gridquorum.market.credit.credit import CreditState
 from gridquorum.market.metering.metering import Metering, get_metered_rows_w
 from gridquorum.market.metering.series import Series
 from gridquorum.market.metering.usage import END_MS, METER, list_spans
-from gridquorum.market.topology.limit_flows import GRID_LIMIT, compute_feeder_flows, list_limit_meters
+from gridquorum.market.topology.limit_flows import compute_feeder_flows
 from gridquorum.market.topology.restrictions import Restrictions
 from gridquorum.market.topology.topology import Topology
 from gridquorum.protocol.encoding import Record
@@ -44,8 +44,11 @@ class Balancing(Record, frozen=True):
     after_failure_ms: int = 0
     # Each limit, market and direction whose last correction in this interval had only a rough estimate.
     estimated_limits: tuple[tuple[int, ...], ...] = ()
-    # By limit: until when the rest of its own meter's backlog is awaited.
+    # By meter that shows a limit's flow: until when the rest of its backlog is awaited.
     backlog_deadlines_ms: dict[int, int] = field(default_factory=dict)
+
+    def list_backlog_meters(self, time_ms: int) -> list[int]:
+        return [meter for meter, deadline_ms in self.backlog_deadlines_ms.items() if deadline_ms > time_ms]
 
 
 class BalancingInput(NamedTuple):
@@ -137,18 +140,18 @@ def _record_backlogs(topology: Topology, balancing: Balancing, spans: Int64Array
     is_old = spans[:, END_MS] < time_ms - MIN_BACKLOG_AGE_MS
     if not (balancing.backlog_deadlines_ms or is_old.any()):
         return balancing
-    meters, meter_count = list_limit_meters(topology), len(topology.meter_cards)
+    meter_count = len(topology.meter_cards)
     old_counts, new_counts = (
-        np.bincount(spans[mask, METER], minlength=meter_count)[meters] for mask in (is_old, ~is_old)
+        np.bincount(spans[mask, METER], minlength=meter_count) for mask in (is_old, ~is_old)
     )
     deadlines_ms = {
-        limit: deadline_ms
-        for limit, deadline_ms in balancing.backlog_deadlines_ms.items()
-        if deadline_ms > time_ms and not new_counts[limit]
+        meter: deadline_ms
+        for meter, deadline_ms in balancing.backlog_deadlines_ms.items()
+        if deadline_ms > time_ms and not new_counts[meter]
     }
     # Single old readings come from a slow clock, which must not suspend the corrections.
     is_behind = (old_counts > 1) & (new_counts == 0)
-    is_behind[GRID_LIMIT] &= bool(topology.grid_sites)
+    is_behind[topology.member_sites] &= topology.shared_limit_site is not None
     deadlines_ms |= dict.fromkeys(np.flatnonzero(is_behind).tolist(), time_ms + BACKLOG_TIMEOUT_MS)
     return replace(balancing, backlog_deadlines_ms=dict(sorted(deadlines_ms.items())))
 

@@ -319,9 +319,10 @@ def _project_open_limits(inputs: BalancingInput, time_ms: int) -> tuple[LimitMet
         return None
     limits_w = list_watched_limits(inputs, interval)
     limits_w[_find_waiting_limits(inputs, time_ms)] = UNLIMITED_W
-    for limit, deadline_ms in inputs.balancing.backlog_deadlines_ms.items():
-        if deadline_ms > time_ms:
-            limits_w[limit] = UNLIMITED_W
+    if backlog_meters := inputs.balancing.list_backlog_meters(time_ms):
+        is_behind = np.isin(limit_flows.list_limit_meters(inputs.topology), backlog_meters)
+        is_behind[GRID_LIMIT] &= bool(inputs.topology.grid_sites)
+        limits_w[is_behind] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
     return project_limit_meters(inputs, time_ms), limits_w

@@ -154,10 +154,13 @@ def _bound_departed_powers(
 
 
 def _find_unread_sites(inputs: BalancingInput, time_ms: int) -> Mask:
-    """Return by site whether it is a member whose meter is silent or flagged."""
+    """Return by site whether it is a member whose meter is silent or flagged, or sends a backlog."""
     until_ms = inputs.metering.reported_until_ms[: inputs.topology.site_count]
     is_unread = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
     is_unread[list(get_flagged_sites(inputs.credit.cases))] = True
+    is_unread[
+        [meter for meter in inputs.balancing.list_backlog_meters(time_ms) if meter < len(is_unread)]
+    ] = True
     is_unread[inputs.topology.grid_sites] = False
     return np.asarray(is_unread)
 

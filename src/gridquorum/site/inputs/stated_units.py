@@ -83,11 +83,7 @@ def is_name_with_unit(header_name: str, name: str) -> bool:
     if bracket and stem_key == key:
         text = header_name[len(stem) :]
         return any(map(_parse_cell, (text, *text.split())))
-    return (
-        header_key.startswith(f"{key}_")
-        and _UNIT_SUFFIX.fullmatch(header_key[len(key) :]) is not None
-        and header_key != f"{key}_w"
-    )
+    return header_key.startswith(f"{key}_") and _UNIT_SUFFIX.fullmatch(header_key[len(key) :]) is not None
 
 
 def _parse_cell(cell: str) -> Unit | None:

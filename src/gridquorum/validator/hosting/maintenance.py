@@ -14,6 +14,8 @@ POLL_SECONDS: Final = 0.25
 GRACE_TICK_COUNT: Final = 256
 # Then it takes this many steps per tick. A sealing has one step per block, so it outpaces the ledger.
 STEPS_PER_TICK: Final = 3
+# After this long without a block, a job competes with no round. Restored segments are adopted only after it.
+HALT_MS: Final = 3_000
 
 
 class JobPacer:
@@ -23,9 +25,13 @@ class JobPacer:
         self._node = node
         self._is_running = is_running
         self._next_tick = self._get_tick() + GRACE_TICK_COUNT
+        self._height, self._height_ms = node.chain.height, node.clock.get_monotonic_ms()
 
     def try_take_step(self) -> bool:
-        if self._node.dissemination.collection is None:
+        height, now_ms = self._node.chain.height, self._node.clock.get_monotonic_ms()
+        if height != self._height:
+            self._height, self._height_ms = height, now_ms
+        if self._node.dissemination.collection is None or now_ms - self._height_ms >= HALT_MS:
             return True
         if is_due := self._get_tick() >= self._next_tick:
             self._next_tick += 1 / STEPS_PER_TICK
