@@ -142,6 +142,18 @@ def test_meter_with_the_wrong_sign_costs_one_small_step(has_row):
     assert draws_kw[-20:] == pytest.approx([300 if has_row else LIMIT_KW] * 20, abs=DEADBAND_KW)
 
 
+@pytest.mark.parametrize("export_kw", [500, 700])
+def test_ramp_during_a_step_does_not_reverse_the_sign_for_good(export_kw):
+    for slope_kw in range(10, 45, 2):
+        plant = Plant(Device(1), Device(-1))
+        plant.setup.config.fallback_limit.max_draw_kw = 900
+
+        def ramp_load(plant=plant, slope_kw=slope_kw):
+            plant.load_kw = max(300 - slope_kw * plant.second, -export_kw)
+
+        assert plant.run_seconds(200, ramp_load)[-1] == pytest.approx(200 - export_kw, abs=1), slope_kw
+
+
 @pytest.mark.parametrize("market", ["heat", "electricity"])
 def test_set_point_that_keeps_changing_does_not_stop_the_steps(market):
     plant = Plant(Device(1), Device(-1), others=[spec.CurtailableLoad(market, 1.0, 100, 0.4, 5.0)])

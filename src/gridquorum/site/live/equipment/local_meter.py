@@ -35,6 +35,7 @@ class LocalMeter:
         self._power_kw = 0.0
         # The draw before the latest step, and the change that it should cause.
         self._test_kw: tuple[float, float] | None = None
+        self._is_just_reversed = False
 
     @property
     def draw_kw(self) -> float | None:
@@ -66,16 +67,23 @@ class LocalMeter:
         self._test_kw = self._get_draw_kw(), change_kw
 
     def check_response(self) -> float:
-        """Call once the devices have responded to the latest step. Return the draw with the new sign."""
+        """Call once the devices have responded to the latest step. Return the draw with the new sign.
+
+        A ramp of the load can mimic a reversal, so that lasts only if the next step confirms it.
+        """
+        old_sum, is_tested = self._response_vote_sum, False
         if self._test_kw is not None:
             (old_kw, change_kw), self._test_kw = self._test_kw, None
             ratio = (self._get_draw_kw() - old_kw) / change_kw
             if abs(abs(ratio) - 1) <= RESPONSE_TOLERANCE_FRACTION:
-                vote = 1 if ratio * self._response_vote_sum > 0 else -1
+                vote, is_tested = 1 if ratio * self._response_vote_sum > 0 else -1, True
                 vote_sum = self._response_vote_sum + vote or vote
                 self._response_vote_sum = min(
                     max(vote_sum, -MAX_RESPONSE_VOTE_COUNT), MAX_RESPONSE_VOTE_COUNT
                 )
+        if self._is_just_reversed and not is_tested:
+            self._response_vote_sum = -old_sum
+        self._is_just_reversed = is_tested and old_sum > 0 > self._response_vote_sum
         return self._get_draw_kw()
 
     def _get_draw_kw(self) -> float:
