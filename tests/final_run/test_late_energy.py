@@ -60,14 +60,17 @@ def test_gap_across_the_end_of_a_day_bills_each_interval_its_own_energy(seed):
 
 @pytest.mark.parametrize("silent_site", [0, 2], ids=["liable", "neighbour"])
 @pytest.mark.parametrize("end", [95, 102, 105, 120, 220])
-def test_liable_site_pays_once_for_energy_that_is_reported_after_the_ruling(end, silent_site):
+@pytest.mark.parametrize("missed_minutes", [range(0), range(15 * 95 + 1, 15 * 97)], ids=["alone", "two gaps"])
+def test_liable_site_pays_once_for_energy_that_is_reported_after_the_ruling(end, silent_site, missed_minutes):
     district = District(end, day_count=3, load_range_wh=LOADS_WH, error_fraction=0)
     district.prices[:] = 200_000
     district.true_wh[silent_site, 0, 80:92] += 75_000
     district.update_flows()
     expected = settle_district(district)
     district.gains[0, 0, 4:12] = 0.5
-    readings = district.sign_all_readings(outages=[(silent_site, range(15 * 80 + 1, 15 * end))])
+    readings = district.sign_all_readings(
+        outages=[(silent_site, range(15 * 80 + 1, 15 * end)), (2 - silent_site, missed_minutes)]
+    )
     ledger = settle_days(district, readings, [GapRuling(1, Verdict.SITE_LIABLE, 0)], 93)
     assert ledger.sum_lines(*ENERGY_KINDS) == pytest.approx(expected.sum_lines(*ENERGY_KINDS), abs=1000)
     suspense = ledger.days.history.suspense

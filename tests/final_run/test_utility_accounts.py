@@ -11,6 +11,8 @@ from gridquorum.market.settlement.utility_accounts import (
     MAX_UNINVOICED_INTERVAL_COUNT,
     EnergySpan,
     UtilityAccounts,
+    _compute_excess_micros,
+    _Flow,
     check_invoice,
     record_energy,
     settle_invoice,
@@ -201,3 +203,17 @@ def test_members_share_by_their_energy_in_the_invoiced_days(site_count):
         30_000,
         6_000,
     ]
+
+
+@pytest.mark.parametrize(("price", "is_returned"), [(0.25, False), (3.9, True)])
+def test_tolerance_for_undeclared_energy_is_worth_only_the_invoices_price(price, is_returned):
+    """The holder declares 2% of an import of 12,000 kWh at 0.20 as its own generator's."""
+    own_income_micros = round(240 * price * 1e6)
+    flow = _Flow(*[0] * len(_Flow._fields))._replace(
+        utility_qwh=4 * 11_760_000,
+        utility_income_micros=2352 * 10**6,
+        own_qwh=4 * 240_000,
+        own_income_micros=own_income_micros,
+    )
+    excess_micros = _compute_excess_micros(flow, flow, 12_000_000, 2400 * 10**6)
+    assert excess_micros == (own_income_micros - 48 * 10**6) * is_returned

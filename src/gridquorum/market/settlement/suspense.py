@@ -83,8 +83,10 @@ def resume_rulings(
     is_enclosed = (energy.quality > Quality.MEASURED) & (energy.extrapolated_ms == 0)
     ended_nodes = _list_nodes(network, (late_wh != 0) | is_enclosed)
     rulings = [ruling for ruling in old.carried_rulings if not is_in_doubt[ruling.node]]
+    # One meter's gap may end while another meter of the balance stays silent.
+    closed_nodes = ended_nodes - _list_silent_nodes(network, energy)
     return (
-        replace(old, carried_rulings=tuple(ruling for ruling in rulings if ruling.node not in ended_nodes)),
+        replace(old, carried_rulings=tuple(ruling for ruling in rulings if ruling.node not in closed_nodes)),
         tuple(ruling for ruling in rulings if ruling.node in ended_nodes),
     )
 

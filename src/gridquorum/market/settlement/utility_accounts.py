@@ -47,6 +47,7 @@ MAX_UNINVOICED_INTERVAL_COUNT: Final = MAX_MONTH_COUNT * MAX_MONTH_INTERVAL_COUN
 # Above this many sites, the members' energy is kept for several days together.
 MAX_DAILY_WEIGHT_COUNT: Final = 4_000
 # An invoice may have this fraction more energy than the ledger knows of, since its meter is another.
+# That energy may have earned at most the same fraction of the invoice.
 ENERGY_TOLERANCE_DIVISOR: Final = 32
 # The columns of an interval: its advance, and the part of its declared charge that no advance has paid yet.
 # A `_Flow` for its import follows, and one for its export.
@@ -261,8 +262,11 @@ def _compute_excess_micros(flow: _Flow, total: _Flow, invoiced_wh: int, invoiced
         return 0
     energy_qwh, income_micros = flow.utility_qwh, flow.utility_income_micros
     undeclared_qwh = invoiced_qwh - total.utility_qwh - total.private_qwh
-    if total.own_qwh and ENERGY_TOLERANCE_DIVISOR * undeclared_qwh > invoiced_qwh:
-        false_qwh = min(undeclared_qwh, total.own_qwh)
+    if (false_qwh := min(undeclared_qwh, total.own_qwh)) > 0 and (
+        ENERGY_TOLERANCE_DIVISOR * undeclared_qwh > invoiced_qwh
+        or ENERGY_TOLERANCE_DIVISOR * total.own_income_micros * false_qwh
+        > abs(invoiced_micros) * total.own_qwh
+    ):
         energy_qwh += flow.own_qwh * false_qwh // total.own_qwh
         income_micros += flow.own_income_micros * false_qwh // total.own_qwh
     # The invoice also has the holder's own flow, so it counts with its mean price.
