@@ -89,6 +89,19 @@ async def test_unfinished_requests_are_evicted_and_do_not_lock_out_the_token(has
 
 
 @run_in_loop
+async def test_connection_that_arrives_with_the_cancellation_stays_in_the_backlog():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        connections = http_connections.HttpConnections(asyncio.Protocol, None)
+        task = asyncio.create_task(connections.accept_forever(listener))
+        await asyncio.sleep(0)
+        with socket.create_connection(listener.getsockname()):
+            # The next iteration runs this before the listener's callback.
+            asyncio.get_running_loop().call_soon(task.cancel)
+            await asyncio.wait([task])
+            listener.accept()[0].close()
+
+
+@run_in_loop
 async def test_connection_without_the_token_gets_one_answer_and_a_deadline(monkeypatch, caplog):
     monkeypatch.setattr(http_connections, "ANONYMOUS_TIMEOUT_S", 0.5)
     request = b"GET /out HTTP/1.1\r\nHost: a\r\n"

@@ -44,10 +44,14 @@ class HttpConnections:
             while not self._make_room():
                 await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
             try:
-                connection, _ = await self._loop.sock_accept(listener)
+                connection, _ = listener.accept()
+            except BlockingIOError:
+                await self._wait_for_connection(listener)
+                continue
             except OSError:  # The client has gone, or the process is out of descriptors.
                 await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
                 continue
+            connection.setblocking(False)
             protocol, timer = (
                 self._create_protocol(),
                 self._loop.call_later(ANONYMOUS_TIMEOUT_S, _end, connection),
@@ -69,6 +73,15 @@ class HttpConnections:
         for connection in self._anonymous.values():
             connection.timer.cancel()
             _end(connection.socket)
+
+    async def _wait_for_connection(self, listener: socket.socket) -> None:
+        """The loop's `sock_accept` accepts even after a cancellation, and then leaks the connection."""
+        is_readable = asyncio.Event()
+        self._loop.add_reader(listener, is_readable.set)
+        try:
+            await is_readable.wait()
+        finally:
+            self._loop.remove_reader(listener)
 
     def _make_room(self) -> bool:
         for connections in (self._anonymous, self._authenticated):
