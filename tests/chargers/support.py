@@ -68,6 +68,7 @@ class Charger:
         self._answers, self._call_count = asyncio.Queue(), 0
         self.receiver = asyncio.create_task(self._receive_messages())
         self.unanswered_ids, self.has_earlier_default = [], True
+        self.max_period_count, self.accepts_default, self.disconnects_after_clear = 2, True, False
 
     def find_profile(self, purpose="TxProfile"):
         profiles = (item["csChargingProfiles"] for item in self.profiles[::-1])
@@ -128,8 +129,15 @@ class Charger:
             if message[2] == "ClearChargingProfile":
                 self.has_earlier_default &= message[3] != {"chargingProfilePurpose": "TxDefaultProfile"}
                 await self.socket.send_json([3, message[1], {"status": "Accepted"}])
+                if self.disconnects_after_clear:
+                    await self.socket.close()
                 continue
-            if message[3]["csChargingProfiles"]["stackLevel"] > 0:
+            profile = message[3]["csChargingProfiles"]
+            if (
+                profile["stackLevel"] > 0
+                or len(profile["chargingSchedule"]["chargingSchedulePeriod"]) > self.max_period_count
+                or (profile["chargingProfilePurpose"] == "TxDefaultProfile" and not self.accepts_default)
+            ):
                 await self.socket.send_json([3, message[1], {"status": "Rejected"}])
                 continue
             self.profiles.append(message[3])
@@ -147,6 +155,9 @@ class ChargerClient:
         """The agent validates an answer on a thread, so no later message shows that it has done so."""
         session = self._depot.connectors[connector_name].session
         await wait_until(lambda: session.accepted and abs(1000 * session.accepted.power_kw - limit_w) <= 1)
+
+    async def save_sessions(self):
+        await self._depot.save_sessions()
 
     def read_password(self, charger_id):
         return (self.setup.state_directory / PASSWORD_DIRECTORY_NAME / charger_id).read_bytes().strip()

@@ -221,3 +221,19 @@ def test_charger_with_only_the_rsa_cipher_suites_connects(tmp_path):
             assert charger.socket.get_extra_info("cipher")[0] == names[-1]
 
     run_depot(tmp_path, check, ocpp=f'certificate = "{certificate}"\nprivate_key = "{key}"{OCPP}')
+
+
+def test_boot_that_follows_an_acceptance_at_once_gets_the_limit_again(tmp_path):
+    async def check(site, client):
+        a, _ = await client.boot_chargers("a", "b")
+        a.answer = None
+        await a.start_transaction()
+        await wait_until(lambda: a.unanswered_ids)
+        a.profiles.clear()
+        a.answer = "Accepted"
+        # The agent reads the BootNotification while a thread validates the answer.
+        await a.socket.send_json([3, a.unanswered_ids[0], {"status": "Accepted"}])
+        await a.send_boot()
+        await a.wait_for_limit(100_000)
+
+    run_depot(tmp_path, check)

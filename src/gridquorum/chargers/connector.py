@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 from gridquorum.chargers.config import MIN_CURRENT_A, ChargerConfig
 from gridquorum.chargers.power_meter import MeanPower, PowerMeter
 from gridquorum.chargers.samples import Sample
-from gridquorum.chargers.transactions import Transaction
+from gridquorum.chargers.transactions import DefaultProfile, Transaction
 
 # A high voltage raises the power at a current limit, and a charger's own electronics draw some.
 MAX_POWER_PER_LIMIT: Final = 1.1
@@ -71,16 +71,22 @@ class Connector:
     def is_disobedient(self) -> bool:
         return self.session is not None and (self.session.is_above_limit or self.charger.refusal is not None)
 
+    def get_fallback_kw(self, time_ms: int) -> float:
+        """Return the highest limit that may be in force without a TxProfile."""
+        if (profile := self.charger.default_profile).is_missing:
+            return self.max_kw
+        return profile.temporary_kw if time_ms < profile.temporary_expiry_ms else self.charger.fallback_kw
+
     def get_limit_kw(self, time_ms: int) -> float:
         """Return the highest limit that may be in force."""
         if (session := self.session) is None:
-            return self.charger.fallback_kw
+            return self.get_fallback_kw(time_ms)
         accepted, unconfirmed = (
             item if item is not None and time_ms < item.expiry_ms else None
             for item in (session.accepted, session.unconfirmed)
         )
         return max(
-            self.charger.fallback_kw if accepted is None else accepted.power_kw,
+            self.get_fallback_kw(time_ms) if accepted is None else accepted.power_kw,
             0.0 if unconfirmed is None else unconfirmed.power_kw,
         )
 
@@ -92,7 +98,7 @@ class Connector:
             return max(measured_kw, self.get_limit_kw(time_ms))
         if not charger.is_connected:
             # Its profile will expire, and a vehicle may start there unseen.
-            return max(self.get_limit_kw(time_ms), charger.fallback_kw)
+            return max(self.get_limit_kw(time_ms), self.get_fallback_kw(time_ms))
         return self.get_limit_kw(time_ms) if session is not None or self.status == "Charging" else 0.0
 
     def record_acceptance(self, session: Session, limit: Limit, time_ms: int) -> None:
@@ -180,13 +186,13 @@ class Charger:
     # None while it is connected.
     disconnected_ms: int | None
     connectors: list[Connector] = field(default_factory=list)
-    # Why its latest connection was refused, and why its latest profile was not accepted.
+    # Why its latest connection was refused, and why its latest TxProfile and fallback were not accepted.
     connection_error: str | None = None
     refusal: str | None = None
+    fallback_refusal: str | None = None
     # A lower fallback, while an override or an outage of the fleet lasts.
     temporary_fallback: Limit | None = None
-    # Whether another system's default profiles are gone. None until the agent has asked since its boot.
-    has_cleared_profiles: bool | None = None
+    default_profile: DefaultProfile = field(default_factory=DefaultProfile)
     # Whether it has sent a meter value of its outlet, so that those of its inlet are not the vehicle's.
     has_outlet_values: bool = False
     # By action: its latest calls in a row that had a malformed field which the agent needs.

@@ -10,7 +10,7 @@ from gridquorum.chargers.allocation import ROUNDING_KW
 from gridquorum.chargers.config import MIN_CURRENT_A, OcppConfig, TagConfig
 from gridquorum.chargers.connector import Charger, Connector, Limit, Session
 from gridquorum.chargers.samples import MAX_METER_VALUE, Sample, read_time_ms
-from gridquorum.chargers.transactions import Transaction, TransactionStore
+from gridquorum.chargers.transactions import DefaultProfile, Transaction, TransactionStore
 from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.errors import InputError
 
@@ -43,6 +43,11 @@ class Depot:
             item.name: item for charger in self.chargers.values() for item in charger.connectors
         }
         self._tags = {tag.upper(): item for tag, item in config.tags.items()}
+        for charger in self.chargers.values():
+            charger.default_profile = profile = store.default_profiles.setdefault(
+                charger.id, DefaultProfile()
+            )
+            profile.is_cleared = profile.is_cleared or None  # A failed request is repeated in each run.
         for name, transaction in store.transactions.items():
             if name in self.connectors:
                 connector, limit_kw = self.connectors[name], transaction.limit_kw
@@ -133,7 +138,13 @@ class Depot:
     def limit_fallbacks(self, limit: Limit | None) -> None:
         """Until `limit` expires, the fallbacks sum to at most its power."""
         chargers, max_kw = self.chargers.values(), limit.power_kw if limit else math.inf
-        fallbacks_kw = allocation.fit_fallbacks(chargers, max_kw, self._limits.min_charging_kw)
+        time_ms, minimum_kw = self.get_time_ms(), self._limits.min_charging_kw
+        fallbacks_kw = allocation.fit_fallbacks(chargers, max_kw, minimum_kw)
+        # An unreachable charger keeps the fallback that it has, so the others share the rest.
+        unreachable = {item for item in chargers if self.is_unreachable(item)}
+        max_kw -= sum(item.get_fallback_kw(time_ms) for charger in unreachable for item in charger.connectors)
+        reachable = [item for item in chargers if item not in unreachable]
+        fallbacks_kw |= allocation.fit_fallbacks(reachable, max(max_kw, 0.0), minimum_kw)
         for charger in chargers:
             power_kw, charger.temporary_fallback = fallbacks_kw[charger.id], None
             if limit is not None and power_kw < charger.fallback_kw:
@@ -142,13 +153,13 @@ class Depot:
     def compute_reserved_kw(self) -> float:
         """Return the room that is kept for unreachable chargers at which no vehicle is known."""
         return sum(
-            item.charger.fallback_kw
+            item.get_fallback_kw(self.get_time_ms())
             for item in self.connectors.values()
             if item.session is None and self.is_unreachable(item.charger)
         )
 
     async def save_sessions(self) -> None:
-        """Save the limits, and what is known of the vehicles, for the agent's next run."""
+        """Save the limits, the default profiles and what is known of the vehicles, for the next run."""
         time_ms = self.get_time_ms()
         for connector in self.connectors.values():
             if connector.session is not None:
@@ -161,7 +172,12 @@ class Depot:
             for charger in self.chargers.values()
             if self.is_unreachable(charger)
         ]
-        disobedient = [f"{item.id} {item.refusal}" for item in self.chargers.values() if item.refusal] + [
+        disobedient = [
+            f"{item.id} {refusal}"
+            for item in self.chargers.values()
+            if (refusal := item.refusal or item.fallback_refusal)
+        ]
+        disobedient += [
             f"{name} draws {session.measured_kw:.1f} kW at a limit of {session.accepted.power_kw:.1f} kW"
             for name, item in self.connectors.items()
             if (session := item.session) and session.is_above_limit and session.accepted
@@ -184,7 +200,7 @@ class Depot:
     def list_warnings(self) -> list[str]:
         names = [name for name, item in self.connectors.items() if item.status == "Faulted"]
         warnings = [f"these chargers report a fault: {_join_items(names)}"] if names else []
-        if ids := [item.id for item in self.chargers.values() if item.has_cleared_profiles is False]:
+        if ids := [item.id for item in self.chargers.values() if item.default_profile.is_cleared is False]:
             warnings.append(
                 "these chargers do not accept ClearChargingProfile, so an earlier default profile may "
                 f"outrank their fallback: {_join_items(ids)}"

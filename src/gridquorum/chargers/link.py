@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import math
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Final
@@ -16,7 +17,7 @@ from ocpp.routing import on
 from ocpp.v16 import ChargePoint, call, call_result
 
 from gridquorum.chargers.connector import Charger, Connector, Limit
-from gridquorum.chargers.depot import Depot
+from gridquorum.chargers.depot import MAX_TEXT_LENGTH, Depot
 from gridquorum.chargers.samples import ALL_LOCATIONS, OUTLET_LOCATIONS, Sample, read_sample
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.config.text_files import quote_cell
@@ -72,8 +73,10 @@ class ChargerLink(ChargePoint):
         self._transport = transport
         # It is held while a call is answered, since a profile must follow its transaction's id.
         self._answer_lock = asyncio.Lock()
-        self._is_due, self._has_fallback, self._has_logged_error = asyncio.Event(), False, False
-        self._call_count, self._awaited_id = 0, ""
+        self._is_due, self._has_logged_error = asyncio.Event(), False
+        self._call_count, self._boot_count, self._awaited_id = 0, 0, ""
+        # The monotonic time from which the fallback is sent although it is unchanged.
+        self._fallback_due_s = -math.inf
         self._temporary_fallback: Limit | None = None
         self._invalidate_profiles()
 
@@ -101,9 +104,13 @@ class ChargerLink(ChargePoint):
         await self._socket.send_str(text)
 
     @_handle_action("BootNotification")
-    def handle_boot(self) -> Any:
+    def handle_boot(self, charge_point_serial_number: Any = None) -> Any:
+        profile, text = self._charger.default_profile, charge_point_serial_number
+        serial_number = ascii(text)[:MAX_TEXT_LENGTH] if text else ""
+        if profile.serial_number != serial_number:
+            profile.serial_number, profile.is_cleared = serial_number, None
         self._invalidate_profiles()
-        self._charger.has_cleared_profiles = None
+        self._boot_count += 1
         self._depot.on_change()
         self._is_due.set()
         return call_result.BootNotification(self._format_now(), HEARTBEAT_INTERVAL_S, "Accepted")
@@ -164,7 +171,7 @@ class ChargerLink(ChargePoint):
 
     def _invalidate_profiles(self) -> None:
         """After a restart or a lost link, the charger may or may not have its profiles."""
-        self._has_fallback = False
+        self._fallback_due_s = -math.inf
         for connector in self._charger.connectors:
             if (session := connector.session) and session.accepted:
                 power_kw = connector.get_limit_kw(self._depot.get_time_ms())
@@ -201,42 +208,63 @@ class ChargerLink(ChargePoint):
                     await self._is_due.wait()
             self._is_due.clear()
             timeout_s = self._depot.config.timeout_s
-            refusals = [await self._send_fallback()]
-            refusals += [await self._send_limit(connector) for connector in self._charger.connectors]
+            refusals = [await self._send_limit(connector) for connector in self._charger.connectors]
             if (refusal := next(filter(None, refusals), None)) != self._charger.refusal:
                 self._charger.refusal = refusal
                 self._depot.on_change()
+            if self._is_fallback_due():
+                await self._clear_default_profiles()
+                await self._send_fallback()
+                self._depot.on_change()
 
     def _is_fallback_due(self) -> bool:
-        return not self._has_fallback or self._temporary_fallback != self._charger.temporary_fallback
+        is_changed = self._temporary_fallback != self._charger.temporary_fallback
+        return is_changed or time.monotonic() >= self._fallback_due_s
 
-    async def _send_fallback(self) -> str | None:
-        if not self._is_fallback_due():
-            return None
-        charger = self._charger
-        if charger.has_cleared_profiles is None:
-            # One at a higher stack level, or for a single connector, would outrank the fallback.
+    async def _clear_default_profiles(self) -> None:
+        """One at a higher stack level, or for a single connector, would outrank the fallback.
+
+        The request also removes the fallback, so it is not repeated once it has succeeded.
+        """
+        if (state := self._charger.default_profile).is_cleared is None:
+            state.is_missing = True
             request = call.ClearChargingProfile(charging_profile_purpose="TxDefaultProfile")
-            charger.has_cleared_profiles = await self._call_charger(request) in ("Accepted", "Unknown")
-        kind, schedule = "Relative", self._create_schedule(charger.fallback_kw)
+            state.is_cleared = await self._call_charger(request) in ("Accepted", "Unknown")
+
+    async def _send_fallback(self) -> None:
+        charger, self._fallback_due_s = self._charger, math.inf
         self._temporary_fallback = limit = charger.temporary_fallback
+        schedule = self._create_schedule(limit.power_kw if limit else charger.fallback_kw)
+        forms = [("Relative", schedule)]
         if limit is not None:
-            start_ms, (later,) = self._get_profile_start_ms(), schedule["charging_schedule_period"]
-            kind, schedule = "Absolute", self._create_schedule(limit.power_kw)
-            schedule["start_schedule"] = format_time(start_ms)
+            start_ms = self._get_profile_start_ms()
+            (later,) = self._create_schedule(charger.fallback_kw)["charging_schedule_period"]
             later["start_period"] = math.ceil((limit.expiry_ms - start_ms) / 1000)
-            schedule["charging_schedule_period"].append(later)
-        profile = {
-            "charging_profile_id": FALLBACK_PROFILE_ID,
-            "stack_level": 0,
-            "charging_profile_purpose": "TxDefaultProfile",
-            "charging_profile_kind": kind,
-            "charging_schedule": schedule,
-        }
-        self._has_fallback = True  # A BootNotification during the call resets it.
-        refusal = _describe_refusal(profile, await self._call_charger(call.SetChargingProfile(0, profile)))
-        self._has_fallback &= refusal is None
-        return refusal
+            periods = [*schedule["charging_schedule_period"], later]
+            fields = {"start_schedule": format_time(start_ms), "charging_schedule_period": periods}
+            # A charger that accepts only one period keeps the lower power until the agent replaces it.
+            forms.insert(0, ("Absolute", schedule | fields))
+        # Without an answer it may have either fallback.
+        state, (power_kw, expiry_ms) = charger.default_profile, limit or (0.0, 0)
+        state.temporary_kw = max(state.temporary_kw, power_kw)
+        state.temporary_expiry_ms = min(state.temporary_expiry_ms, expiry_ms)
+        for kind, schedule in forms:
+            profile = {
+                "charging_profile_id": FALLBACK_PROFILE_ID,
+                "stack_level": 0,
+                "charging_profile_purpose": "TxDefaultProfile",
+                "charging_profile_kind": kind,
+                "charging_schedule": schedule,
+            }
+            if (status := await self._call_charger(call.SetChargingProfile(0, profile))) == "Accepted":
+                break
+        if self._transport.is_closing():
+            return
+        charger.fallback_refusal = _describe_refusal(profile, status)
+        if status == "Accepted":
+            state.temporary_kw, state.temporary_expiry_ms, state.is_missing = power_kw, expiry_ms, False
+        else:
+            self._fallback_due_s = min(self._fallback_due_s, time.monotonic() + self._depot.config.timeout_s)
 
     async def _send_limit(self, connector: Connector) -> str | None:
         if (session := connector.session) is None or (limit := self._find_due_limit(connector)) is None:
@@ -255,9 +283,10 @@ class ChargerLink(ChargePoint):
         }
         old = (previous := session.unconfirmed) or limit
         session.unconfirmed = Limit(max(old.power_kw, limit.power_kw), max(old.expiry_ms, limit.expiry_ms))
+        boot_count = self._boot_count
         status = await self._call_charger(call.SetChargingProfile(connector.number, profile))
-        # A newer link may have begun since, and that one alone knows what the charger has.
-        if connector.session is not session or self._transport.is_closing():
+        # A newer link or a boot since the call makes its answer obsolete.
+        if connector.session is not session or self._transport.is_closing() or self._boot_count != boot_count:
             return None
         if status == "Accepted":
             connector.record_acceptance(session, limit, self._depot.get_time_ms())

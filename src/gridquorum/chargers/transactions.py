@@ -1,4 +1,4 @@
-"""The open transactions, and their file."""
+"""The open transactions and the chargers' default profiles, and their file."""
 
 import asyncio
 from pathlib import Path
@@ -37,10 +37,26 @@ class Transaction(msgspec.Struct):
         return not (self.id_tag or self.timestamp)
 
 
+class DefaultProfile(msgspec.Struct):
+    """What a charger is known to have as its TxDefaultProfile."""
+
+    # Of its latest BootNotification. Another one is another device.
+    serial_number: str = ""
+    # Whether another system's default profiles are gone. None until the agent has asked.
+    is_cleared: bool | None = None
+    # From the request to clear them until it has accepted a fallback.
+    is_missing: bool = False
+    # Until this time, its fallback is at most this power.
+    temporary_expiry_ms: int = 0
+    temporary_kw: float = 0.0
+
+
 class _Content(msgspec.Struct):
     last_id: int = 0
     # By connector.
     transactions: dict[str, Transaction] = {}
+    # By charger.
+    default_profiles: dict[str, DefaultProfile] = {}
 
 
 class TransactionStore:
@@ -49,7 +65,7 @@ class TransactionStore:
         self._content = (
             read_versioned_file(path, _KIND).decode_content(_Content) if path.exists() else _Content()
         )
-        self.transactions = self._content.transactions
+        self.transactions, self.default_profiles = self._content.transactions, self._content.default_profiles
         self._saved_data, self._lock = encode_versioned_file(_KIND, self._content), asyncio.Lock()
 
     def allocate_id(self, time_ms: int) -> int:

@@ -120,7 +120,8 @@ class FleetTimeline(DeviceTimeline):
         """Return what each stay of the present period lacks, if the fleet charges freely from `end_ms` on."""
         period = self.present_period
         state, stays = period.state, period.stays
-        fleet, max_kw = self._get_usable_fleet(state), self.fleet.max_kw
+        fleet = self._get_usable_fleet(state)
+        power_kw, max_kw = max(power_kw - state.reserved_kw, 0.0), fleet.max_kw
         intervals = np.arange(state.time_ms // INTERVAL_MS, self.end_interval)
         stops_ms = (intervals + 1) * INTERVAL_MS
         free_fractions = ((stops_ms - end_ms) / np.minimum(stops_ms - state.time_ms, INTERVAL_MS)).clip(0, 1)
@@ -150,7 +151,7 @@ class FleetTimeline(DeviceTimeline):
         intervals = range(interval, self.end_interval if interval >= self._first_interval else interval)
         row_kw = self.get_plan(interval, intervals.stop)[0, : len(intervals)].clip(0)
         if intervals and self.exception_kw is not None and interval == self.present_ms // INTERVAL_MS:
-            row_kw[0] = limit_kw = self.exception_kw
+            row_kw[0] = limit_kw = max(self.exception_kw - state.reserved_kw, 0.0)
         row_kw[[self.is_out_of_service(item) for item in intervals]] = 0.0
         stays = self.list_stays(state, intervals.stop)
         period = Period(self._get_usable_fleet(state), state, stays, row_kw, limit_kw)

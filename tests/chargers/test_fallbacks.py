@@ -1,0 +1,111 @@
+"""The default profiles: what each charger has accepted, and the room that the others leave for it."""
+
+import asyncio
+
+from tests.chargers.support import OCPP
+from tests.chargers.test_ocpp import get_vehicles, run_depot, wait_for_problem
+from tests.chargers.test_quirks import send_override, start_charging
+from tests.network.support import wait_until
+
+# Each fallback is 60 kW.
+EQUAL_SHARES = OCPP.replace("fallback_kw = 10", "")
+
+
+def test_charger_with_one_schedule_period_gets_an_overrides_fallback(tmp_path):
+    async def check(site, client):
+        a, _ = await start_charging(client)
+        a.max_period_count = 1
+        send_override(site, client.clock, 12, duration_s=60)
+        await wait_until(lambda: a.get_limit("TxDefaultProfile") == 6000)
+        await a.wait_for_limit(12_000)
+        assert site.get_status().problems == {}
+        client.clock.time_ms += 61_000
+        await wait_until(lambda: a.get_limit("TxDefaultProfile") == 10_000)
+
+    run_depot(tmp_path, check)
+
+
+def test_charger_that_rejects_its_fallback_is_controlled_by_its_limits(tmp_path):
+    async def check(site, client):
+        a, b = await start_charging(client)
+        await b.start_transaction("Slow")
+        await client.wait_for_acceptance("b", 20_000)
+        a.accepts_default = b.accepts_default = False
+        send_override(site, client.clock, 110)
+        assert "answers a TxDefaultProfile" in await wait_for_problem(site, "charger_uncontrolled")
+        send_override(site, client.clock, 30)
+        await wait_until(lambda: 25_000 <= a.get_limit() + b.get_limit() <= 30_010)
+
+    run_depot(tmp_path, check, ocpp="timeout_s = 600" + EQUAL_SHARES)
+
+
+def test_restarts_of_the_agent_and_the_charger_clear_no_fallback(tmp_path):
+    async def start(site, client):
+        (a,) = await client.boot_chargers("a")
+        assert not a.has_earlier_default
+        a.profiles.clear()
+        a.has_earlier_default = True
+        await a.send_boot()
+        await wait_until(lambda: a.profiles)
+        assert a.has_earlier_default
+        await client.save_sessions()
+
+    async def resume(site, client):
+        a, b = await client.boot_chargers("a", "b")
+        assert (a.has_earlier_default, b.has_earlier_default) == (True, False)
+        # It is another device with the same id.
+        await a.send_call("BootNotification", chargePointSerialNumber="\ud800")
+        await wait_until(lambda: not a.has_earlier_default)
+        await client.save_sessions()
+
+    run_depot(tmp_path, start, resume)
+
+
+def test_others_leave_room_for_the_rating_of_a_charger_without_a_fallback(tmp_path):
+    async def start(site, client):
+        (a,), b = await client.boot_chargers("a"), await client.connect_charger("b")
+        b.disconnects_after_clear = True
+        await b.send_boot()
+        await asyncio.wait_for(b.receiver, 60)
+        await a.start_transaction()
+        await a.wait_for_limit(20_000)
+        await client.save_sessions()
+
+    async def resume(site, client):
+        (a,) = await client.boot_chargers("a")
+        await a.wait_for_limit(20_000)
+        await client.boot_chargers("b")
+        await a.wait_for_limit(100_000)
+
+    run_depot(tmp_path, start, resume)
+
+
+def test_others_leave_room_for_the_fallback_that_an_unreachable_charger_has_accepted(tmp_path):
+    async def check(site, client):
+        a, b = await start_charging(client)
+        send_override(site, client.clock, 40)
+        await wait_until(lambda: b.get_limit("TxDefaultProfile") == 20_000)
+        # A link makes one call at a time, so this profile follows the fallback's acceptance.
+        await b.start_transaction("Slow")
+        await wait_until(b.find_profile)
+        await b.stop_transaction()
+        await a.wait_for_limit(40_000)
+        await b.socket.close()
+        await a.wait_for_limit(20_000)
+        client.clock.time_ms += 31_000
+        await wait_until(lambda: get_vehicles(site) == {"a": 20})
+        # It has 0.3 kWh. The rest of the override gives 3.2 kWh, and the 50 minutes after it 83.3 kWh.
+        assert any("'a' will lack 13.2 kWh" in item for item in site.get_status().warnings)
+        send_override(site, client.clock, 30, duration_s=1200)
+        await wait_until(lambda: a.get_limit("TxDefaultProfile") == 10_000)
+        await client.save_sessions()
+
+    async def resume(site, client):
+        (a,) = await client.boot_chargers("a")
+        send_override(site, client.clock, 35, duration_s=1200)
+        await a.wait_for_limit(15_000)
+        # The charger returns to its permanent fallback although the override lasts.
+        client.clock.time_ms += 600_000
+        await a.wait_for_limit(0)
+
+    run_depot(tmp_path, check, resume, ocpp=EQUAL_SHARES)
